@@ -6,7 +6,8 @@
 use huddle_base::probe;
 use huddle_router::Reads;
 use huddle_wire::control::Notice;
-use huddle_wire::copies::{GrantorSays, ToHolder};
+use huddle_wire::copies::{Fence, FenceMessage, GrantorSays, ToHolder};
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::panels::PANEL_CELLS;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -23,6 +24,8 @@ pub(crate) struct Ambushes {
     next_at: Micros,
     /// When no follower hears what has been applied.
     hush: std::ops::Range<Micros>,
+    /// No cell hears from a herald of this fence, which would soon put it everywhere.
+    unheralded: Option<Fence>,
 }
 
 impl Ambushes {
@@ -57,6 +60,7 @@ impl World {
         };
         let (now, leader) = (self.now, Process::Server(server));
         let (mut until, mut hush) = (now + self.random.random_range(SECOND / 2..2 * SECOND), 0..0);
+        let mut unheralded = None;
         // A leader's first grants follow a session's entry.
         let grant_odds = if message.place.position <= 2 { 0.2 } else { 0.01 };
         match message.body {
@@ -82,6 +86,7 @@ impl World {
                 } else {
                     // Other cells then have no time to fence it.
                     until = now + 250 * MILLISECOND;
+                    unheralded = Some(message.session.fence());
                     self.freeze(holder, until);
                     self.hide_fence(holder, message, until + SECOND / 2);
                 }
@@ -93,7 +98,7 @@ impl World {
         }
         self.note(format_args!("an ambush of {leader:?} and {holder:?}, until {until}"));
         self.tally.faults += 1;
-        self.ambushes = Some(Ambushes { next_at: until, hush });
+        self.ambushes = Some(Ambushes { next_at: until, hush, unheralded });
     }
 
     /// Cuts the holder from the owner, and perhaps from the cells that are first asked to save its fence.
@@ -118,10 +123,15 @@ impl World {
 
     /// How much longer a message between servers takes. None if it is lost.
     pub fn waylay(&mut self, message: &PeerMessage) -> Option<Micros> {
-        let Some(is_hushed) = self.ambushes.as_ref().map(|it| it.hush.contains(&self.now)) else {
-            return Some(0);
-        };
+        let Some(Ambushes { hush, unheralded, .. }) = &self.ambushes else { return Some(0) };
+        let is_hushed = hush.contains(&self.now);
+        let unheard = unheralded.map(|fence| MoveMessage::Fence(FenceMessage::GivenUp(fence)));
         match message {
+            PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. }
+                if unheard.is_some_and(|it| messages.contains(&it)) =>
+            {
+                None
+            }
             PeerMessage::ToHolder(_) | PeerMessage::ToGrantor(_) if self.should_inject(0.2) => {
                 Some(self.random.random_range(0..200 * MILLISECOND))
             }
