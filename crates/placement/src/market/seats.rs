@@ -9,9 +9,11 @@ use crate::bundles::SPACE_PRICE_SECONDS;
 
 /// A visit costs as much as this many items of 2 KB. Measured: `journal/move-price.md`.
 const VISIT_ITEMS: f32 = 7.0;
-/// Load is averaged over the time in which the mean server reads this many items, within the next bounds.
-const WINDOW_ITEMS: f32 = 4000.0;
-const WINDOW_SECONDS: (f32, f32) = (1.5, 120.0);
+/// Load is averaged over the time in which the mean server has this many visits, within the next bounds.
+const WINDOW_VISITS: f32 = 300.0;
+const WINDOW_SECONDS: (f32, f32) = (1.5, 300.0);
+/// The most under the automatic limit. Derived: the CPU that it rests on is averaged over this long.
+const AUTO_WINDOW_SECONDS_MAX: f32 = 5.0;
 /// A holder seeks second holders from this part of a read limit, which leaves time to find them.
 const PART_OF_LIMIT: f32 = 2.0 / 3.0;
 /// It never does so below this many times the mean load: the second number, or less if that
@@ -55,8 +57,11 @@ impl Seats {
     pub fn advance(&mut self, seconds: f32, limit: ReadLimit) -> Vec<f32> {
         self.seconds += seconds;
         let visit_items = if limit == ReadLimit::Auto { VISIT_ITEMS } else { 0.0 };
-        let window = WINDOW_ITEMS / self.mean_load().max(1.0);
-        let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1));
+        let visits: f32 = self.seats.iter().map(|seat| seat.visits).sum();
+        let window = WINDOW_VISITS * self.seconds * self.seats.len() as f32 / visits.max(1.0);
+        let most =
+            if limit == ReadLimit::Auto { AUTO_WINDOW_SECONDS_MAX } else { WINDOW_SECONDS.1 };
+        let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, most));
         for seat in &mut self.seats {
             seat.load = (seat.items + visit_items * seat.visits) / self.seconds.max(1.0);
             (seat.visits, seat.items) = (seat.visits * kept, seat.items * kept);
