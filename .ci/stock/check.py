@@ -197,9 +197,14 @@ class Applications(ClusterTest):
 
 class AgainstRedis(ClusterTest):
     password = None
+    part = 0
 
     def test_its_own_suite(self):
-        redis_suite.check(self.port, self.scratch)
+        redis_suite.check(self.port, self.scratch, self.part)
+
+
+for part in range(1, len(redis_suite.PARTS)):
+    globals()[f"AgainstRedis{part + 1}"] = type(f"AgainstRedis{part + 1}", (AgainstRedis,), {"part": part})
 
 
 class RandomCommands(unittest.TestCase):

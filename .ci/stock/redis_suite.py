@@ -4,6 +4,7 @@ Every test must pass, unless README.md lists it with a reason, or it fails only 
 command that Huddle doesn't offer. A listed test that passes is an error too, so the list stays true.
 """
 
+import fcntl
 import fnmatch
 import re
 import subprocess
@@ -12,8 +13,9 @@ import tarfile
 import unittest
 from pathlib import Path
 
-UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace",
-         "unit/type/set"]
+# Each part is a case of its own. Its tests write one key at a time, so most of their time is waiting.
+PARTS = [["unit/type/string", "unit/type/incr"], ["unit/type/hash", "unit/expire", "unit/keyspace"], ["unit/scan"],
+         ["unit/type/set"]]
 OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
 GUIDE = Path(__file__).with_name("README.md")
 CACHE = Path("target/stock/redis-source").resolve()
@@ -35,31 +37,34 @@ def fetch_source():
     return next(CACHE.glob("redis_*.orig.tar.*"))
 
 
-def listed_patterns():
-    """The names in the first column of the guide's table. They may have a `*`."""
-    section = GUIDE.read_text()
+def listed_patterns(units):
+    """The names in the first column of the guide's table, for these files. They may have a `*`."""
+    section = "\n".join(line for line in GUIDE.read_text().splitlines() if any(f"| {unit} |" in line for unit in units))
     return [name for cell in re.findall(r"(?m)^\| (`.*?) \|", section) for name in re.findall("`(.*?)`", cell)]
 
 
-def check(port, scratch):
+def check(port, scratch, part):
+    CACHE.mkdir(parents=True, exist_ok=True)
     try:
-        source = fetch_source()
+        with open(CACHE / "fetching.lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            source = fetch_source()
     except (OSError, subprocess.SubprocessError) as error:
         raise unittest.SkipTest(f"NOT RUN: can't get Debian's source package of Redis: {error}") from error
     with tarfile.open(source) as archive:
         archive.extractall(scratch, filter="data")
-    units = [word for unit in UNITS for word in ("--single", unit)]
+    units = [word for unit in PARTS[part] for word in ("--single", unit)] + ["--baseport", str(21111 + 100 * part)]
     command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *units]
     output = subprocess.run(command, cwd=next(scratch.glob("redis-*")), env={"PATH": "/usr/bin:/bin"}, timeout=1200,
                             capture_output=True, text=True, errors="replace", check=False).stdout
-    (CACHE / "output.txt").write_text(output)
+    (CACHE / f"output{part}.txt").write_text(output)
     results = output.split("The End")[0]
-    assert len(re.findall(r"(?m)^\[\d+/\d+ done\]", results)) == len(UNITS), output[-3000:]
+    assert len(re.findall(r"(?m)^\[\d+/\d+ done\]", results)) == len(PARTS[part]), output[-3000:]
 
     passed = re.findall(r"(?m)^\[ok\]: (.*) \(\d+ ms\)$", results)
     # An error outside any test has no name, and cuts its file short.
     failed = [(name.split(" in tests/")[0], text) for name, text in re.findall(r"(?ms)^\[err\]: (.*?)$(.*?)(?=^\[|\Z)", results)]
-    patterns = listed_patterns()
+    patterns = listed_patterns(PARTS[part])
     lacking = [name for name, text in failed if "ERR unknown command" in text and "(procedure \"test\"" not in name]
     others = [name for name, _ in failed if name not in lacking]
     unexplained = [name for name in others if not any(fnmatch.fnmatchcase(name, each) for each in patterns)]
