@@ -30,7 +30,7 @@ With 9 servers and 500 queries a second, we killed a follower, killed a leader a
 
 `builtin:bazaar,scale=0.3,hours=3,seed=77` on 48 servers ran three times in turn with 0.5, but the host kept the cores waiting for up to as long as they ran, and the rival's own rate varied nearly threefold.
 `093fa86e` got 0.39, 0.51 and 0.97 of that rate. 0.5 got 0.11 and 0.16, and its other run was cut off. At a fixed 4,000 a second, two runs of each fell far behind and had errors, ours 13,236 and 10,891.
-The script adds refusals and wrong answers together, and we didn't split them. These runs need repeating.
+In later runs, [no such error was a wrong answer](the-tail-of-bazaar.md#errors-under-overload-are-refusals). These runs need repeating.
 
 ## The trial
 

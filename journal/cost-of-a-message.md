@@ -51,6 +51,21 @@ So their sum is within the noise. Some of the waiting for memory has only moved 
 **A thread keeps four spare buffers for reading, where it kept one** (`net/src/spare_buffers.rs`). A busy gateway had always lent that one out, so the kernel copied most replies into cold or unmapped memory.
 Beside an unchanged gateway, one with it spent 3, 4, 7, 9, 14 and 15% less. Eight spares gained about 2% more, which we didn't buy with 2 MB a thread.
 
+## 400 gateways
+
+These are two alternating runs at `80efdd94`, with bundles and the default options. No query failed.
+
+    scripts/many_gateways.py --trace builtin:tallow,scale=0.1,hours=3 --rate 600 --threads 1 --clients 400 --warmup 16
+
+| gateways | servers' CPU, µs a query | fan-out | messages without keys | p99, ms |
+|---|---|---|---|---|
+| 12 | 2,597; 2,473 | 1.38; 1.43 | 20 | 4.1; 7.4 |
+| 400 | 2,926; 2,608 | 1.32; 1.32 | 19 | 24; 13 |
+
+That is 1.13 and 1.05 times, against an aim of 1.3, and bundles have made the fan-out alike. **But the rate flatters it:** even the 12 were too quiet to share their pings and checks.
+At 8,000 a second on 32 contended cores, 12 gateways needed 10 and 14 such messages, and 1,221 and 1,496 µs; a third run fell behind. There, [400 answered nothing](bugs/75-starved-gateways.md#in-06), so we have no ratio.
+A quiet router's messages without keys are the next thing to cut.
+
 ## What gained nothing
 
 | tried | result |
