@@ -15,7 +15,6 @@ sys.path.append(str(Path(__file__).resolve().parent.parent))
 import recovering
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
-TRUST_CLOCKS = "--gateway-arg=--trust-clocks"  # only the reads of such gateways rest on leases
 
 
 @contextlib.contextmanager

@@ -304,16 +304,9 @@ impl World {
 
     /// From now until `until`, the key may once have become absent, or got any value again that it has
     /// had since `back_to`.
-    pub fn allow_rollback(
-        &mut self,
-        key: usize,
-        may_vanish: bool,
-        back_to: Option<Micros>,
-        until: Micros,
-    ) {
+    pub fn allow_rollback(&mut self, key: usize, may_vanish: bool, back_to: Option<Micros>) {
         let (instant, _) = (self.clients.tick(), self.clients.tick());
-        let until = (until > self.now).then_some(until);
-        self.clients.risks[key].push(Risk { instant, until, may_vanish, back_to });
+        self.clients.risks[key].push(Risk { instant, may_vanish, back_to });
     }
 
     /// A commit that has one of these keys may lose its share of any key that has had no commit since.

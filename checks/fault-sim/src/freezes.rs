@@ -14,7 +14,6 @@ pub(crate) fn plan(scenario: &mut Scenario) {
     for (router, copies) in scenario.routers.iter_mut().zip([100, 0]) {
         (router.reads, router.copies) = (Reads::AnyReplica, copies);
     }
-    scenario.routers.iter_mut().for_each(|router| router.trusts_clocks = false);
 }
 
 impl World {

@@ -124,7 +124,7 @@ pub struct Options {
     pub siblings: bool,
     /// Whether an operator keeps ordering bundles.
     pub bundles: bool,
-    /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
+    /// Whether machines are paused with their clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.
     pub ambushes: bool,

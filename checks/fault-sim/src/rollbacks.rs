@@ -12,8 +12,6 @@ use crate::world::Micros;
 pub(crate) struct Risk {
     /// That of the commit. No call starts or ends at it, or at the next.
     pub instant: u64,
-    /// Until when it may have taken effect, if that is later.
-    pub until: Option<Micros>,
     pub may_vanish: bool,
     pub back_to: Option<Micros>,
 }
@@ -44,7 +42,7 @@ pub(crate) fn of(
     let before = |time: Micros| instants.range(..time).next_back().map_or(0, |(_, &it)| it);
     let mut rollbacks = Vec::new();
     for risk in risks {
-        let (start, end) = (risk.instant, risk.until.map_or(0, before).max(risk.instant + 1));
+        let (start, end) = (risk.instant, risk.instant + 1);
         let mut values = Vec::new();
         if let Some(since) = risk.back_to.map(before) {
             values = values_during(history, &rollbacks, since..end);

@@ -161,10 +161,6 @@ impl World {
         let Options { workload, trace, .. } = options;
         let mut random = SmallRng::seed_from_u64(seed);
         let mut scenario = Scenario::choose(&mut random);
-        // Of three seeds, one has routers that all trust clocks, and one has both kinds.
-        for (at, router) in (0..).zip(&mut scenario.routers) {
-            router.trusts_clocks = [true, false, at > 0][seed as usize % 3];
-        }
         if options.freezes {
             crate::freezes::plan(&mut scenario);
         }

@@ -318,6 +318,8 @@ fn every_planted_bug_is_caught() {
         let freezes = matches!(
             bug,
             Bug::ReadWithoutCheck
+                | Bug::WitnessWithoutBond
+                | Bug::WitnessForDeposedLeader
                 | Bug::ConfirmDeposedLead
                 | Bug::VouchWithoutPending
                 | Bug::ForgetOwnAcknowledgement
@@ -327,8 +329,9 @@ fn every_planted_bug_is_caught() {
         );
         let broken: &[Promise] = match bug {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
-            Bug::ReadOnExpiredLease
-            | Bug::ReadWithoutCheck
+            Bug::ReadWithoutCheck
+            | Bug::WitnessWithoutBond
+            | Bug::WitnessForDeposedLeader
             | Bug::ConfirmDeposedLead
             | Bug::VouchWithoutPending
             | Bug::ForgetOwnAcknowledgement
@@ -337,10 +340,8 @@ fn every_planted_bug_is_caught() {
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
             | Bug::VouchForShorterLog
-            | Bug::HoldWithoutPending
             | Bug::ReadPastPendingWrite
             | Bug::PublishAfterSending
-            | Bug::IgnoreLeaseHolders
             | Bug::BundleKeepsRevoked
             | Bug::ForgetRefill
             | Bug::SkipRevocation => &[Promise::Latest],
@@ -388,10 +389,10 @@ fn every_planted_bug_is_caught() {
             | Bug::UseUnconfirmedBundle
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
-            // `siblings.rs` is for these.
-            Bug::WitnessWithoutBond
-            | Bug::WitnessForDeposedLeader
-            | Bug::ForgetWitnessReach
+            // No answer rests on a lease. `random::` in the replica's tests catches this.
+            Bug::ReadOnExpiredLease => continue,
+            // `siblings.rs` catches these.
+            Bug::ForgetWitnessReach
             | Bug::ForgetAnswerersReach
             | Bug::OverlookLastChanges
             | Bug::CountEarlierWitness => continue,
@@ -457,7 +458,9 @@ fn every_planted_bug_is_caught() {
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause
             ),
             death: bug == Bug::ForgetAnswers,
-            wide: WIDE_BUGS.contains(&bug) || RECOVERY_BUGS.contains(&bug),
+            wide: WIDE_BUGS.contains(&bug)
+                || matches!(bug, Bug::WitnessWithoutBond | Bug::WitnessForDeposedLeader)
+                || RECOVERY_BUGS.contains(&bug),
             recoveries: RECOVERY_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),

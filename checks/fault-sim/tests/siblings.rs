@@ -25,7 +25,7 @@ fn siblings_that_share_answers_give_no_old_value_while_machines_freeze() {
     }
 }
 
-/// Few runs have a deposed leader or a superseded process speak in time. `frozen_clocks::` in the node's tests does.
+/// Few runs have a deposed leader or a superseded process speak in time. `seeds.rs` judges every pair that could.
 #[test]
 #[cfg(debug_assertions)]
 fn an_answer_that_breaks_any_rule_of_witnesses_is_caught() {

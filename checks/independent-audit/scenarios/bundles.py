@@ -8,7 +8,7 @@ import cuts
 import faults
 import shim
 from beside import beside, write_all
-from expectations import TRUST_CLOCKS, admin
+from expectations import admin
 from load import SHARED, query
 from observer import CopyObserver
 from record import Client
@@ -72,7 +72,7 @@ def failing_holders(run):
 
 def write_past_holder(run, stops_clock):
     """Cuts a holder off, and only then writes its keys. Returns when the stale reads began."""
-    start(run, TRUST_CLOCKS)
+    start(run)
     shim.install(run)
     run.start_load("--clients", "0", "--think", "2")
     writer = Client(run.record, "latewriter")

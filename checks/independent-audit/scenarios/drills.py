@@ -15,7 +15,6 @@ import shim
 from beside import beside, gauges, write_all
 from check_structures import counters, scans
 from cluster import wait_for
-from expectations import TRUST_CLOCKS
 from load import insist
 from record import Client, keys_by_word, lines_of
 from structures import COUNTERS, STABLE, Session, prepare_scans, scanner
@@ -116,20 +115,26 @@ def write_and_read(drill, key, seconds):
         drill.read(key)
 
 
-def drill_follower_reads(run, *arguments):
+def drill_follower_reads(run, only_leader=False):
     """A follower is asked for a key as soon as a write to it has been acknowledged, and before it can hear of that.
 
-    The leader waits for a follower that holds a lease. The news of the commit is then delayed, and the read is not.
+    The news of the commit is delayed, and the read is not.
     """
-    drill = Drill(run, "--copies", 0, *arguments)
+    drill = Drill(run, "--copies", 0)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
         follower, servers = run.cluster.cells()[0][1], run.cluster.servers
+        servers = run.cluster.cells()[0][:1] if only_leader else servers
         links = cuts.cut([follower], servers), cuts.cut(servers, [follower])
         with reading_only_from(drill, follower, other), cuts.delaying(*links, seconds=NEWS_DELAY_SECONDS):
             write_and_read(drill, key, seconds=2)
         drill.mended()
+
+
+def drill_late_leader(run):
+    """The same, but only the leader's news is delayed. So the follower's check passes before it can apply the write."""
+    drill_follower_reads(run, only_leader=True)
 
 
 def drill_follower_races(run):
@@ -143,9 +148,9 @@ def drill_follower_races(run):
         drill.mended()
 
 
-def drill_stranded(run, *arguments):
+def drill_stranded(run):
     """A follower, or a leader, is cut off from its cell. Its key is written, and it is asked for that key at once."""
-    drill = Drill(run, "--copies", 0, *arguments)
+    drill = Drill(run, "--copies", 0)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for seat in [1] * ROUNDS + [0]:
@@ -157,9 +162,9 @@ def drill_stranded(run, *arguments):
         drill.mended()
 
 
-def drill_stale_copy(run, *arguments, cut=cuts.cut):
+def drill_stale_copy(run, cut=cuts.cut):
     """A gateway that has a copy is cut off. The key is written, and that gateway is asked for it at once."""
-    drill = Drill(run, *arguments)
+    drill = Drill(run)
     drill.start_load()
     shared, sets = "drill:shared", [[f"drill:{first}:{n}" for n in range(8)] for first in range(12)]
     for number, keys in enumerate(sets):
@@ -186,21 +191,6 @@ def drill_stale_copy(run, *arguments, cut=cuts.cut):
 def drill_unrevoked_copy(run):
     """The same, but only revocations are cut off. The gateway's pings are still answered."""
     drill_stale_copy(run, cut=cuts.feeds)
-
-
-def drill_leased_follower(run):
-    """`drill_follower_reads`, through gateways that trust clocks. Only their reads rest on leases."""
-    drill_follower_reads(run, TRUST_CLOCKS)
-
-
-def drill_leased_stranded(run):
-    """`drill_stranded`, through such gateways."""
-    drill_stranded(run, TRUST_CLOCKS)
-
-
-def drill_leased_copy(run):
-    """`drill_stale_copy`, through such gateways."""
-    drill_stale_copy(run, TRUST_CLOCKS)
 
 
 def drill_moves(run):
@@ -351,5 +341,5 @@ def drill_lost_replies(run):
 ALL = [
     drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_stale_copy, drill_moves,
     drill_lost_replies, drill_old_disk, drill_unsynced, drill_one_down, drill_two_down, drill_two_silent,
-    drill_capacity, drill_scans, drill_leased_follower, drill_leased_stranded, drill_leased_copy, drill_unrevoked_copy,
+    drill_capacity, drill_scans, drill_late_leader, drill_unrevoked_copy,
 ]  # fmt: skip

@@ -11,7 +11,7 @@ import cuts
 import faults
 import shim
 from beside import beside, write_all
-from expectations import TRUST_CLOCKS, admin, copies_in_use
+from expectations import admin, copies_in_use
 from load import SHARED, query
 from record import Client, lines_of
 from scenarios.threads import freeze
@@ -21,7 +21,7 @@ QUIET = [f"quiet:{n}" for n in range(12)]
 
 def outlive_leases(run, stops_clocks):
     """Returns, for each fault, the times between which it was in force."""
-    run.start("--servers", 12, TRUST_CLOCKS)
+    run.start("--servers", 12)
     shim.install(run)
     run.start_load("--clients", "0", "--think", "2")
     writer, spans, is_apart = Client(run.record, "latewriter"), {}, threading.Event()
@@ -87,14 +87,12 @@ def leases(run):
     outlive_leases(run, stops_clocks=False)
 
 
-def sabotaged_leases(run):
-    """The same, but its clock stands still, so that its lease never ends. It passes if the checks object."""
-    run.must_fail = ["each key is linearizable"]
+def frozen_leases(run):
+    """The same, but its clock stands still, so that its lease never ends."""
     spans = outlive_leases(run, stops_clocks=True)
     run.stop_load()
     stale = list(stale_reads(run.record))
     for name, own in spans.items():
-        run.must_fail.append(f"no old value: {name}")
         run.verdicts[f"no old value: {name}"] = [start for start in stale if any(a < start < b for a, b in own)]
 
 
@@ -111,4 +109,4 @@ def stale_reads(record):
                     yield line["start"]
 
 
-ALL = [leases, sabotaged_leases]
+ALL = [leases, frozen_leases]

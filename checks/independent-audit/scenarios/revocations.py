@@ -9,7 +9,7 @@ import cuts
 import faults
 import shim
 from beside import beside
-from expectations import TRUST_CLOCKS, counting
+from expectations import counting
 from load import ITEMS, SHARED, query
 from scenarios.loud import COPIES, FAULTS, BUNDLES, on_a_holder
 from structures import CELLS, Session, is_error
@@ -124,11 +124,10 @@ def changed_bundles(run):
     change_shared_keys(run, [BUNDLES], [faults.kill_leader, faults.stutter, on_a_holder, on_a_holder])
 
 
-def sabotaged_copies(run):
-    """A gateway is cut off while its clock stands still, so that it keeps its copies. It passes if the checks object."""
-    run.start("--servers", 12, "--gateway-arg=--deadline-ms=700", TRUST_CLOCKS)
+def frozen_copies(run):
+    """A gateway is cut off while its clock stands still, so that it keeps its copies."""
+    run.start("--servers", 12, "--gateway-arg=--deadline-ms=700")
     shim.install(run)
-    run.must_fail = ["a copy is never stale"]
 
     def cut_off_timelessly(cluster, _rng):
         shim.stop_clock(cluster.gateways[0], True)
@@ -139,4 +138,4 @@ def sabotaged_copies(run):
     change_shared_keys(run, COPIES, [cut_off_timelessly], writers=run.cluster.gateways[1:])
 
 
-ALL = [changed_copies, changed_bundles, sabotaged_copies]
+ALL = [changed_copies, changed_bundles, frozen_copies]

@@ -8,7 +8,7 @@ from pathlib import Path
 import cuts
 import faults
 from beside import beside, write_all
-from expectations import READ_LIMIT, TRUST_CLOCKS, check_pipelines, copies_in_use
+from expectations import READ_LIMIT, check_pipelines, copies_in_use
 from load import ITEMS, query
 from record import Client
 
@@ -45,9 +45,9 @@ def racing_reader(client, gateway, rng):
         client.call(gateway(), "HUDDLE.MOVE", rng.randrange(2), *rng.sample(RACED, 4))
 
 
-def frozen_threads(run, *arguments):
+def frozen_threads(run):
     """With eight threads a server, single threads stop while the others go on, under writes to a few hot keys."""
-    run.start("--servers", 6, *arguments, threads=8)
+    run.start("--servers", 6, threads=8)
     run.start_load("--clients", "3", "--cells", "2", "--pipeliners", "1")
     write_all(run, Client(run.record, "starter"), RACED, 40)
 
@@ -80,11 +80,6 @@ def frozen_threads(run, *arguments):
     check_pipelines(run)
 
 
-def frozen_leased_threads(run):
-    """The same, through gateways that trust clocks. Reading threads must notice by themselves that a lease has ended."""
-    frozen_threads(run, TRUST_CLOCKS)
-
-
 def few_copies(run):
     """Every kind of fault, while the gateways have far less room for copies than there are shared items."""
     room, threads, shared = 8, 2, ITEMS[::20]
@@ -105,4 +100,4 @@ def few_copies(run):
     run.expect("the tables of copies were full, and no more", most == room, f"{most} at most")
 
 
-ALL = [frozen_threads, frozen_leased_threads, few_copies]
+ALL = [frozen_threads, few_copies]

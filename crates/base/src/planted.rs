@@ -13,13 +13,11 @@ pub enum Bug {
     AcknowledgeBeforeSync,
     /// A leader counts an entry as on a follower's disk when the follower says only that it holds it.
     CountHeldAsSynced,
-    /// A follower says that it holds an entry, and goes on serving the entry's keys until its sync.
-    HoldWithoutPending,
     /// A replica without a lease reads on a peer's answer, although that peer's log is longer.
     VouchForShorterLog,
     /// A replica serves reads after its lease has run out.
     ReadOnExpiredLease,
-    /// A replica answers on its lease, although the router doesn't trust clocks.
+    /// A replica answers on its lease, without the check that its router relies on.
     ReadWithoutCheck,
     /// A router takes any other server for a witness, though one of the two has fenced the other.
     WitnessWithoutBond,
@@ -99,8 +97,6 @@ pub enum Bug {
     ReadPastPendingWrite,
     /// A server shows its reading threads a state only after it has sent messages about it.
     PublishAfterSending,
-    /// A leader applies entries that a lease holder doesn't have.
-    IgnoreLeaseHolders,
     /// A leader applies a write without waiting for copies to be revoked.
     SkipRevocation,
     /// A leader sends a holder a new copy, and doesn't note that it has one.
@@ -221,7 +217,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 104] = [
+    pub const ALL: [Self; 102] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -235,7 +231,6 @@ impl Bug {
         Self::IgnoreHold,
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
-        Self::HoldWithoutPending,
         Self::VouchForShorterLog,
         Self::ReadOnExpiredLease,
         Self::ReadWithoutCheck,
@@ -278,7 +273,6 @@ impl Bug {
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,
         Self::PublishAfterSending,
-        Self::IgnoreLeaseHolders,
         Self::SkipRevocation,
         Self::ForgetRefill,
         Self::StageBeyondCapacity,

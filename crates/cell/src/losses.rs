@@ -3,7 +3,7 @@
 //! TCP hides such losses, so the leader keeps its lease, and no silence is long enough for a router to
 //! complain. Yet many requests wait for TCP's timeout. If the links to *both* followers lose packets, the
 //! fault is most likely the leader's. It then complains of itself, and `reachability` decides. If only one
-//! does, that follower gets no read lease, since every write waits for whoever has one.
+//! does, that follower gets no read lease, so that the leader doesn't count on its disk.
 //!
 //! No answer depends on this module: a wrong decision costs one change of leader, or a follower's readiness.
 

@@ -59,12 +59,6 @@ pub struct Args {
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
-    // Gains speed: on `tallow`, 18,200 queries a second where the default gave 3,600, and a p99 of
-    // 2.0 ms for 4.8. Off because a machine that wakes with its clock where it was then gives old
-    // values. Turn it on where no machine is ever frozen or moved. See journal/frozen-clocks.md.
-    /// Reads on leases alone: faster, but a machine that was paused with its clock may give old values
-    #[arg(long)]
-    pub trust_clocks: bool,
     // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
     // knows the zone. Set it where that traffic is slow or paid for. See
     // journal/choosing-a-replica.md.
@@ -87,6 +81,8 @@ pub struct Args {
     strict_multi: bool,
     #[arg(long, hide = true)]
     loose_tags: bool,
+    #[arg(long, hide = true)]
+    trust_clocks: bool,
     #[arg(long, hide = true)]
     mirrors: Option<String>,
 
@@ -178,6 +174,10 @@ impl Args {
             "remove --mirrors: servers now hold bundles of what is read together, and need no option"
         );
         anyhow::ensure!(
+            !self.trust_clocks,
+            "remove --trust-clocks: reads are nearly as fast without it, and rely on no clock"
+        );
+        anyhow::ensure!(
             !self.loose_tags,
             "remove --loose-tags: MSET and MULTI are atomic, whatever their keys' tags"
         );
@@ -192,7 +192,6 @@ impl Args {
                 ReadsOption::Leader => Reads::Leader,
                 ReadsOption::Any => Reads::AnyReplica,
             }),
-            trusts_clocks: self.trust_clocks,
             domain: self.domain.clone(),
             copies: self.copies,
             hint_bytes_max: self.hint_bytes,

@@ -1,8 +1,9 @@
 //! The latest time of day by which a replica is known to have had every confirmed write. After a
 //! disaster it tells the operator what a surviving disk may lack.
 //!
-//! Whoever has a lease holds all that was applied when it asked for that lease. So the replica notes
-//! the time of day, and believes that note once it has a lease that it asked for later. The time of day
+//! A leader with a lease has all that was applied when it asked for that. So has a follower that holds what its leader
+//! had applied at the grant. So the replica notes the time of day, and believes that note once it has such a lease
+//! that it asked for later. The time of day
 //! at which a lease is held wouldn't do: a machine that was frozen wakes with its lease, at a later time.
 
 use std::time::Duration;
@@ -19,22 +20,27 @@ pub(crate) struct Completeness {
     pub wall_clock: Option<WallClock>,
     /// A reading of both clocks that no lease has confirmed yet.
     noted: Option<(Time, UnixMillis)>,
+    lease_until: Time,
     latest: Option<UnixMillis>,
 }
 
 impl Completeness {
     pub fn new(saved: Option<UnixMillis>) -> Self {
-        Self { wall_clock: None, noted: None, latest: saved }
+        Self { wall_clock: None, noted: None, lease_until: Time::ZERO, latest: saved }
     }
 
     pub fn latest(&self) -> Option<UnixMillis> {
         self.latest
     }
 
-    /// Takes the end of the lease that the replica may read under, which is at most `lease` long.
-    pub fn advance(&mut self, now: Time, lease_until: Option<Time>, lease: Duration) {
+    pub fn note_lease(&mut self, until: Time) {
+        self.lease_until = until;
+    }
+
+    /// No lease is longer than `lease`.
+    pub fn advance(&mut self, now: Time, lease: Duration) {
         let is_confirmed =
-            |at: Time| lease_until > Some(at + lease) || planted::is_on(Bug::CompleteWithoutLease);
+            |at: Time| self.lease_until > at + lease || planted::is_on(Bug::CompleteWithoutLease);
         if let Some((_, time)) = self.noted.take_if(|(at, _)| is_confirmed(*at)) {
             self.latest = Some(time);
         }

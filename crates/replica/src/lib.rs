@@ -7,7 +7,7 @@
 //! fan-out. Raft (TiKV's `raft` library, wrapped in `consensus`) elects a leader and replicates a
 //! log. It leaves two things open, and this crate is mostly about those:
 //!
-//! 1. Raft has no safe way for a single replica to answer a read. We add **leases**.
+//! 1. Raft has no safe way for a single replica to answer a read. We have a second one **vouch** for it.
 //! 2. Raft assumes that a disk never forgets, but operators restore backups and replace disks. We
 //!    add a **rejoin** protocol with fencing tokens, which every start runs.
 //!
@@ -15,58 +15,36 @@
 //! over a seat exactly as a server with an empty disk rejoins, so Raft's configuration never changes.
 //! If the change is planned, it fetches nearly everything beforehand, as an [`Understudy`].
 //!
-//! # Why a leader's read is safe: leader leases
+//! # Why a read is safe: two servers' word
 //!
-//! Every 100 ms the leader sends a *ping*. A follower that answers it promises not to vote for
-//! 612 ms from when it *received* the ping. The leader takes a lease of 600 ms from when it *sent*
-//! the ping. The 12 ms cover clocks that differ in speed by 2%. The leader doesn't vote during its
-//! lease either, so two of the three refuse to, and no other leader can be elected before it ends.
+//! Raft commits an entry once two of three disks have it. The leader then applies it to its *table*, and the
+//! followers do so after it. So any two replicas include one that has every acknowledged write. A replica therefore
+//! answers only once it knows, from after the read began, where a peer's log ends, and its own is as up to date.
+//! It may ask that peer itself, in a *check* (`read_checks`). Or else both give the reader their
+//! [word](Replica::word), and the reader compares them. Neither way reads a clock.
 //!
-//! # Why a follower's read is safe: read leases
-//!
-//! Raft commits an entry once two of three disks have it, so the third replica may lack a write
-//! that has been acknowledged. A follower may therefore read only under a *read lease*, as in
-//! Paxos quorum leases. The leader grants it, and it ends no later than the leader's own lease.
-//! In return the leader delays *applying* an entry, and with that acknowledging it:
-//!
-//! ```text
-//! leader applies up to    min(commit index, last entry held by each follower with a read lease)
-//! follower applies up to  what the leader has applied
-//! ```
-//!
-//! So a follower with a lease *holds* every entry that anybody has applied. It may not have applied
-//! it yet, and it can't tell whether the leader has. For the keys of the entries that it has
-//! acknowledged and not applied, the reader therefore waits or asks the leader (`huddle-cell` does
-//! that, since this crate knows no keys). For all other keys its *table*, the state that it has
-//! applied, is up to date. Entries that were applied before its lease began didn't wait for it, so
-//! a grant names the last of them (the *floor*), and the follower must apply that before it reads.
-//!
-//! Holding an entry takes no disk, since a crash ends a lease. A follower's acknowledgement says both
-//! that it holds an entry and that it has synced it. If that is late, the leader pings it, and the
-//! answer says at once what it holds. So a write waits for two disks, and never for the third.
+//! The replica may not have applied all that it holds. Readers of the keys of such entries wait, or ask the leader
+//! (`huddle-cell` does that, since this crate knows no keys).
 //!
 //! ## An example
 //!
-//! A leads, B and C follow, and `x = 1`. Times are in milliseconds.
+//! A leads, B and C follow, `x = 1`, and all logs end with entry 7.
 //!
-//! | time | event |
-//! |---|---|
-//! | 0 | A pings. B and C answer, and ask for read leases. A's lease now lasts until 600. |
-//! | 100 | A's next ping grants both a lease until 600. C counts it from when it asked, so for C it ends at about 491. Their answers extend A's own lease to 700. |
-//! | 150 | The network cuts C off. C still answers `x = 1`. |
-//! | 200 | A grants leases until 700. It can't know that C never gets this one. |
-//! | 210 | A client writes `x = 2`. It becomes entry 8, and A's and B's disks sync it: it is committed. |
-//! | 213 | A doesn't apply entry 8, because C has a lease and lacks it. The client waits. A and C answer `x = 1`, which is right, as the write isn't acknowledged. B holds entry 8, so it sends readers of `x` to A. |
-//! | 491 | C's lease ends, and it refuses reads. |
-//! | 700 | A is sure of that. It applies entry 8, acknowledges the write, and tells B to apply it. |
-//! | 900 | C is back. Its new lease has the floor 8, so it reads only after it has applied entry 8. |
+//! 1. The network cuts C off from A.
+//! 2. A client writes `x = 2`. It becomes entry 8, which A and B sync. A applies it, and acknowledges the write.
+//! 3. C is asked for `x`. B says that its log ends with entry 8, so C's `x = 1` doesn't count.
+//! 4. B is asked. C's log ends earlier, so B has all that matters. It answers `x = 2` once it has applied entry 8.
 //!
-//! Without the cut, C would have reported entry 8 a few milliseconds after 210, and nobody would
-//! have waited. The price of follower reads is thus one wait of half a second when a follower dies.
+//! # Who is in step: leases
 //!
-//! A lease is void if a clock stands still while its machine is paused. With or without one, a replica can answer for
-//! keys that aren't pending at the price of a round trip: it asks a peer where its log ends (`read_checks`).
-//! Cells do that for every read, unless its router trusts clocks.
+//! Every 100 ms the leader sends a *ping*. A follower that answers it promises not to vote for
+//! 612 ms from when it *received* the ping. The leader takes a lease of 600 ms from when it *sent*
+//! the ping. The 12 ms cover clocks that differ in speed by 2%. So no other leader is elected during that lease,
+//! unless a clock stands still.
+//!
+//! The leader grants a *read lease* to each follower that keeps up, which ends no later than its own. No answer
+//! rests on a lease. It says which replicas are ready, and paces floods: a leader stops applying while a follower with a
+//! lease lacks a megabyte of its log.
 //!
 //! # Why an old disk is safe: rejoining
 //!
@@ -99,8 +77,8 @@
 //! These hold while at most one disk at a time is old or empty, and clocks keep their stated rate:
 //!
 //! - An entry is applied anywhere only once two disks have synced it, and it is never lost.
-//! - Whoever [may read](Replica::may_read) holds every entry that has been applied anywhere, in its
-//!   table or among its [unapplied](Replica::unapplied) entries. A leader has them all in its table.
+//! - Whoever has [passed a check](Replica::has_passed) holds every entry that had been applied anywhere before it,
+//!   in its table or among its [unapplied](Replica::unapplied) entries.
 //!
 //! It leaves out the meaning of commands, and peers that lie: their messages can't make a replica
 //! panic, but can mislead it.

@@ -182,14 +182,16 @@ impl ReadChecks {
         }
     }
 
-    /// Passes the answered check if this replica's log now reaches far enough, and returns its horizon.
-    pub fn pass(&mut self, now: Time, own_last: Position, acknowledged: u64) -> Option<u64> {
+    /// Passes the answered check if this replica's log now reaches far enough, and says whether it did.
+    pub fn pass(&mut self, now: Time, own_last: Position, acknowledged: u64) -> bool {
         let skips_comparison = planted::is_on(Bug::VouchForShorterLog);
-        let answer = self.answer.take_if(|it| it.last <= own_last || skips_comparison)?;
+        let Some(answer) = self.answer.take_if(|it| it.last <= own_last || skips_comparison) else {
+            return false;
+        };
         let own = if planted::is_on(Bug::ForgetOwnAcknowledgement) { 0 } else { acknowledged };
         let peers = if planted::is_on(Bug::VouchWithoutPending) { 0 } else { answer.last.index };
         self.note_passed(now, answer, peers.max(own).min(own_last.index));
-        Some(self.horizon)
+        true
     }
 
     fn note_passed(&mut self, now: Time, answer: Answer, horizon: u64) {

@@ -18,7 +18,7 @@ enum Step {
     HandedOver {
         until: Time,
     },
-    /// It stays until its read lease has ended, so that writes don't wait for that.
+    /// It stays until its read lease has ended, so that its leader no longer counts on its disk.
     Following {
         until: Time,
     },

@@ -1,13 +1,8 @@
 //! How long a leader's followers take to sync its entries, and whether one of them is late.
 //!
-//! A follower acknowledges an entry after its sync. That also tells the leader that it holds the
-//! entry, which a write needs from *both* followers. So that a slow disk doesn't delay the write,
-//! the leader asks a late follower what it holds in memory. Asking always would cost a message from
-//! each follower for each entry.
-//!
-//! The leader's own disk is needed only then too, so that is also when it syncs at once.
-//!
-//! Nothing here bears on safety: it only decides when to send and when to sync.
+//! While both are prompt, their two disks commit each entry. The leader's own is needed only when one is late, so
+//! only then does it sync at once. It also asks a late follower what it holds in memory, which makes room for more
+//! entries on their way to that one. Nothing here bears on safety.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -9,12 +9,6 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
-    // Gains speed: on `tallow`, 18,200 queries a second where the default gave 3,600, and a p99 of
-    // 2.0 ms for 4.8. Off because a machine that wakes with its clock where it was then gives old
-    // values. Turn it on where no machine is ever frozen or moved. See journal/frozen-clocks.md.
-    /// Whether servers may answer on a lease alone. That saves a round trip. But a
-    /// machine whose clock stood still while it was paused may then answer with old values.
-    pub trusts_clocks: bool,
     // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
     // knows the zone. Set it where that traffic is slow or paid for. See
     // journal/choosing-a-replica.md.
@@ -42,7 +36,6 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
-            trusts_clocks: false,
             domain: None,
             copies: 10_000,
             hint_bytes_max: 64 << 20,

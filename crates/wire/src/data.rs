@@ -101,8 +101,6 @@ pub enum ReadMode {
     Checked,
     /// Nothing: it looks up no key, and replies at once.
     SignOfLife,
-    /// Its lease, for a router that trusts every clock.
-    Lease,
     /// That the router will hear a [witness](crate::word). A server that can't answer at once makes a check.
     Witnessed,
 }

@@ -27,7 +27,7 @@ fn metric(server: &ServerEntry, name: &str) -> u64 {
 
 #[tokio::test]
 async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
-    flood_without_reading(ReadMode::Lease).await;
+    flood_without_reading(ReadMode::Witnessed).await;
 }
 
 #[tokio::test]

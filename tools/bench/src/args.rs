@@ -45,11 +45,8 @@ pub struct Args {
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
-    // Gains speed: through a gateway, 18,200 queries a second on `tallow` for 3,600. Off because it
-    // isn't the routers' default, and is wrong beside a frozen clock. Turn it on to compare with
-    // 0.4. See journal/frozen-clocks.md.
-    /// Lets those routers read on leases alone, as a gateway's option of this name does.
-    #[arg(long, requires = "direct")]
+    /// Only so that it can be refused with the reason.
+    #[arg(long, hide = true)]
     pub trust_clocks: bool,
     /// Memory for each of those routers' hints [default: the library's choice].
     #[arg(long, value_name = "BYTES", requires = "direct")]

@@ -50,6 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Does what the options say. There is no outcome if they say only to load.
 pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
+    ensure!(!args.trust_clocks, "remove --trust-clocks: no read relies on a clock");
     let script = Arc::new(open_script(args)?);
     let target = choose_target(args, script.trace())?;
     let gateway = target.gateway().cloned();
@@ -159,7 +160,6 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
         huddle_net::Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
-    options.router.trusts_clocks = args.trust_clocks;
     options.router.reads = match args.reads {
         None => options.router.reads,
         Some(ReadsFrom::Leader) => Reads::Leader,

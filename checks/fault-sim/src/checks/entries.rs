@@ -1,5 +1,5 @@
 //! Promises 1, 2 and 6, entry by entry: a command that a leader has applied is never replaced, and
-//! whoever may read holds it.
+//! a leader with a lease holds it, as does any replica that a witness would bear out.
 //!
 //! So a loss shows at once, even if no client happens to ask for the key. A leader's empty first
 //! entry may be replaced: see `journal/seats.md`.
@@ -11,6 +11,7 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
 use huddle_wire::Group;
+use huddle_wire::word::Word;
 
 use super::{Checked, Promise, ensure};
 
@@ -20,6 +21,8 @@ pub(crate) struct Entries {
     applied: BTreeMap<Group, BTreeMap<u64, LogEntry>>,
     /// Each leader's term, and what it had yet to apply when it last worked.
     pending: BTreeMap<(usize, Group), (u64, Vec<LogEntry>)>,
+    /// Each server's word when it last worked. It may give that at any later time, if it is paused.
+    words: BTreeMap<Group, BTreeMap<usize, Word>>,
 }
 
 impl Entries {
@@ -40,11 +43,14 @@ impl Entries {
     /// The group goes on from an earlier state.
     pub fn forget(&mut self, group: Group) {
         self.applied.remove(&group);
+        self.words.remove(&group);
         self.pending.retain(|key, _| key.1 != group);
     }
 
     /// Checks a server that has just worked, and its leases if its clock is given.
     pub(super) fn check(&mut self, server: usize, node: &Node, now: Option<Time>) -> Checked {
+        // It may have given a seat up.
+        self.words.values_mut().for_each(|words| _ = words.remove(&server));
         for (group, replica) in replicas(node) {
             let before = self.pending.remove(&(server, group));
             if replica.leader() == Some(node.as_sender().server) {
@@ -57,11 +63,16 @@ impl Entries {
                 self.pending.insert((server, group), (replica.term(), unapplied));
             }
             let (held, needed) = (replica.last_index(), self.last_index(group));
-            ensure(
-                held >= needed || now.is_none_or(|now| !replica.may_read(now)),
-                Promise::Latest,
-                || format!("server {server} may read {group:?} with {held} entries, of {needed}"),
-            )?;
+            let (word, words) = (replica.word(), self.words.entry(group).or_default());
+            let answer = Word { covers: replica.last(), ..word };
+            words.insert(server, word);
+            let may_read = || {
+                word.leads && now.is_some_and(|now| replica.may_read(now))
+                    || words.values().any(|it| it.bears_out(&answer, [].into_iter()))
+            };
+            ensure(held >= needed || !may_read(), Promise::Latest, || {
+                format!("server {server} may read {group:?} with {held} entries, of {needed}")
+            })?;
         }
         Ok(())
     }

@@ -10,9 +10,6 @@
 //! - A key that a salvaged cell has had since the printed time may have any value that it has had
 //!   since, or that a commit tried to give it since, unless a whole cell owns it. It may be absent if it moved in since.
 //! - A commit that had such a key may lose its share of another.
-//!
-//! A router that trusts clocks may read at a cell that was given up for [`GUARD_SPAN`] more. Beside
-//! one, the key may go back at any instant of that span, but still only once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +19,6 @@ use huddle_cell::Inspection;
 use huddle_recover::{Plan, Verdict};
 use huddle_wire::control::survey::{Charter, PlanHash};
 use huddle_wire::generation::Generation;
-use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellId, Group, Map};
 
 use super::{Checked, Promise, Violation, ensure};
@@ -205,9 +201,7 @@ impl World {
         }
         let is_at_risk = may_vanish || back_to.is_some();
         if is_at_risk {
-            let trusts_clocks = self.scenario.routers.iter().any(|it| it.trusts_clocks);
-            let grace = if trusts_clocks { GUARD_SPAN.as_micros() as Micros } else { 0 };
-            self.allow_rollback(key, may_vanish, back_to, self.now + grace);
+            self.allow_rollback(key, may_vanish, back_to);
         }
         is_at_risk
     }

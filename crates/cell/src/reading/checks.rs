@@ -1,7 +1,7 @@
 //! Questions that wait until a peer has vouched for this replica (`huddle-replica`'s read checks).
 //!
 //! A machine may be paused with its clock, and then wakes with a lease that only seems to hold. So
-//! nothing is answered on a lease, but the reads of a router that trusts clocks. All that waits
+//! nothing is answered on a lease alone. All that waits
 //! here shares one check. Timers only decide when to give up.
 //!
 //! A read needs a check that has passed. The rest is answered from a leader's table alone, and needs

@@ -1,8 +1,8 @@
 //! Serving one cell's share of a query.
 //!
-//! A read first waits until a peer has vouched for this replica (`checks`), unless its router trusts
-//! clocks and a lease holds. A leader applies an entry before any other replica may, so its state is then the latest. A
-//! follower then has every entry that the leader has applied, but may not have applied it
+//! A read is answered at once if its router hears a [witness](huddle_wire::word), and no unapplied entry touches its
+//! keys. Any other waits until a peer has vouched for this replica (`checks`). A leader applies an entry before any
+//! other replica may, so its state is then the latest. A follower then has every such entry, but may not have applied it
 //! yet: a read of such an item waits a moment (`waiting_reads`), and is then sent to the leader. A
 //! server never forwards a read. One also waits while its expired items are deleted (`expiry`).
 //!
@@ -212,8 +212,7 @@ impl Reading<'_> {
             read.mode = ReadMode::Checked;
         }
         match (admission, read.mode) {
-            (Ok(()), ReadMode::Checked)
-            | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
+            (Ok(()) | Err(Refusal::NotReady), ReadMode::Checked) => {
                 self.answer_after_check(now, Question::Read(requester, read))
             }
             (Err(refusal), _) => self.context.refuse(requester, refusal),
@@ -221,12 +220,7 @@ impl Reading<'_> {
                 self.context.reply(requester, ReplyBody::sign_of_life())
             }
             (Ok(()), _) if read.keys.is_empty() => self.answer_ping(now, requester, &read),
-            (Ok(()), mode) if authority.leads || mode == ReadMode::Witnessed => {
-                self.serve(now, requester, &read, PendingKeys::Answer)
-            }
-            (Ok(()), _) => {
-                self.read_after_pending(now, requester, read, self.context.replica.vouched_index())
-            }
+            (Ok(()), _) => self.serve(now, requester, &read, PendingKeys::Answer),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A read that is refused or sent to the leader costs a second visit, at the busiest of the three.
 //! So if unapplied entries touch its keys, a read waits here for the last of them to be applied.
 //!
-//! After a check (`checks`), or under a lease, the replica holds every entry that had been applied anywhere
+//! After a check (`checks`), the replica holds every entry that had been applied anywhere
 //! when the read arrived. After this wait, its table has all of those that touch the keys, and it
 //! never has anything that the leader hadn't applied. So the answer was the latest at some instant
 //! while the read waited. It needs no lease by then, and entries that came later don't delay it.

@@ -41,7 +41,7 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     {
         shop.step();
     }
-    let (keys, mode) = (["hot", "large"].iter().collect(), ReadMode::Lease);
+    let (keys, mode) = (["hot", "large"].iter().collect(), ReadMode::Witnessed);
     let read = Read { keys, mode, wants_values: true, ..Read::sign_of_life() };
     request(&mut shop, follower, || RequestBody::Read(read.clone()));
 

@@ -60,7 +60,7 @@ fn ask_with_proof(
 }
 
 fn ask_and_wait(shop: &mut Shop, server: u32, item: u32) -> Reply {
-    ask_in_mode_and_wait(shop, server, item, ReadMode::Lease)
+    ask_in_mode_and_wait(shop, server, item, ReadMode::Witnessed)
 }
 
 fn ask_in_mode_and_wait(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Reply {
@@ -75,6 +75,20 @@ fn ask_in_mode_and_wait(shop: &mut Shop, server: u32, item: u32, mode: ReadMode)
         shop.wait_until("it answers", |cluster| find(cluster).is_some());
         find(shop).unwrap()
     })
+}
+
+/// Asks so many times, and gives the replies that wait for no more than a check.
+fn prompt_replies(shop: &mut Shop, server: u32, item: u32, times: usize) -> Vec<Reply> {
+    let mut replies =
+        Vec::from_iter((0..times).filter_map(|_| ask(shop, server, item, ReadMode::Witnessed)));
+    for _ in 0..6 {
+        shop.step();
+        replies.extend(shop.network.iter().filter_map(|packet| match packet {
+            Packet::Reply(to, reply) if *to == Cluster::operator(server) => Some(reply.clone()),
+            _ => None,
+        }));
+    }
+    replies
 }
 
 fn value(reply: Option<Reply>) -> Bytes {
@@ -124,7 +138,7 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
     let place = take_revocation(&mut shop);
     shop.run(MOMENT);
     assert!(!shop.finished.contains_key(&write));
-    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "write 1");
+    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Witnessed)), "write 1");
 
     // Confirming an earlier revocation isn't enough.
     let earlier = Place { position: place.position - 1, ..place };
@@ -135,7 +149,7 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
     say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place));
     shop.run(MOMENT);
     assert!(shop.finished.contains_key(&write));
-    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "new");
+    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Witnessed)), "new");
 }
 
 #[test]
@@ -232,7 +246,7 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     say(&mut shop, leader, session(READER, 1), fill(item..item + 1));
     shop.run(MOMENT);
     let proof = Some(MoveId { target: CELL, number: 1 });
-    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Lease, proof);
+    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Witnessed, proof);
     assert_eq!(value(reply), "write 1");
     assert!(
         shop.notices.iter().any(|it| matches!(it, Notice::Copies(_))),
@@ -270,8 +284,7 @@ fn with_unapplied_write() -> (Shop, u32, u32) {
 fn a_follower_sends_only_so_many_readers_to_the_leader_and_lets_the_others_wait() {
     let (mut shop, follower, item) = with_unapplied_write();
     ask_and_wait(&mut shop, follower, item);
-    let sent_at_once = (0..200).filter_map(|_| ask(&mut shop, follower, item, ReadMode::Lease));
-    assert!((40..60).contains(&sent_at_once.count()));
+    assert!((40..60).contains(&prompt_replies(&mut shop, follower, item, 200).len()));
 }
 
 #[test]
@@ -281,8 +294,8 @@ fn readers_of_an_unapplied_write_leave_room_for_other_reads_once_the_leader_is_d
     shop.kill(leader);
     let end = shop.now + Duration::from_millis(600);
     while shop.now < end {
-        (0..20).for_each(|_| drop(ask(&mut shop, follower, item, ReadMode::Lease)));
-        let other = ask(&mut shop, follower, item + 1, ReadMode::Lease).map(|reply| reply.body);
+        (0..20).for_each(|_| drop(ask(&mut shop, follower, item, ReadMode::Witnessed)));
+        let other = ask(&mut shop, follower, item + 1, ReadMode::Witnessed).map(|reply| reply.body);
         assert!(matches!(other, None | Some(ReplyBody::Read { .. })), "{other:?}");
         shop.step();
     }
@@ -295,7 +308,7 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
     assert!(
         matches!(reply.body, ReplyBody::Read { answers, .. } if answers == [Answer::AskLeader])
     );
-    let reply = ask(&mut shop, follower, item, ReadMode::Lease).expect("only the first waits");
+    let reply = prompt_replies(&mut shop, follower, item, 1).pop().expect("only the first waits");
     assert!(
         matches!(reply.body, ReplyBody::Read { answers, .. } if answers == [Answer::AskLeader])
     );
@@ -351,7 +364,7 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         repeat: None,
         borrow: None,
         fences_after: 0,
-        mode: ReadMode::Lease,
+        mode: ReadMode::Witnessed,
         wants_values: true,
         keys: vec![key(item)].into(),
         reply_bytes_max: u32::MAX,

@@ -60,16 +60,16 @@ impl FollowerLeases {
         wants_lease.then(|| now + Duration::from_micros(self.offset_micros))
     }
 
-    /// Says whether the grant answers a request of this incarnation.
-    pub fn take_grant(&mut self, now: Time, grant: Grant) -> bool {
+    /// Gives the grant's end, if it answers a request of this incarnation.
+    pub fn take_grant(&mut self, now: Time, grant: Grant) -> Option<Time> {
         let asked = grant.asked.micros.checked_sub(self.offset_micros);
-        let Some(micros) = asked.filter(|micros| *micros <= now.micros) else { return false };
+        let micros = asked.filter(|micros| *micros <= now.micros)?;
         let until = Time { micros } + grant.span;
         if self.read_lease.is_none_or(|lease| lease.until < until) {
             self.read_lease = Some(ReadLease { until, floor: grant.floor });
         }
         self.ungranted_since = None;
-        true
+        Some(until)
     }
 
     /// How long it has asked in vain, as it does if it lags, or if the leader can't hear it.

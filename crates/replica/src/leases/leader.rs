@@ -2,11 +2,10 @@
 //!
 //! - The leader's lease runs from when it *sent* a ping that a follower has answered.
 //! - Nothing that it grants outlasts its own lease.
-//! - An entry may be applied only when each follower with a live lease holds it.
+//! - Only a follower that keeps up is granted one.
 
 use std::time::Duration;
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe, shrunk};
 use huddle_wire::replica::Grant;
 
@@ -35,7 +34,7 @@ pub(crate) struct LeaderLeases {
     /// What was committed one ping ago. A follower that still lacks it is lagging.
     committed_at_ping: u64,
     followers: [Follower; 3],
-    /// Fenced incarnations, which may still read but will never acknowledge again. Each got its
+    /// Fenced incarnations, which still have leases but will never acknowledge again. Each got its
     /// lease from a different ping within one lease, so they are few.
     fenced: Vec<Follower>,
     /// When it decided to hand over.
@@ -135,12 +134,11 @@ impl LeaderLeases {
         !std::mem::replace(&mut follower.has_answered_lately, true)
     }
 
-    /// Whether to ask a late follower now if it holds `index`. It is asked once, and only if its
-    /// lease keeps that entry from being applied.
+    /// Whether to ask a late follower now if it holds `index`. It is asked once, and only if it has a lease.
     pub fn take_question(&mut self, now: Time, peer: Seat, index: u64) -> bool {
         let follower = &mut self.followers[peer];
-        let is_blocking = now < follower.lease_until && follower.held_index < index;
-        is_blocking && std::mem::replace(&mut follower.asked_index, index) < index
+        let may_lack = now < follower.lease_until && follower.held_index < index;
+        may_lack && std::mem::replace(&mut follower.asked_index, index) < index
     }
 
     pub fn held_index(&self, peer: Seat) -> u64 {
@@ -199,7 +197,7 @@ impl LeaderLeases {
         self.followers[peer].withheld_until = until;
     }
 
-    /// Answers a follower's request for a read lease, unless it lags and would hold up writes.
+    /// Answers a follower's request for a read lease, unless it lags.
     pub fn grant(&mut self, now: Time, peer: Seat, applied_index: u64) -> Option<Grant> {
         let asked = self.followers[peer].asked.take()?;
         let Follower { held_index, withheld_until, .. } = self.followers[peer];
@@ -217,10 +215,7 @@ impl LeaderLeases {
     }
 
     /// The last entry that every lease holder has.
-    pub fn apply_limit(&self, now: Time) -> u64 {
-        if planted::is_on(Bug::IgnoreLeaseHolders) {
-            return u64::MAX;
-        }
+    pub fn held_by_all(&self, now: Time) -> u64 {
         self.holders(now).map(|holder| holder.held_index).min().unwrap_or(u64::MAX)
     }
 

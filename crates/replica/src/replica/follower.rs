@@ -1,6 +1,5 @@
 //! What a follower does: answers pings, votes and campaigns. Raft's own messages also enter here.
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe, stretched};
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 
@@ -54,7 +53,7 @@ impl Replica {
         };
     }
 
-    /// Until then it asks for no read lease as a follower, so no write waits for it.
+    /// Until then it asks for no read lease as a follower.
     pub fn decline_read_leases(&mut self, until: Time) {
         self.follower_leases.decline_until(until);
     }
@@ -112,16 +111,17 @@ impl Replica {
         if !self.lacks(ping.applied) {
             self.leader_progress.matched_until = self.now + self.config.timing.lease;
         }
-        if ping.grant.is_some_and(|grant| self.follower_leases.take_grant(self.now, grant)) {
+        if let Some(until) = ping.grant.and_then(|it| self.follower_leases.take_grant(self.now, it))
+        {
             self.read_checks.forget_failures();
+            if !self.lacks(ping.applied) {
+                self.completeness.note_lease(until);
+            }
         }
         if ping.misses_third {
             self.consider_excluding_third(peer);
         }
         let asked = self.follower_leases.request(self.now, self.wants_read_lease());
-        if !planted::is_on(Bug::HoldWithoutPending) {
-            self.vouched_index = self.vouched_index.max(self.last_index());
-        }
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
         self.report_lag(peer, ping.applied.index);
         self.report_slow_checkpoint(peer);
@@ -198,7 +198,7 @@ impl Replica {
         !self.is_leader() && self.follower_leases.may_vote(self.now)
     }
 
-    /// With a slow disk it would keep both its readers and the leader's writers waiting.
+    /// With a slow disk it would keep its readers waiting.
     fn wants_read_lease(&self) -> bool {
         !self.resignation.has_begun() && !self.log_disk_is_slow() && !self.is_held_up()
     }

@@ -44,7 +44,7 @@ impl Replica {
         }
     }
 
-    /// If this replica leads, it grants `follower` no read lease until then, so no write waits for that one.
+    /// If this replica leads, it grants `follower` no read lease until then.
     pub fn withhold_read_leases(&mut self, follower: ServerId, until: Time) {
         if let Some((leases, seat)) =
             self.leader_leases.as_mut().zip(self.state.seats.seat_of(follower))
@@ -160,6 +160,12 @@ impl Replica {
             self.consensus.step_pong(peer, term, last);
         }
         self.take_raft_output();
+    }
+
+    /// A leader doesn't wait for its slower follower, unless a flood would leave that one far behind.
+    pub(super) fn apply_limit(&self, leases: &LeaderLeases) -> u64 {
+        let held = leases.held_by_all(self.now).min(self.last_index());
+        if self.log().bytes_after(held) > self.config.unheld_bytes_max() { held } else { u64::MAX }
     }
 
     /// Whether this leader writes new entries without syncing them. Its followers' two disks commit

@@ -96,9 +96,7 @@ pub struct Replica {
     consensus: Consensus,
     parcels: Parcels,
     writer: LogWriter,
-    /// The highest index that this process has synced, or named in a pong. It never falls.
-    vouched_index: u64,
-    /// The highest index that it has synced, or held when it rejoined.
+    /// The highest index that this process has synced, or held when it rejoined.
     acknowledged_index: u64,
     was_welcomed: bool,
     /// Whether this incarnation has led or followed since it joined. Read checks wait for that.
@@ -164,7 +162,6 @@ impl Replica {
             is_too_old_to_tell: false,
             former_lives: FormerLives::default(),
             farewells: Farewells::default(),
-            vouched_index: recovered.log.last().index,
             acknowledged_index: 0,
             was_welcomed: false,
             has_known_leader: false,
@@ -272,7 +269,10 @@ impl Replica {
         if self.is_silent() {
             return self.advance_halted();
         }
-        self.completeness.advance(now, self.may_read_until(), self.config.timing.lease);
+        if let Some(until) = self.may_read_until().filter(|_| self.leads()) {
+            self.completeness.note_lease(until);
+        }
+        self.completeness.advance(now, self.config.timing.lease);
         self.advance_succession();
         self.advance_farewells();
         self.parcels.forget_old(now);
@@ -343,7 +343,7 @@ impl Replica {
         self.now = now;
         // No replica need wait for its own disk: a committed entry is on two.
         let role_limit = match &self.leader_leases {
-            Some(leases) => leases.apply_limit(now),
+            Some(leases) => self.apply_limit(leases),
             None => self.leader_progress.applied_index(),
         };
         let index = self.applied.index + 1;
@@ -425,7 +425,6 @@ impl Replica {
         let (state, puts_off_sync) = (self.state_to_save(), self.puts_off_sync());
         self.writer.write(self.now, self.consensus.log_mut(), &state, puts_off_sync);
         while let Some((last, held)) = self.writer.pop_synced(self.now) {
-            self.vouched_index = self.vouched_index.max(last.index);
             self.acknowledged_index = self.acknowledged_index.max(last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {

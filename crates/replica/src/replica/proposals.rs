@@ -131,7 +131,10 @@ impl Replica {
     pub(super) fn handle_behind(&mut self, peer: Seat, term: u64, applied_index: Option<u64>) {
         if self.is_leader() && term == self.state.term {
             let (knew, timing) = (self.laggards[peer], self.config.timing);
+            // One that has fallen off the log needs a transfer, and gains nothing from this throttle.
+            let held = self.leader_leases.as_ref().map_or(0, |it| it.held_index(peer));
             self.laggards[peer] = applied_index
+                .filter(|_| held >= self.log().trimmed().index)
                 .map(|it| Laggard::after_report(knew, self.now, timing, self.applied.index, it));
         }
     }

@@ -11,8 +11,7 @@ use crate::catch_up::rejoin::Phase;
 use crate::log::blank_disks;
 
 impl Replica {
-    /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
-    /// an unapplied entry touches, if it has [vouched](Replica::vouched_index) for that entry.
+    /// Whether it has a lease, and so is probably up to date. Only a second server's word shows that it is.
     pub fn may_read(&self, now: Time) -> bool {
         self.may_read_until().is_some_and(|until| now < until)
     }
@@ -29,12 +28,6 @@ impl Replica {
     /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
     pub fn unapplied(&self, after_index: u64) -> impl Iterator<Item = &LogEntry> {
         self.log().after(after_index.max(self.applied.index))
-    }
-
-    /// No leader has been told that this replica holds any entry above this one. So while a
-    /// follower [may read](Replica::may_read), no such entry has been applied anywhere.
-    pub fn vouched_index(&self) -> u64 {
-        if self.is_leader() { self.last_index() } else { self.vouched_index }
     }
 
     /// The state that entries have been applied to. Keys that start with byte 0 are the replica's.

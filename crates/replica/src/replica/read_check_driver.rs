@@ -21,7 +21,7 @@ impl Replica {
     }
 
     /// Whether this replica holds every entry that had been applied anywhere when the check was
-    /// requested: in its table, or among the unapplied entries up to [`Replica::vouched_index`].
+    /// requested: in its table, or among the unapplied entries.
     pub fn has_passed(&self, check: ReadCheck) -> bool {
         self.read_checks.has_passed(check)
     }
@@ -96,12 +96,8 @@ impl Replica {
             self.has_known_leader = self.leader().is_some();
         }
         let (last, acknowledged) = (self.log().last(), self.acknowledged().index);
-        if self.has_known_leader
-            && let Some(horizon) = self.read_checks.pass(self.now, last, acknowledged)
-        {
+        if self.has_known_leader && self.read_checks.pass(self.now, last, acknowledged) {
             probe::hit("replica: a peer vouches for a read without a lease");
-            // The other two may have committed entries that this one has not acknowledged.
-            self.vouched_index = self.vouched_index.max(horizon);
         }
         let Some((ReadCheck(check), askees)) = self.read_checks.take_due(self.now) else { return };
         for (peer, role) in self.vouchers().into_iter().zip([Askees::Usual, Askees::Other]) {

@@ -3,14 +3,23 @@
 use std::collections::BTreeMap;
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_replica::{Position, Replica};
 use huddle_store::{LogEntry, Table};
+use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, ServerId};
 
 const DIGEST_KEY: &[u8] = b"digest";
 /// A short command that changes a large value.
 pub const LARGE_CHANGE: &[u8] = b"large";
 pub const LARGE_VALUE_BYTES: usize = 1000;
+/// These must show as lost writes. A pair of words would always end the run sooner.
+const LOSING_BUGS: [Bug; 4] = [
+    Bug::AcknowledgeBeforeSync,
+    Bug::CountHeldAsSynced,
+    Bug::VoteFromOldDisk,
+    Bug::CountExcludedReplica,
+];
 
 /// The one history that all replicas must agree on.
 #[derive(Default)]
@@ -66,7 +75,7 @@ impl Checker {
     /// Whether a replica has the history through `index`, in its table or as pending entries.
     pub fn holds(&self, replica: &Replica, index: u64) -> bool {
         let unseen = &self.history[replica.applied().min(index) as usize..index as usize];
-        let mut pending = replica.unapplied(0).filter(|it| it.index <= replica.vouched_index());
+        let mut pending = replica.unapplied(0);
         unseen.iter().all(|entry| pending.next() == Some(entry))
     }
 
@@ -75,11 +84,22 @@ impl Checker {
             let first = *self.leaders.entry(replica.term()).or_insert(id);
             assert_eq!(first, id, "two leaders in one term");
         }
-        if replica.may_read(now) {
-            let knows_all = self.holds(replica, self.applied())
-                && (!replica.leads() || replica.applied() == self.applied());
-            assert!(knows_all, "stale read: server {id} may read, but misses an applied entry");
+        if replica.leads() && replica.may_read(now) {
+            let knows_all = replica.applied() == self.applied();
+            assert!(knows_all, "stale read: leader {id} has a lease, but misses an applied entry");
         }
+    }
+
+    /// An answer may cover only the table, or a follower's whole log.
+    pub fn check_pair(&self, answerer: &Replica, witness: &Replica) {
+        if LOSING_BUGS.into_iter().any(planted::is_on) {
+            return;
+        }
+        let (word, witness) = (answerer.word(), witness.word());
+        let stands = |covers| witness.bears_out(&Word { covers, ..word }, [].into_iter());
+        let is_right = (!stands(word.covers) || answerer.applied() >= self.applied())
+            && (word.leads || !stands(answerer.last()) || self.holds(answerer, self.applied()));
+        assert!(is_right, "stale read: {witness:?} bears out {word:?}");
     }
 }
 

@@ -317,9 +317,12 @@ impl Group {
 
     /// Paused servers are checked too: they might wake at any instant.
     fn check(&mut self) {
-        for server in self.servers.iter().chain(&self.absent).filter(|it| !it.is_unchecked) {
-            if let Some(replica) = &server.replica {
-                self.checker.check_replica(server.config.me, replica, server.now);
+        let checked = self.servers.iter().chain(&self.absent).filter(|it| !it.is_unchecked);
+        let running = checked.filter_map(|server| Some((server, server.replica.as_ref()?)));
+        for (server, replica) in running.clone() {
+            self.checker.check_replica(server.config.me, replica, server.now);
+            if replica.applied() < self.checker.applied() {
+                running.clone().for_each(|(_, witness)| self.checker.check_pair(replica, witness));
             }
         }
         let (term, ends) = self.promise;

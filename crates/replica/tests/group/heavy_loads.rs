@@ -241,9 +241,7 @@ fn nor_does_one_that_receives_slowly() {
     group.settle();
 }
 
-// Expected to fail: bug 161.
 #[test]
-#[should_panic(expected = "a writer starved")]
 fn nor_does_one_that_is_rebuilt_over_a_slow_link() {
     let mut group = Group::started();
     let change = (1000, Bytes::from(vec![7; 60]));

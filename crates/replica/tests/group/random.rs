@@ -342,11 +342,11 @@ fn each_planted_bug_is_caught() {
     for (bug, symptom) in [
         (Bug::AcknowledgeBeforeSync, "lost write"),
         (Bug::CountHeldAsSynced, "lost write"),
-        (Bug::HoldWithoutPending, "stale read"),
+        (Bug::WitnessWithoutBond, "stale read"),
+        (Bug::WitnessForDeposedLeader, "stale read"),
         (Bug::VouchForShorterLog, "stale read"),
         (Bug::ReadOnExpiredLease, "stale read"),
         (Bug::VoteFromOldDisk, "lost write"),
-        (Bug::IgnoreLeaseHolders, "stale read"),
         (Bug::CountExcludedReplica, "lost write"),
     ] {
         let run = match bug {

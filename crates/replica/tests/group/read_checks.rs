@@ -9,9 +9,6 @@ use crate::group::Group;
 
 /// Whether a read that arrives at a server now may be answered in time.
 fn can_read(group: &mut Group, server: usize) -> bool {
-    if group.may_read(server) {
-        return true;
-    }
     let Some(check) = group.begin_read(server) else { return false };
     (0..READ_CHECK_TIMEOUT.as_millis()).any(|_| {
         group.run(1);

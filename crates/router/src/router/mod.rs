@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
-use huddle_wire::data::{Read, ReadMode};
 use huddle_wire::{Map, RequestId, RouterId, ServerId};
 
 use crate::background::Background;
@@ -262,11 +261,9 @@ impl Router {
     }
 
     fn send_pings(&mut self, now: Time) {
-        let Shared { guard, cluster, in_flight, counters, options, .. } = &mut self.shared;
+        let Shared { guard, cluster, in_flight, counters, .. } = &mut self.shared;
         if !self.operations.is_empty() {
-            let mode = if options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
-            let ping = Read { mode, ..Read::sign_of_life() };
-            counters.pings += guard.send_pings(now, &ping, cluster, in_flight);
+            counters.pings += guard.send_pings(now, cluster, in_flight);
             guard.listen();
         }
     }

@@ -173,10 +173,7 @@ impl Router {
         if self.operations.is_empty() && now - self.ended_at >= IDLE_AFTER {
             operation.note_idle_router();
         }
-        // For reads on leases, it is enough that half of the cells have answered lately.
-        if !(self.shared.options.trusts_clocks && matches!(operation, Operation::Query(_))) {
-            self.shared.guard.begin(ticket);
-        }
+        self.shared.guard.begin(ticket);
         self.operations.insert(ticket, operation);
         self.to_advance.push(ticket);
         self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);

@@ -88,17 +88,6 @@ fn fewer_than_half_of_the_cells_serve_for_8_seconds_at_most_and_are_then_sent_no
 }
 
 #[test]
-fn trusting_clocks_spares_only_reads_their_pings() {
-    let (mut cluster, key) = serving(3, Options { trusts_clocks: true, ..plain() });
-    assert_whole(&cluster.read(&key));
-    assert_eq!(cluster.pings, []);
-    give_up(&mut cluster, 1);
-    assert_eq!(cluster.write(vec![Change::delete(key[0].clone())]), [Written::Unknown]);
-    cluster.wait(millis(8000));
-    assert!(!gets_a_value(&mut cluster, &key));
-}
-
-#[test]
 #[cfg(debug_assertions)]
 fn without_either_rule_given_up_cells_are_believed() {
     use huddle_base::planted::{self, Bug};

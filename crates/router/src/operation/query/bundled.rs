@@ -60,7 +60,7 @@ impl Query {
         let fence = session.and_then(|it| shared.common.fences.ending(it));
         let borrow =
             Some(Box::new(Borrow { fence, heard: self.rounds.heard_before(&positions).into() }));
-        let read = Read { summary, borrow, ..self.read_of(&positions, shared) };
+        let read = Read { summary, borrow, ..self.read_of(&positions) };
         let unawaited = if is_trial { positions.clone() } else { Vec::new() };
         let part = SubRequest { cell, server, positions };
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);

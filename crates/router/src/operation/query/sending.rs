@@ -109,7 +109,7 @@ impl Query {
             None
         };
         let repeat = self.repeat((cell, server), &positions);
-        let read = Read { summary, repeat, ..self.read_of(&positions, shared) };
+        let read = Read { summary, repeat, ..self.read_of(&positions) };
         let mut part = SubRequest { cell, server, positions };
         if may_choose && answerer.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
@@ -118,7 +118,7 @@ impl Query {
     }
 
     /// A first round's read of these keys, with no summary.
-    pub(super) fn read_of(&self, positions: &[u32], shared: &Shared) -> Read {
+    pub(super) fn read_of(&self, positions: &[u32]) -> Read {
         let asks = self.asks.iter().flat_map(|all| positions.iter().map(|&at| all.of(at as usize)));
         let proof = |(at, &position): (u32, &u32)| {
             Some((at, self.search.per_key[position as usize].proof?))
@@ -126,7 +126,7 @@ impl Query {
         // One byte more than it has room for shows that it is too large.
         let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
         Read {
-            mode: if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked },
+            mode: ReadMode::Checked,
             wants_values: self.want == Want::Values,
             keys: self.keys.select(positions),
             proofs: (0..).zip(positions).filter_map(proof).collect(),

@@ -36,11 +36,10 @@ const RELIANCE: Duration = Duration::from_millis(3);
 const EAGER_OPERATIONS: u32 = 8;
 
 impl Guard {
-    /// Sends the pings that unfinished operations need, and says how many. `read` has no keys.
+    /// Sends the pings that unfinished operations need, and says how many.
     pub fn send_pings(
         &mut self,
         now: Time,
-        read: &Read,
         cluster: &mut Cluster,
         in_flight: &mut InFlight,
     ) -> u64 {
@@ -51,9 +50,8 @@ impl Guard {
                 record.want(sent.stamp, || self.wanted.push(sent.cell));
             }
         }
-        let may_pair = self.uses_witnesses(cluster) && read.mode == ReadMode::Checked;
-        let mut pinging =
-            Pinging { now, read, may_pair, cluster, in_flight, sent: 0, due: Time::NEVER };
+        let may_pair = self.uses_witnesses(cluster);
+        let mut pinging = Pinging { now, may_pair, cluster, in_flight, sent: 0, due: Time::NEVER };
         self.ping_wanted(&mut pinging);
         if self.counted > 0 {
             self.ping_for_half(&mut pinging);
@@ -177,7 +175,6 @@ impl Record {
 
 struct Pinging<'a> {
     now: Time,
-    read: &'a Read,
     may_pair: bool,
     cluster: &'a mut Cluster,
     in_flight: &'a mut InFlight,
@@ -222,7 +219,7 @@ impl Pinging<'_> {
             self.send(
                 (cell, server),
                 record,
-                if is_planted { ReadMode::SignOfLife } else { self.read.mode },
+                if is_planted { ReadMode::SignOfLife } else { ReadMode::Checked },
             );
         }
         if self.sent > before {
@@ -258,7 +255,7 @@ impl Pinging<'_> {
     }
 
     fn send(&mut self, to: (CellId, ServerId), record: &mut Record, mode: ReadMode) {
-        let body = RequestBody::Read(Read { mode, ..self.read.clone() });
+        let body = RequestBody::Read(Read { mode, ..Read::sign_of_life() });
         let id = self.in_flight.send(self.now, self.cluster, to, Purpose::Ping, body);
         record.note_asked(id, self.in_flight.get(id).expect("it was just sent"));
         record.ping = Some(id);
