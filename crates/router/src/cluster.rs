@@ -27,6 +27,8 @@ use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache. Guessed.
 const SLOTS_PER_RUN: u16 = 16;
+/// A process draws new favourites this often, so no replica is the busier for long. Guessed: dozens of visits.
+const FAVOURITE_SPAN: Duration = Duration::from_millis(20);
 /// A leader that refused a request isn't tried again for this long. Guessed.
 const LEADER_RETRY_WAIT: Duration = Duration::from_millis(50);
 /// How long requests wait for a connection to a leader before they try another replica. Guessed.
@@ -322,11 +324,21 @@ impl Cluster {
         let reports = seats.iter().filter_map(|id| Some(self.servers.get(id)?.last_report()));
         let (latest_load, leader) = (reports.max().unwrap_or_default().1, self.leader(cell));
         let ranked = candidates.filter_map(|id| {
-            let (in_cell, chance) =
-                (InCell { latest_load, leads: Some(id) == leader }, self.random.random());
+            let in_cell = InCell { latest_load, leads: Some(id) == leader };
+            let chance = if need == Need::Favourite {
+                self.shared_chance(now, id)
+            } else {
+                self.random.random()
+            };
             Some((self.connect(now, id).rank(now, need, in_cell, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
+    }
+
+    /// A draw that is the same for all siblings, for a while.
+    fn shared_chance(&self, now: Time, server: ServerId) -> u8 {
+        let span = now.micros / FAVOURITE_SPAN.as_micros() as u64;
+        SmallRng::seed_from_u64(self.common.id.0 ^ span << 32 ^ u64::from(server.0)).random()
     }
 
     /// Hundreds of routers that each called every server at once would starve them all. So in a crowd a

@@ -57,6 +57,9 @@ const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
 /// one write in flight is usual, and only waits for disks.
 const WRITES_PER_PENALTY_READ: u32 = 2;
 
+/// A favourite is kept to until it owes one thread this many reads. Measured: `journal/witnesses.md`.
+const FAVOURITES_READS: u32 = 4;
+
 /// Which replica a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Need {
@@ -66,6 +69,8 @@ pub(crate) enum Need {
     Any,
     /// The same, but the leader only if the followers have more reads outstanding.
     Follower,
+    /// The one that the whole process keeps to for the moment, so that small visits share writes and wake-ups.
+    Favourite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,7 +213,7 @@ impl Server {
             return None;
         }
         let is_avoided = match need {
-            Need::Any | Need::Follower => {
+            Need::Any | Need::Follower | Need::Favourite => {
                 self.refused_within(now, backoff(AVOIDANCE_MIN, AVOIDANCE_MAX, self.failures))
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
@@ -217,10 +222,13 @@ impl Server {
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
             + u32::from(is_slow) * SLOW_PENALTY_READS
             + (self.others_awaited / WRITES_PER_PENALTY_READ).min(REMOTE_PENALTY_READS);
+        let overlooked =
+            if need == Need::Favourite { self.reads_awaited % FAVOURITES_READS } else { 0 };
         Some(Rank {
             is_spared: need == Need::Follower && in_cell.leads,
             failed_at: is_avoided.then_some(self.failed_at),
-            reads_awaited: self.reads_awaited + if need == Need::Leader { 0 } else { penalty },
+            reads_awaited: self.reads_awaited - overlooked
+                + if need == Need::Leader { 0 } else { penalty },
             // Every router sees much the same loads, so without a random factor all would pick one
             // server.
             load: self.weighted_load(now, in_cell) * (u64::from(chance) + 128),

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use huddle_commands::changes::Change;
-use huddle_router::{Options, Want};
+use huddle_router::{Options, Reads, Want};
 use huddle_wire::{CellId, ServerId};
 
-use crate::assert_whole;
 use crate::fake_cluster::{FakeCluster, keys, millis};
+use crate::{assert_whole, reading};
 
 const FOLLOWER: ServerId = ServerId(0);
 const LEADER: ServerId = ServerId(1);
@@ -161,4 +161,26 @@ fn a_router_with_a_domain_still_asks_leaders_about_stray_keys_now_and_then() {
     }
     assert_eq!(reads[..3], [1000, 0, 0]);
     assert!((20..150).contains(&reads[4]) && reads[5] == 0, "{reads:?}");
+}
+
+#[test]
+fn a_busy_routers_wide_queries_keep_to_one_replica_at_a_time_and_use_all_alike() {
+    let mut cluster = FakeCluster::warm(4, reading(Reads::AnyReplica));
+    let wide = keys("wide", 100);
+    cluster.put(&wide, None);
+    assert_whole(&cluster.read(&wide));
+    cluster.requests.clear();
+    // One slower cell makes the queries overlap.
+    cluster.delays.extend([9, 10, 11].map(|it| (ServerId(it), millis(3))));
+    for _ in 0..3000 {
+        (0..3).for_each(|_| _ = cluster.begin_read(&wide[..30], Want::Values));
+        cluster.wait(millis(1));
+    }
+    let asked = Vec::from_iter(cluster.requests.iter().map(|it| it.0.0).filter(|&it| it < 3));
+    let changes = asked.windows(2).filter(|it| it[0] != it[1]).count();
+    assert!(changes < asked.len() / 5, "{changes} changes in {} visits", asked.len());
+    for server in 0..3 {
+        let visits = asked.iter().filter(|&&it| it == server).count();
+        assert!(visits < asked.len() * 9 / 20, "{visits} of {}", asked.len());
+    }
 }

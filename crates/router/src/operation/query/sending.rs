@@ -23,6 +23,7 @@ use super::{Query, asks_of};
 /// A query that asks this many cells at once is *wide*. It waits for the slowest of them, and leaders
 /// are slow most often, since their work comes in bursts. So its requests go to followers, and leaders
 /// take their share of the load from narrow queries. Measured: `journal/loud-copies.md`.
+/// But a busy process gains more by keeping to one replica of each cell.
 const WIDE_CELLS_MIN: usize = 4;
 /// One in this many may use leaders all the same, since only they advise what to copy. Guessed.
 const WIDE_QUERIES_PER_ADVICE: u32 = 16;
@@ -87,6 +88,9 @@ impl Query {
             || may_seek_advice
                 && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let need = match shared.options.reads {
+            Reads::AnyReplica if !needs_leader && is_wide && shared.guard.is_busy() => {
+                Need::Favourite
+            }
             Reads::AnyReplica if !needs_leader && spares_leader => Need::Follower,
             Reads::AnyReplica if !needs_leader => Need::Any,
             Reads::AnyReplica | Reads::Leader => Need::Leader,

@@ -177,6 +177,11 @@ impl Guard {
         }
     }
 
+    /// Whether many of the process's operations overlap.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
     /// Whether half of the cells have answered lately. No write is sent until then, so that it is sure
     /// to have had no effect.
     pub fn may_serve(&self, now: Time) -> bool {
