@@ -98,6 +98,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
 | [recovery](recovery.md) | How are keys mended after a cell is lost, and what did the three tools of 0.5 do? |
 | [generations](generations.md) | What is the one way back from losing disks, a cell or the coordinator? |
+| [witnesses](witnesses.md) | How can a router hear the second server itself, and what did that make needless? |
 | [cheap checks](cheap-checks.md) | What does a read's safety cost, and who should ask the second server? |
 | [keys and bytes](keys-and-bytes.md) | What do each key and each byte of a read cost? |
 | [the guard](the-guard.md) | Who keeps a cell that a recovery gave up from serving? |

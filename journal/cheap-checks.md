@@ -1,5 +1,7 @@
 # What does a read's safety cost, and who should ask the second server?
 
+*[Witnesses](witnesses.md) have since done the first three of its next steps.*
+
 **The problem.** [Word from two servers](frozen-clocks.md) of each cell must reach a query after it began, and [word from four cells](the-guard.md). On 48 servers, `tallow` got 11,100 queries a second by default,
 and 22,500 with `--trust-clocks`. The aim was 90% of the second. **It isn't reached yet.** A server's check stays the default, because the router's ping, which looks faster, was built only as an unsafe trial.
 

@@ -29,3 +29,6 @@ So under a load that a follower can't take, either the writers wait or the cell 
 ## In 0.6
 
 No write waits for [a follower whose link loses packets](../lossy-links.md#a-followers-link) to hold it. The throttle for one that falls far behind is unchanged, and so are those tests.
+
+We expected [the end of writes' wait for the slower follower](../witnesses.md#what-leases-are-left-for) to close this bug. It didn't, since the cause is the throttle. But a follower that has fallen off the log no longer throttles its leader as one
+that is merely behind, and the test of a rebuild over a slow link now passes. Three tests are still expected to fail.
