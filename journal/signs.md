@@ -19,23 +19,23 @@ A router whose hints fit still keeps them all, since it then finds even a stray 
     scripts/old_cluster.py --program OLD --sign-mib -1      # before
 
 Each figure is the mean fan-out of a gateway's first sight of 50 to 200 queries, with round trips in brackets. The machine was loaded far beyond its cores, so we timed nothing.
-"Before" is one run. Ranges are over one run of each of the last three builds.
+"Before" is one run. Ranges are over five runs, of the last four builds. One had `--reads 100`, and gave the 1.09, the 3.54 and the 11.
 
 | | before | with signs |
 |---|---|---|
 | four fifths of a gathered set | 1.44 | **1.00 to 1.02** (1) |
 | the same, in a gateway's first 200 queries | 1.39 | **1.00 to 1.02** (1) |
-| 20 of its 110 keys | 1.93 | 1.13 to 1.23 (1 or 2) |
+| 20 of its 110 keys | 1.93 | 1.09 to 1.23 (mostly 1) |
 | a set and one stray | 3.62 | 2.88 to 2.94 (3) |
-| a gathered set that nobody has read | 2.06 | 2.00 to 2.10 (2) |
+| a gathered set that nobody has read | 2.06 | 2.00 to 3.54 (mostly 2) |
 | a new set, on 44 cells | 68.0 | 43.8 (3, and 4 for one in a hundred) |
-| entries in the feed, for each set | 122 | 9 |
+| entries in the feed, for each set | 122 | 9 to 11 |
 
 | step | what it gained by itself |
 |---|---|
 | signs, with one guess and one sample | A new gateway had 1.03, but **a running one 2.53.** |
 | keep no hint from a feed that is being stopped, and ask the signed cell for hinted keys too | 2.53 became 1.00. |
-| send the summary again with redirected keys | After ten reads, a new set touched 1.5 servers, where it had touched **60.** |
+| send the summary again with redirected keys | After ten reads, a new set touched 1.5 servers, where it had touched **60.** Two later runs gave 1.4 and 3.2. |
 | ask a cell's owner through the server that answered as a home | A new set touched 43.8, for 65.1. |
 | hold redirects for 50 ms, not 2, while hints are lacking | 1% of new sets took over three round trips, for 38%. This ran together with the last, but can't change which servers are asked. |
 
@@ -57,6 +57,7 @@ Each figure is the mean fan-out of a gateway's first sight of 50 to 200 queries,
 | Every replica keeping all three servers' signs | Not built. It needs a protocol to catch up, and outlives a dead holder. Requests are passed on to the server itself. |
 | Dropping a sign when its holder lacks the key | Not built. A copy is missing for a moment at every write, and nobody would announce it again. The router asks the server instead, in the background. |
 
+An unread set whose sample finds a stray goes to all its homes, which is our best guess for the 3.54.
 One case takes three round trips before an owner: a stray, in a set that is gathered but has no sign. So does a key that a holder and a guess have both lacked, or whose remembered hint is old after a guess.
 
 ## Holders that fail
@@ -71,3 +72,8 @@ It now only says "unchanged" of a copy that is older than the query. We didn't t
 
 A test of it showed something else. A query remembered only what it had heard at its first and its latest round. So a copy that was asked for in the third seemed newer than it was, and
 two writes in a row sent the query to every owner's leader, to hold its keys. It now remembers each round.
+
+## What is left
+
+We aimed at 20 µs in the router for 100 keys, and haven't shown it. One profile, of a gateway that used 300 µs a query on overloaded cores, had 23% in the router, its planner and its copies.
+Signs, planning and loans were 6% of the whole, and the allocator 21%. A query copies each of a best-seller's signs, of which there may be 400. That wasn't measured above 48 servers.
