@@ -38,6 +38,9 @@ const TOLD_ONCE: u8 = 12;
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
 const COUNT_MAX: usize = 1 << 16;
+/// The replies in a longer head are each copied alone. Guessed: one copy of over 1 MiB costs more in page faults than
+/// it saves (`journal/keys-and-bytes.md`).
+const SHARED_HEAD_BYTES_MAX: usize = 256 << 10;
 
 impl Message for Request {
     fn encode_head(&self, head: &mut BytesMut) {
@@ -143,10 +146,15 @@ impl Message for Reply {
                 [TOLD_ONCE, rest @ ..] => {
                     head.0 = rest;
                     let (length, start) = (head.length()?, head_bytes - head.0.len());
-                    head.take(length)?;
-                    // They may be kept for long, so they share a copy, and not the frame's buffer.
-                    let all = head_copy.get_or_insert_with(|| Bytes::copy_from_slice(whole_head));
-                    let told = vec![Told::Reply(all.slice(start..start + length))];
+                    let reply = head.take(length)?;
+                    // They may be kept for long, so none is a view of the frame's buffer.
+                    let told = vec![Told::Reply(if head_bytes > SHARED_HEAD_BYTES_MAX {
+                        Bytes::copy_from_slice(reply)
+                    } else {
+                        let all =
+                            head_copy.get_or_insert_with(|| Bytes::copy_from_slice(whole_head));
+                        all.slice(start..start + length)
+                    })];
                     answers.push(Answer::Told { exists: true, told });
                 }
                 _ => answers.push(take_other_answer(&mut head)?),
