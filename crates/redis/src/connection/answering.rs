@@ -41,6 +41,9 @@ impl Connection {
         for ((number, commands, own_keys), Answered { mut values, servers, held_at_start, .. }) in
             queries.into_iter().zip(answers)
         {
+            if let Err(Refusal::Overflow(bytes)) = values {
+                self.sizes.note_overflow(own_keys, bytes);
+            }
             let (mut answered, mut run) = (0, None);
             while goes_on && answered < commands {
                 self.answer_ready(outbox);

@@ -67,6 +67,12 @@ impl Sizes {
             (REPLY_BYTES_USUAL / self.bytes_per_read_key.max(1)).clamp(1, KEYS_MAX);
     }
 
+    /// Values that found no room tell of sizes too. Otherwise each read of a pipeline that is being refused would be
+    /// fetched first, and only then wait for its room.
+    pub fn note_overflow(&mut self, keys: usize, value_bytes: usize) {
+        self.bytes_per_read_key = self.bytes_per_read_key.max(value_bytes / keys.max(1));
+    }
+
     pub fn note_ended(
         &mut self,
         running: Running,

@@ -382,6 +382,15 @@ fn neither_earlier_values_nor_a_shortage_of_memory_cut_a_snapshot() {
 }
 
 #[test]
+fn after_a_read_that_found_no_room_the_next_asks_for_room_before_it_is_fetched() {
+    let mut bench = Bench::new();
+    bench.ask("SETRANGE a 999999 x, MGET a a a a a");
+    bench.spare_bytes = 0;
+    assert!(bench.ask("GET a").starts_with("$1000000"));
+    assert_eq!(bench.batches, ["Q1"]);
+}
+
+#[test]
 fn a_snapshot_that_gets_no_room_is_refused_whole() {
     let Bench { mut connection, mut outbox, now, .. } = Bench::new();
     for key in ["a", "b"] {
