@@ -34,4 +34,8 @@ Joining parts by checking their versions afterwards would hold all their values 
 
 **Cost.** A pipeline of over 64 MiB of values first fetches 64 MiB in vain, where it fetched 16. The lists of one query's replies now count against the router's memory even if it can't be cut, which they didn't in a `MULTI`.
 
+**On real processes,** 30 clients sent pipelines of 20,000 `GET`s beside an `MSET` of their keys. Before, 98 of 422 tore. After the first fix, 1 of 393 did: probably TCP or the client had held its end back.
+So a gateway now looks once more at a socket that has brought a long run. Then none of 935 tore. A client that pauses within its pipeline still can't be told from one that has finished.
+Twelve clients with pipelines of 150 MB each were all answered, as before, but the gateway's peak memory rose from 136 to 291 MB, with the default buffers of 256 MiB.
+
 **Tests.** `a_long_pipeline_of_reads_is_one_snapshot` and the two after it, and `pipelines::a_gateway_with_little_memory_makes_one_query_of_reads_that_follow_large_values` on real processes.
