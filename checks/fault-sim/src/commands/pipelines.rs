@@ -21,6 +21,7 @@ use huddle_router::{QueryRequest, Router, Ticket, Uncommitted, Want};
 use huddle_wire::commit::Committed;
 use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::step::Action;
+use huddle_wire::step::Step;
 use rand::Rng;
 
 use super::{Asked, Open, words};
@@ -42,8 +43,8 @@ pub(super) struct Client {
     awaited: VecDeque<Request>,
     /// The keys that its pipeline may write.
     written: Vec<usize>,
-    /// How many of the oldest requests its running batch is for, if that is a commit.
-    committing: usize,
+    /// The commands of the commit that is under way.
+    committing: Request,
     database: Database,
     /// Its commits whose outcome is still unknown.
     pub doubts: Vec<Ticket>,
@@ -78,6 +79,18 @@ impl Client {
         let name = words.remove(0);
         self.connection.push(Spec::find(&name), name, words.into(), false);
         self.awaited.push_back(request);
+    }
+
+    /// A request that has been refused may wait for its turn between those that a commit has.
+    fn note_commit(&mut self, mut steps: &[Step], names: &[Bytes]) {
+        for request in &self.awaited {
+            let own = request.iter().map(|(key, command)| words::step(&names[*key], command));
+            if let Some(rest) = steps.strip_prefix(&Vec::from_iter(own)[..]) {
+                self.committing.extend_from_slice(request);
+                steps = rest;
+            }
+        }
+        assert!(steps.is_empty(), "a commit has only what was sent");
     }
 
     fn select(&mut self, database: Database) {
@@ -123,11 +136,11 @@ impl World {
         let Some(mut now) = self.give_router(router, |_, now| now) else { return };
         while let Some(batch) = client.connection.next_batch(now, &mut client.outbox) {
             self.read_replies(&mut client, None);
-            client.committing = 0;
+            client.committing.clear();
             let ticket = match batch.work {
                 Work::Queries(mut queries) => self.begin_reads(router, queries.remove(0)),
                 Work::Commit(commit) => {
-                    client.committing = batch.commands;
+                    client.note_commit(&commit.steps, &self.clients.keys);
                     self.give_router(router, |it, now| it.commit(now, commit, batch.ends_by).ok())
                         .flatten()
                 }
@@ -225,9 +238,7 @@ impl World {
     /// Its router has died, so the commit that was under way has an unknown outcome.
     pub(super) fn abandon_pipeline(&mut self, began: (u64, u64), client: &Client) {
         let mut calls = BTreeMap::<usize, Vec<Command>>::new();
-        for (key, command) in
-            client.awaited.iter().filter(|it| !it.is_empty()).take(client.committing).flatten()
-        {
+        for (key, command) in &client.committing {
             calls.entry(*key).or_default().push(command.clone());
         }
         calls.into_iter().for_each(|(key, commands)| self.record_call(began, key, &commands, None));
