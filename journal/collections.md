@@ -54,6 +54,8 @@ let it ask for the pages that it lacks as it already asks for keys, and commit a
 - **A backup read heads.** It took records straight from the table, so any collection with pages made it fail. A trial with a million elements missed that, because every item was being written, and so came from the old values, which are whole.
 - **The leader weighed a change by a few short pages,** but one entry may be a megabyte. A head now says whether it has had a long page, and such an item is weighed whole.
   `small_writes_to_a_large_set_hold_up_no_other_key` had failed for the opposite reason: its changes had become light, so the log took all 200. It now has long members, and its old set has a test of its own.
+- **Two seeds of the new workload failed, and both were the simulation's own faults.** In one, a router died during a commit, and a refused request was recorded in place of the commit's last write.
+  In the other a rebuild never ended. That log could pin only 32 KB, and seems to have had more than that unapplied in a cell without a quorum. A real server pins 512 MiB, and stops proposing at 4 MiB unapplied. The workload now has 32 times the log.
 - Comparing with Redis 7.2 found that reversed ranks counted from the wrong end, and that a sparse sketch could take the last byte of a run of zeros for a run of values.
 - Redis 7.2 answers `LSET` with an index of -(2^63 - 1) as if it were small. Huddle says that it is out of range, so the comparison leaves that out.
 
