@@ -59,7 +59,7 @@ In the first row the rate rose from 2,100, 1,300 and 1,600 to 2,700, 1,800 and 2
 
 `--trust-clocks` gained 10.5% in the first table, which is just at the border that we had set. It is deleted, and no answer rests on a lease.
 
-- **A write no longer waits for the slower follower,** nor for a dead one's lease to end.
+- **A write no longer waits for the slower follower,** nor for a dead one's lease to end. By `scripts/stalls.py`, a follower that was killed, paused or cut off stopped writes for at most 0.04 s in three runs, where it had been 0.6 s.
 - We first removed that wait altogether. It was also the cell's flow control: a flood of slow entries then caused an election. A leader now waits only while a follower with a lease lacks a megabyte.
 - We also removed the leader's question to a late follower. Its answer frees the window of appends, so a follower with a slow disk fell behind. It is back.
 - A follower's time of completeness now needs a grant at which it held all that its leader had applied.
@@ -74,6 +74,9 @@ These are for one `SET` of a lone client, on 18 servers, in two runs. 0.5 had 19
 | the guard pings three cells, with checks | 23.0, 23.1 | 4.5, 4.7 |
 | and the commit's own entry counts for its cell | 20.7, 21.6 | 3.9, 4.1 |
 | **and pairs of pings replace the checks** | 18.2, 17.9 | 4.4, 4.2 |
+
+In three alternating runs on the crowded machine, with data in memory and our build without link-time optimization, a lone `SET` got 848, 1,076 and 1,404 a second, and 0.5 got 1,707, 1,181 and 1,177.
+So **we haven't shown it to be as fast again.** The gateway takes 210 µs for 0.5's 96, since it now sends the four pings itself. Pipelines had 55% of 0.5's rate.
 
 **Pipelines don't lose to the guard.** One of 1,000 `SET`s is a commit across all six cells. It takes 11.4 log entries where 0.5 took 6, and waits for two in turn. That is the price of its order, and is unchanged.
 
