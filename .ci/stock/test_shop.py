@@ -40,6 +40,7 @@ class Users(TwoGateways):
         app = self.other(username="app", password="word")
         wait_until(lambda: succeeds(lambda: app.set("cart:1", 1)), "the other gateway to know the user")
         self.assertRaises(redis.exceptions.NoPermissionError, app.flushall)
+        self.assertRaises(redis.exceptions.NoPermissionError, app.restore, "cart:2", 0, app.dump("cart:1"))
         for call in "'GET', 'order:1'", "'INCR', 'cart:1'", "'SUNION', 'cart:2', 'order:1'":
             self.assertRaisesRegex(redis.ResponseError, "no permissions", app.eval, f"return redis.call({call})", 0)
             self.assertIsNone(app.eval(f"return redis.acl_check_cmd({call})", 0))
@@ -49,6 +50,16 @@ class Users(TwoGateways):
         self.assertEqual(self.client.acl_deluser("app"), 1)
         self.assertRaises(redis.RedisError, subscriber.get_message, timeout=120)
         self.assertRaises(redis.RedisError, app.get, "cart:1")
+
+    def test_a_deleted_user_stops_seeing_commands(self):
+        self.client.execute_command("ACL SETUSER watcher on >word ~* +@all")
+        watcher = self.other(username="watcher", password="word")
+        wait_until(lambda: succeeds(watcher.ping), "the other gateway to know the user")
+        monitor = self.enterContext(watcher.monitor())
+        self.assertEqual(self.client.acl_deluser("watcher"), 1)
+        with self.assertRaises(redis.ConnectionError):
+            while monitor.connection.can_read(timeout=120):
+                monitor.next_command()
 
     def test_prometheus_needs_no_password_that_can_write(self):
         self.client.execute_command("ACL SETUSER prometheus on >watch +info")

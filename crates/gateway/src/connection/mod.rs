@@ -57,6 +57,9 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a reset is one part in this many of the time that a slow batch took. Guessed.
 const RESET_WAIT_DIVISOR: u32 = 20;
 
+/// How often the user of a `MONITOR` is looked up. Derived: as often as the gateway learns of changes.
+const MONITOR_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A client with a larger transaction open counts as half-way through a command. Guessed.
 const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
 
@@ -154,10 +157,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             }
             if is_drained && !self.takes_input() && self.socket.is_written() {
                 if let Some(monitor) = self.monitor.take() {
-                    let Socket { stream, input, .. } = &mut self.socket;
-                    self.record
-                        .unless_woken(Box::pin(monitor.serve(stream, input.bytes.split())))
-                        .await?;
+                    self.record.unless_woken(Box::pin(self.serve_monitor(monitor))).await?;
                 }
                 return self.close().await;
             }
@@ -177,6 +177,20 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
                 tokio::task::yield_now().await;
             }
             self.record.unless_woken(self.transfer()).await?;
+        }
+    }
+
+    /// Shows others' commands until the client leaves, or its user is deleted.
+    async fn serve_monitor(&mut self, monitor: Monitor<'a>) -> io::Result<()> {
+        let (Socket { stream, input, .. }, connection) = (&mut self.socket, &mut self.connection);
+        let deletion = async move {
+            while !connection.session().has_lost_its_user() {
+                sleep(MONITOR_REVIEW_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            ended = monitor.serve(stream, input.bytes.split()) => ended,
+            () = deletion => Ok(()),
         }
     }
 

@@ -71,6 +71,12 @@ impl Session {
         }
     }
 
+    /// Whether its user has been deleted, for a connection that sends no more commands.
+    pub fn has_lost_its_user(&self) -> bool {
+        let users = self.host.logins.users().unwrap_or_default();
+        self.settings.login.as_ref().is_some_and(|login| users.renewed(login).is_none())
+    }
+
     /// A refused `WATCH` or `SELECT` has failed, as far as later commands are concerned.
     #[inline]
     pub(super) fn check_access(&mut self, spec: &Spec, words: &[Bytes]) -> Result<(), Error> {

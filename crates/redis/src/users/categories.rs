@@ -15,7 +15,8 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
     ("acl|cat", ""), ("acl|genpass", ""), ("acl|whoami", ""),
     ("client|getname", "connection"), ("client|id", "connection"), ("client|info", "connection"),
     ("client|setinfo", "connection"), ("client|setname", "connection"),
-    ("client|kill", "admin dangerous"), ("client|list", "admin dangerous"),
+    ("client|kill", "admin dangerous connection"), ("client|list", "admin dangerous connection"),
+    ("client|no-evict", "admin dangerous connection"),
     ("cluster|info", ""), ("cluster|keyslot", ""), ("cluster|nodes", ""), ("cluster|shards", ""), ("cluster|slots", ""),
     ("config|get", "admin dangerous"), ("config|set", "admin dangerous"),
     ("script|exists", "scripting"), ("script|flush", "scripting"), ("script|load", "scripting"),
@@ -27,7 +28,7 @@ const FAST: &str = "get mget getset getdel getex setnx append strlen incr decr i
     hstrlen hset hmset hsetnx hdel hincrby hincrbyfloat sadd srem spop smove scard sismember smismember zadd zincrby zrem \
     zscore zmscore zcard zrank zrevrank zcount zlexcount zpopmin zpopmax lpush rpush lpushx rpushx lpop rpop llen getbit \
     bitfield_ro pfadd multi discard watch unwatch select ping echo role time readonly readwrite asking publish spublish \
-    auth hello quit reset huddle.fetch huddle.last";
+    dbsize auth hello quit reset huddle.fetch huddle.last";
 
 /// Each command and subcommand, with its categories.
 pub(super) static COMMANDS: LazyLock<Vec<(&str, Vec<&str>)>> = LazyLock::new(|| {
@@ -61,6 +62,7 @@ fn data_category(spec: &Spec) -> &'static str {
 
 fn categories_of(spec: &Spec) -> &'static str {
     match spec.name {
+        "restore" => "write dangerous",
         _ if matches!(spec.action, Action::Data(row) if row.writes) => "write",
         _ if matches!(spec.action, Action::Data(_)) => "read",
         _ if spec.right == Right::Operator => "admin dangerous",
