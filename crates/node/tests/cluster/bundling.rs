@@ -12,6 +12,10 @@ use crate::bundles::{LARGE, SET, counts, open};
 use crate::seconds;
 use crate::shop::{Shop, hashed};
 
+/// A quiet router uses witnesses if it is alone, and checks if it is one of many.
+const ALONE: u32 = 1;
+const MANY: u32 = 16;
+
 /// Nothing is loud in a cluster that has little to do. Servers keep this load until they get another.
 fn open_half_busy(settings: Settings) -> Shop {
     let mut shop = open(LARGE, settings);
@@ -26,10 +30,10 @@ fn spend_a_second_half_busy(shop: &mut Shop) {
     (0..LARGE).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
 }
 
-/// Reads the set without a break, as one of many routers, and returns the mean fan-out.
-fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
+/// Reads the set without a break, as one of so many routers, and returns the mean fan-out.
+fn read_loudly(shop: &mut Shop, routers: u32, times: u32) -> f32 {
     let (now, leader) = (shop.now, ServerId(shop.leader_of(CellId(0)).unwrap()));
-    shop.router().handle_notice(now, leader, Notice::Subscribers(16));
+    shop.router().handle_notice(now, leader, Notice::Subscribers(routers));
     (0..times).map(|_| shop.read(SET)).sum::<u32>() as f32 / times as f32
 }
 
@@ -39,20 +43,33 @@ fn total(shop: &Shop, count: fn(BundleCounts) -> u64) -> u64 {
 
 #[test]
 fn a_scattered_set_that_turns_loud_is_read_in_one_visit() {
-    let mut shop = open_half_busy(Settings::default());
-    assert_eq!(shop.read(SET), 8);
-    read_loudly(&mut shop, 300);
-    assert!(read_loudly(&mut shop, 100) < 1.1);
-    assert!(total(&shop, |it| it.hits) > 0);
+    for routers in [ALONE, MANY] {
+        let mut shop = open_half_busy(Settings::default());
+        assert_eq!(shop.read(SET), 8);
+        read_loudly(&mut shop, routers, 300);
+        assert!(read_loudly(&mut shop, routers, 100) < 1.1);
+        assert!(total(&shop, |it| it.hits) > 0);
+    }
 }
 
 #[test]
 fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
+    spread_a_gathered_set(MANY);
+}
+
+// Expected to fail: bug 203.
+#[test]
+#[should_panic(expected = "were asked")]
+fn so_is_one_whose_router_uses_witnesses() {
+    spread_a_gathered_set(ALONE);
+}
+
+fn spread_a_gathered_set(routers: u32) {
     let mut shop = open_half_busy(Settings::default());
     shop.gather(SET, CellId(0));
     // Routers hear of the load through the market.
     for _ in 0..6 {
-        read_loudly(&mut shop, 300);
+        read_loudly(&mut shop, routers, 300);
         spend_a_second_half_busy(&mut shop);
     }
     let asked: BTreeSet<_> = (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect();
@@ -60,10 +77,25 @@ fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
 }
 
 #[test]
+fn a_set_that_has_quietened_is_still_read_in_one_visit() {
+    let mut shop = open_half_busy(Settings::default());
+    read_loudly(&mut shop, ALONE, 300);
+    assert!(total(&shop, |it| it.copies) > 0);
+    for _ in 0..300 {
+        shop.read(SET);
+        let first = shop.now.micros as u32;
+        (first..first + 100).for_each(|absent| _ = shop.read(absent..absent + 1));
+    }
+    assert_eq!(shop.read(SET), 1);
+}
+
+#[test]
 fn hashing_makes_no_bundles() {
-    let mut shop = open_half_busy(hashed());
-    assert_eq!(read_loudly(&mut shop, 300), 8.0);
-    assert_eq!(total(&shop, |it| it.pushed), 0);
+    for routers in [ALONE, MANY] {
+        let mut shop = open_half_busy(hashed());
+        assert_eq!(read_loudly(&mut shop, routers, 300), 8.0);
+        assert_eq!(total(&shop, |it| it.pushed), 0);
+    }
 }
 
 #[test]
