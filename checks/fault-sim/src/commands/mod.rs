@@ -81,7 +81,7 @@ enum Asked {
 impl Commands {
     /// Such items are some hundred times as large as the others. A log must be able to pin all its unapplied entries.
     pub fn make_room_for_collections(scenario: &mut Scenario) {
-        scenario.log_bytes_max = scenario.log_bytes_max.saturating_mul(32);
+        scenario.log_bytes_max = scenario.log_bytes_max.max(8 << 10);
         scenario.settings.capacity_bytes *= 256;
         scenario.settings.inbound_bytes_per_second *= 256;
     }
