@@ -156,14 +156,18 @@ def scatterer(client: Recorder, rng: random.Random, cluster: Cluster) -> Rests:
         yield 0.1
 
 
-def back_up(client: Recorder, cluster: Cluster, path: str) -> bool:
-    """Records a backup as one read of the keys that were being written at the time."""
-    start = now()
-    done = cluster.tool("backup", "--gateway", f"127.0.0.1:{client.gateways[client.gateway]}", "--to", path)
+def note_backup(client: Recorder, start: float, outcome: dict[bytes, bytes] | str) -> None:
+    """Records a backup's values, or its error, as one read of the keys that were being written at the time."""
     moments = range(int(start) - LIST_SECONDS, int(now()) + LIST_SECONDS, LIST_SECONDS)
     keys = [key for moment in moments for key in lists_at(moment)] + LOUD_LISTS + ACCOUNTS + PEGS + TWINS
-    reply = "-" + done.stderr[-300:] if done.returncode else short(list(map(dict(load.read_backup(path)).get, keys)))
+    reply = outcome if isinstance(outcome, str) else short(list(map(outcome.get, keys)))
     client.note(start, [[b"BACKUP", *keys]], [reply])
+
+
+def back_up(client: Recorder, cluster: Cluster, path: str) -> bool:
+    start = now()
+    done = cluster.tool("backup", "--gateway", f"127.0.0.1:{client.gateways[client.gateway]}", "--to", path)
+    note_backup(client, start, "-" + done.stderr[-300:] if done.returncode else dict(load.read_backup(path)))
     return not done.returncode
 
 

@@ -1,9 +1,12 @@
-"""Shows that the judges of transactions and of losses accept sound records, and reject doctored ones."""
+"""Shows that the judges beside judge.py accept sound records, and reject doctored ones."""
 
+import kinds_judge
 import losses
+import services_judge
 from atomic_judge import AtomicJudge, Event
 from atomic_load import ACCOUNTS, PEGS, SETS, TWINS
 from judge import Tally
+from record import short
 
 
 def event(client, start, end, commands, *replies):
@@ -102,11 +105,62 @@ def objects_to_loss(complete_at, first, second):
     return any(entry[1] for entry in tally.checks.values())
 
 
+def by_redis(record, tally):
+    kinds_judge.judge_by_redis(record, lambda *command: 1, tally)
+
+
+def by_appends(record, tally):
+    for check in objections(map(kinds_judge.as_appends, record)):
+        tally.breach(check, "")
+
+
+def in_turn(*steps):
+    return [event("a", 2 * place, 2 * place + 1, *step) for place, step in enumerate(steps)]
+
+
+def pushed(last_value):
+    return [Event("a", "g0", 0, 1, [[b"RPUSH", b"list:x", ELEMENT]], [1]), event("final", 2, 3, "LRANGE x", last_value)]
+
+
+def heard(*hearings):
+    sent = in_turn(*((f"PUBLISH news {message}", 1) for message in "123"))
+    return sent + [event("b", -1, 9, "SUBSCRIBE news", messages.split()) for messages in hearings]
+
+
+ELEMENT, NAMES = short(kinds_judge.element(b"a,".rjust(kinds_judge.TOKEN_BYTES))), kinds_judge.NAMES
+ZEROS = [word for name in NAMES for word in (name, b"0")]
+EXPIRING = ("SET k v GET EX 9", None)
+# Each has a judge, the check that must object if any may, and a record.
+OTHERS = [
+    (by_redis, None, in_turn(("LLEN own:1", 1), ("LPOP own:1", "!closed"), ("LLEN own:1", 0))),
+    (by_redis, "as_redis", in_turn(("LPOP own:1", "-UNAVAILABLE own:1"), ("MULTI;LLEN own:1;EXEC", [0]))),
+    (by_appends, None, pushed([ELEMENT])),
+    (by_appends, "durable", pushed([(*ELEMENT[:2], 0)])),
+    (by_appends, "once", pushed([ELEMENT] * 2)),
+    (kinds_judge.judge_totals, None, [each("LRANGE", SETS, [NAMES[9:], NAMES[:9]]), each("HGETALL", SETS, [ZEROS])]),
+    (kinds_judge.judge_totals, "totals", [each("LRANGE", SETS, [NAMES[8:], NAMES[:9]])]),
+    (kinds_judge.judge_totals, "totals", [each("HGETALL", SETS, [[*ZEROS[:-1], b"1"]])]),
+    (services_judge.judge_eviction, None, in_turn(EXPIRING, ("PERSIST k", 0), ("GET k", None))),
+    (services_judge.judge_eviction, "never_evicted", in_turn(EXPIRING, ("PERSIST k", 1), ("GET k", None))),
+    (services_judge.judge_eviction, "never_evicted", in_turn(EXPIRING, ("SET k w GET", b"v"), ("GET k", None))),
+    (services_judge.judge_eviction, "evicted_stays_away", in_turn(EXPIRING, ("GET k", None), ("GET k", b"v"))),
+    (services_judge.judge_messages, None, heard(b"1 2 3", b"1")),
+    (services_judge.judge_messages, "heard_once", heard(b"1 2 2")),
+    (services_judge.judge_messages, "one_order", heard(b"1 3 2")),
+    (services_judge.judge_messages, "no_gap", heard(b"1 3")),
+]
+
+
 def main():
+    for judge, check, record in OTHERS:
+        judge(record, tally := Tally())
+        found = {name for name, entry in tally.checks.items() if entry[1]}
+        assert check in found if check else not found, f"{found} object to {record}, and `{check}` should"
     for record in SOUND:
         assert not objections(record), f"{objections(record)} reject {record}"
     for check, record in DOCTORED:
         assert check in objections(record), f"`{check}` accepts {record}"
     for case in SOUND_LOSSES + DOCTORED_LOSSES:
         assert objects_to_loss(*case) == (case in DOCTORED_LOSSES), case
-    print(f"The judges of transactions and losses reject {len(DOCTORED + DOCTORED_LOSSES)} more.", flush=True)
+    count = len(DOCTORED + DOCTORED_LOSSES) + sum(bool(check) for _, check, _ in OTHERS)
+    print(f"The other judges reject {count} more.", flush=True)
