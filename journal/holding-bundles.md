@@ -33,6 +33,43 @@ The protocol for copies was built for a few dozen gateways and [mirrors](mirrors
 | **A server keeps its bundles without a lease,** and only stops growing. | Refilling takes minutes. The price is that a lower capacity must wait until every server has heard of it. |
 | **Over 64 routers take no copies of their own.** | Mirrors had let such routers watch whether a value is steady. Bundles now serve those reads. |
 
+## What a copy costs
+
+    scripts/copy_price.py target/release/huddle
+
+These are the servers' CPU for one item of 2 KB, on 48 servers and 32 quiet cores. Each is a single run, and the difference of two larger figures.
+
+| sets of 90 keys | a copy, µs | a move, µs | share |
+|---|---|---|---|
+| 36,000 of each a second; every copy is announced to routers | 19 | 114 | 0.17 |
+| 27,000 copies or 2,700 moves a second, as one budget allows | 49 | 200 | 0.24 |
+| the same, patched to announce one copy in 15, as a ledger does | 34 | 275 | 0.12 |
+
+The last is nearest to real traffic, and **we still charge a tenth, so the budget somewhat understates the work of copies.** On a busy machine, runs of the first kind ranged from 0.11 to 0.31.
+We don't know how much of the last row's gain is noise. In a profile, the leader's logic cost more than the holder's: it finds each item in its table up to four times.
+
+## What bundles gain
+
+These are on 32 cores, with 64 clients and one gateway. `--bundle-memory 0` turns bundles off. Rates are of single runs, and no answer was wrong.
+
+| | with bundles | without |
+|---|---|---|
+| `bazaar,scale=0.2`, 48 servers, 8,000 a second, three runs | fan-out 2.65; a p99 of 4.5 to 5.2 ms, and 5.3 to 5.9 for writes | |
+| `bazaar,scale=0.12`, 48 servers, on a host that took away 40 to 50% of the CPU | 11,400 a second; fan-out 3.2 | 3,500; 5.5 |
+| `tallow,scale=0.12`, 48 servers, on one that took a tenth | 17,400; 1.4 | 11,900; 1.6 |
+| `bazaar,scale=0.12`, 21 servers, which have no panels | 19,200; 4.4 | 18,200; 4.5 |
+
+**Against Redis behind twemproxy, `bazaar` on 48 servers had 0.58 of the rate:** 13,646 against 23,704, at a fan-out of 3.55. That was at `caf4407c`, before [witnesses](witnesses.md).
+A query took 26 packets, of which we put about two down to keeping bundles.
+
+**Surges are not shown to be safe.** On the contended host, 5 s at 60,000 a second left both builds nearly stopped for the next 7 s. With bundles it answered 49 a second during the surge, and without them 2,200.
+No holder was fenced, so that isn't the cause. Writes are a fifth as many as queries, and aren't shed; they took up to 9 s with bundles and 1.7 s without. We suspect that, and haven't shown it.
+
+### A wrong guess
+
+One run at 8,000 a second refused 5,315 queries. A router asks for its own copies only when it reads from owners, so we guessed that a loud set had been stuck on one holder.
+But six later runs had no refusal. Three of them also asked for such copies at holders, and were slightly worse: a fan-out of 2.73 to 2.80, and 5% more CPU. That was left out.
+
 ## What the simulation found
 
 - **A copy could drop out of the count of capacity.** Its old owner revoked it for a move, the new owner pushed it, and the wait for the old owner's new value then timed out. That took it off the shelf, but not out of memory. It showed in 3 seeds of 350.

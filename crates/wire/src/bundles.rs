@@ -10,7 +10,7 @@ use crate::ServerId;
 use crate::copies::{Fence, Session};
 use crate::snapshot::Origin;
 
-/// So many copies take one permit of the move budget. Measured: `journal/holding-bundles.md`.
+/// So many copies take one permit of the move budget. Measured at about eight: `journal/holding-bundles.md`.
 pub const COPIES_PER_PERMIT: u32 = 10;
 /// The share of a permit that one copy takes.
 pub const COPY_PRICE: f32 = 1.0 / COPIES_PER_PERMIT as f32;
