@@ -65,6 +65,9 @@ A query took 26 packets, of which we put about two down to keeping bundles.
 **Surges are not shown to be safe.** On the contended host, 5 s at 60,000 a second left both builds nearly stopped for the next 7 s. With bundles it answered 49 a second during the surge, and without them 2,200.
 No holder was fenced, so that isn't the cause. Writes are a fifth as many as queries, and aren't shed; they took up to 9 s with bundles and 1.7 s without. We suspect that, and haven't shown it.
 
+Two alternating pairs on 24 servers and ten busy cores differed far less. Offered 10,000 a second, they answered 890 and 730 with bundles, and 1,040 and 910 without. All four had recovered by the next run.
+**Bundles didn't pay on those 24 servers.** They halved the fan-out, but a query took the same 1.2 ms of CPU, and the rate was 2,700 and 2,800 against 4,600 and 3,300.
+
 ### A wrong guess
 
 One run at 8,000 a second refused 5,315 queries. A router asks for its own copies only when it reads from owners, so we guessed that a loud set had been stuck on one holder.
