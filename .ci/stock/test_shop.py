@@ -61,6 +61,12 @@ class Users(TwoGateways):
             while monitor.connection.can_read(timeout=120):
                 monitor.next_command()
 
+    def test_a_user_can_be_deleted_through_a_gateway_that_has_not_heard_of_it(self):
+        other = self.other()
+        for _ in range(10):
+            self.client.execute_command("ACL SETUSER brief on >word")
+            self.assertEqual(other.acl_deluser("brief", "nobody"), 1)
+
     def test_prometheus_needs_no_password_that_can_write(self):
         self.client.execute_command("ACL SETUSER prometheus on >watch +info")
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -54,6 +54,10 @@ impl Observations<'_> {
             Order::SetReadLimit(limit) => settings.read_limit == limit,
             Order::SetMovePrice(price) => settings.move_price == price,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
+            // A server that is silent may yet lead, and evict by its old map.
+            Order::Configure(ref changes) if changes.iter().any(Change::chooses_victims) => {
+                return self.unaware_of(committed).is_none().then_some(Effect::Done);
+            }
             Order::Configure(ref changes) => {
                 let is_behind = |id| {
                     self.liveness

@@ -11,6 +11,7 @@ use huddle_client::{Client, Error};
 use huddle_redis::users::DEFAULT;
 use huddle_wire::Map;
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Effect;
 use huddle_wire::service::{Change, Service};
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +21,9 @@ use crate::gateway::Gateway;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The pause before a host is asked again for a map that has a change. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
+
+const UNHEARD: &str = "the setting is saved, but a server that hasn't heard of it may still evict by the old one: \
+    start or replace any that is down, and repeat this";
 
 impl Gateway {
     /// Follows the router's map, for as long as the process lives.
@@ -67,6 +71,9 @@ impl Gateway {
             _ = timeout(self.deadline() / 3, select_ok(hosts.map(|host| Box::pin(ask(host)))))
                 .await;
         }
-        result.map(drop)
+        match result? {
+            Effect::Done => Ok(()),
+            _ => Err(Error::Unknown(UNHEARD.into())),
+        }
     }
 }

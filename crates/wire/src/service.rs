@@ -82,6 +82,13 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Whether it bears on which keys may be evicted.
+    pub fn chooses_victims(&self) -> bool {
+        matches!(self, Self::Policy(_) | Self::Caches(_))
+    }
+}
+
 impl Service {
     /// Why a change is refused if its user's rules aren't the ones that it was made from.
     pub const CONFLICT: &str = "the user was changed meanwhile";

@@ -94,3 +94,16 @@ fn only_a_database_that_is_a_cache_loses_keys_and_each_is_announced() {
     assert!(announced > 190 && exists(shop, key(0, 0)));
     shop.read(ITEMS);
 }
+
+#[test]
+fn the_end_of_eviction_is_confirmed_only_once_every_server_has_heard() {
+    let shop = &mut open(Victim::LeastRecent, 2);
+    let end = Order::Configure(vec![service::Change::Policy(None)]);
+    let leaders = [shop.leader_of(CellId(0)), shop.coordinator_leader()];
+    let follower = (0..3).find(|&it| !leaders.contains(&Some(it))).unwrap();
+    shop.kill(follower);
+    shop.run(seconds(5));
+    assert_eq!(shop.order(end.clone()), Ok(Effect::Pending));
+    shop.start(follower);
+    assert_eq!(shop.order(end), Ok(Effect::Done));
+}

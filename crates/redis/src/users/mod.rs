@@ -8,7 +8,7 @@ mod rules;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -98,9 +98,11 @@ impl Users {
                 if all.iter().any(|name| name == DEFAULT) {
                     return Err("ERR The 'default' user cannot be removed".into());
                 }
-                let known = names().filter(|name| all.iter().any(|it| it == name));
-                let changes = Vec::from_iter(known.map(|name| change(name, None)));
-                return Ok((Reply::count(changes.len()), changes));
+                // Only the cluster can confirm that a user doesn't exist.
+                let named = BTreeSet::from_iter(all.iter().filter_map(|it| checked_name(it).ok()));
+                let known = named.iter().filter(|&&name| self.stored.contains_key(name)).count();
+                let changes = named.into_iter().map(|name| change(name, None)).collect();
+                return Ok((Reply::count(known), changes));
             }
             [verb, name] if is(verb, "getuser") => {
                 self.rules(checked_name(name)?).map_or(Reply::Null, |rules| rules.describe())
