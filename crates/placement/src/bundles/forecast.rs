@@ -34,6 +34,12 @@ pub(super) fn class_of(standing: Standing, is_shared: bool, items_lacking: u16) 
     (kind * SIZE_CLASSES + size_class) as u8
 }
 
+/// Whether copies of this class were bought for a second holder.
+#[inline]
+pub(super) fn is_spilled(class: u8) -> bool {
+    usize::from(class) / SIZE_CLASSES == Standing::Spilled as usize
+}
+
 /// The step that holds this number of reads.
 #[inline]
 fn step_of(reads: u16) -> usize {

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
 
 use super::COPY_WRITE_VISITS;
-use super::forecast::Tally;
+use super::forecast::{self, Tally};
 use crate::first_keys::{FIRST_KEYS, FirstKeys, rank_of};
 use crate::millis;
 
@@ -35,6 +35,8 @@ const PRICE_WINDOW_REPORTS: f32 = 4.0;
 /// A key stands for its bundle until this many more probes that it drew have found under half of their
 /// query than have found more. From then on it is announced as a shared item.
 const MISLED_MAX: u8 = 2;
+/// A second holder has yet to grow, so it need only have one part in this many.
+const SECOND_HOLDER_PART: usize = 5;
 /// Silence counts in full against a set, which may have ended, and this much against a shared item.
 const SHARED_SILENCE_WEIGHT: f32 = 0.1;
 /// A newcomer has been paid for, so it is refused only for a copy that is worth this many times as much.
@@ -213,7 +215,7 @@ impl Shelf {
         }
         // A copy that is read alone saves no visit, but a probe for it relieves a busy owner.
         let earned = if probe.is_some() { 1.0 } else { 1.0 - 1.0 / served as f32 };
-        let has_query = probe.is_some_and(|it| 2 * served >= it.items.into());
+        let asked = probe.map_or(0, |it| usize::from(it.items));
         let mut first_keys = FirstKeys::default();
         for &hash in lent {
             let Some((index, _, kept)) = self.copies.get_full_mut(&hash) else { continue };
@@ -229,7 +231,8 @@ impl Shelf {
             if kept.is_shared || probe.is_none() {
                 continue;
             }
-            if has_query {
+            let part = if forecast::is_spilled(kept.class) { SECOND_HOLDER_PART } else { 2 };
+            if part * served >= asked {
                 kept.misled = kept.misled.saturating_sub(1);
                 first_keys.offer(rank_of(hash), index);
             } else if kept.is_announced {

@@ -10,7 +10,7 @@ use crate::bundles::SPACE_PRICE_SECONDS;
 /// A visit costs as much as this many items of 2 KB. Measured: `journal/move-price.md`.
 const VISIT_ITEMS: f32 = 7.0;
 /// Load is averaged over the time in which the mean server has this many visits, within the next bounds.
-const WINDOW_VISITS: f32 = 300.0;
+const WINDOW_VISITS: f32 = 1000.0;
 const WINDOW_SECONDS: (f32, f32) = (1.5, 300.0);
 /// The most under the automatic limit. Derived: the CPU that it rests on is averaged over this long.
 const AUTO_WINDOW_SECONDS_MAX: f32 = 5.0;

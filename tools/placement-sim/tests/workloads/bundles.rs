@@ -36,8 +36,8 @@ fn a_loud_set_gets_second_holders() {
 
 #[test]
 fn one_hot_key_is_spread_with_and_without_panels() {
-    let mut trace = Trace::new(Catalogue::numbered(10_000));
-    (0..40_000).for_each(|query| trace.push(Operation::Query(&[query % 2 * (query / 4)])));
+    let mut trace = Trace::new(Catalogue::numbered(50_000));
+    (0..200_000).for_each(|query| trace.push(Operation::Query(&[query % 2 * (query / 4)])));
     for servers in [18, 48] {
         run_trace(&trace, &format!("--servers {servers} --rate 1000 --move-budget auto"))
             .touches_at_most(1.01)
