@@ -207,7 +207,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [199](199-move-takes-an-expiry-back.md) | A key that has just expired moves to a cell whose clock is behind, and a query is torn | fixed |
 | [201](201-one-item-more-than-keys.md) | A cell at rest counts one item more than it has keys | fixed |
 | [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | fixed |
-| [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | open |
+| [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | fixed |
 | [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | **open** |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
 | [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |

@@ -57,9 +57,7 @@ fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
     spread_a_gathered_set(MANY);
 }
 
-// Expected to fail: bug 203.
 #[test]
-#[should_panic(expected = "were asked")]
 fn so_is_one_whose_router_uses_witnesses() {
     spread_a_gathered_set(ALONE);
 }

@@ -76,11 +76,6 @@ impl Buyer {
         self.rents = Rents::new(bytes);
     }
 
-    /// An item has arrived that its last owner found in no one set.
-    pub fn take_for_shared(&mut self, hash: KeyHash) {
-        self.rents.take_for_shared(hash);
-    }
-
     pub fn written(&mut self, hash: KeyHash) {
         self.rents.written(hash);
     }

@@ -139,11 +139,6 @@ impl Rents {
         self.counts[self.count_index(hash)]
     }
 
-    pub fn take_for_shared(&mut self, hash: KeyHash) {
-        let index = self.count_index(hash);
-        self.counts[index].servers = self.counts[index].servers.max(SHARED_SERVERS);
-    }
-
     pub fn written(&mut self, hash: KeyHash) {
         let index = self.count_index(hash);
         self.counts[index].writes = self.counts[index].writes.wrapping_add(1);

@@ -242,9 +242,6 @@ impl Ledger {
         self.recency.touch(hash);
         let history = MoveHistory::of(tag);
         self.cooldowns.begin(now, hash, history.recent_moves);
-        if history.motive == Motive::Unanchored && history.is_read() {
-            self.buyer.take_for_shared(hash);
-        }
         if let Motive::Watched { kind, read_step } = history.motive {
             let reads = forecast::start_of(read_step);
             let rate = ReadRate::restored(millis(now), history.reads_per_second, reads);

@@ -64,12 +64,16 @@ fn sets_that_sleep_stay_gathered() {
 fn a_set_larger_than_the_slack_makes_room() {
     run("giant", "--read-limit off --move-price 4").touches_at_most(2.0);
     // At the default price, a set that is read so seldom takes over an hour to gather.
-    run("giant,hours=3", "--read-limit off").touches_at_most(1.1);
+    run("giant,hours=3", "--read-limit off --no-bundles").touches_at_most(1.1);
+    // A part of it may stay in a bundle elsewhere, whose reads its owners don't see.
+    run("giant,hours=3", "--read-limit off").touches_at_most(2.0);
 }
 
 #[test]
 fn sets_are_found_from_a_tenth_of_their_items() {
-    run("sparse", LIMITED).touches_at_most(1.5).keeps_the_read_limit();
+    run("sparse", &format!("{LIMITED} --no-bundles")).touches_at_most(1.5).keeps_the_read_limit();
+    // A second holder fills a tenth at a time.
+    run("sparse", LIMITED).touches_at_most(1.8).keeps_the_read_limit();
 }
 
 #[test]
