@@ -31,7 +31,7 @@ The protocol for copies was built for a few dozen gateways and [mirrors](mirrors
 | **Two heralds tell every cell of a dead holder.** | If each leader told all others, one death would cost 110,000 messages at 333 cells. With heralds it is about 1,300, beside the 55,000 that save the fence in 83 panels. |
 | **A holder that stops closes its session.** | We had rejected a goodbye, since it could come after the holder had joined again. But a closed session is never opened again, so lateness does no harm. |
 | **A server keeps its bundles without a lease,** and only stops growing. | Refilling takes minutes. The price is that a lower capacity must wait until every server has heard of it. |
-| **Over 64 routers take no copies of their own.** | Mirrors had let such routers watch whether a value is steady. Bundles now serve those reads. |
+| **Over 64 routers take no copies of their own.** | Mirrors had let such routers watch whether a value is steady. Bundles now serve those reads. At first this held without panels too, where no bundle holds a whole set, so nothing relieved a loud one. `written_set_limited` showed that, with 3 revocations where it needs 100. |
 
 ## What a copy costs
 

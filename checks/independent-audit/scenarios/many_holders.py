@@ -100,7 +100,7 @@ def faults_of(run):
 
 
 def many_holders(run, *arguments, total=60, proofs=COPIES):
-    """60 gateways, just under the number from which they copy only steady items. Servers share two cores."""
+    """60 gateways hold copies. Servers share two cores."""
     run.start("--servers", 12, "--read-limit", 3000, *arguments, threads=1, copies=None)
     run.start_load("--clients", "0", "--think", "0.5", census=False)
     add_gateways(run, total)
@@ -127,9 +127,14 @@ def many_holders(run, *arguments, total=60, proofs=COPIES):
         run.expect("most gateways really held copies", run.counts["most holders at once"] > total / 2, "few did")
 
 
+def more_holders(run):
+    """The same with 96 gateways."""
+    many_holders(run, total=96)
+
+
 def many_at_bundles(run):
     """The same with 96 gateways, which read from bundles."""
     many_holders(run, total=96, proofs=(BUNDLES,))
 
 
-ALL = [many_holders, many_at_bundles]
+ALL = [many_holders, more_holders, many_at_bundles]

@@ -35,8 +35,8 @@ const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// In a crowd, a router that has lost its relay looks for another this long, before it turns to every
 /// leader. Guessed: news that it misses costs a redirect.
 const RELAY_PATIENCE: Duration = Duration::from_secs(5);
-/// More routers than this take no copies of their own, and rely on bundles. Guessed, between measurements at 12 and
-/// at 396, whose revocations filled a leader: `journal/mirrors.md`.
+/// Where bundles hold whole sets, more routers than this take no copies of their own. Guessed, between measurements at 12
+/// and at 396, whose revocations filled a leader: `journal/mirrors.md`.
 const COPYING_ROUTERS_MAX: u32 = 64;
 
 #[derive(Default)]
@@ -121,8 +121,8 @@ impl Background {
         }
         let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
-        let has_bundles =
-            self.live_cells > 1 && cluster.map().settings.placement == Placement::Adaptive;
+        let has_bundles = cluster.map().panels_for_session() > 0
+            && cluster.map().settings.placement == Placement::Adaptive;
         let is_one_of_many = common.cluster_routers.load(Relaxed) > COPYING_ROUTERS_MAX;
         copies.is_suspended = cluster.is_starved(now) || is_one_of_many && has_bundles;
         if copies.due() <= now {
