@@ -138,3 +138,44 @@ A fourth model, which wrote none of these, read every changed line of an existin
 | `an_answer_that_the_query_has_dropped_…` | `cebd28d1` | As strict. It follows a new field and a new argument, with the same assertion. |
 | C1 to C3, in the list of promises | `093fa86e` | As strict. Only the names of their sources changed. |
 | `death`'s `pair_waits` | `9efe720d` | Stricter. It is no longer skipped on a late machine. Our whole check had run the earlier form. |
+
+## From `fa736842` to `69648383`
+
+Another model, which wrote none of these, read the diffs of existing tests, harnesses and judges. It judged the five deleted unit tests of `cell`'s recent hints by their names.
+Verdicts rest on reading, unless a row says that we ran something. Nobody else has reviewed its own `757f4a20` and `ddccae1e`.
+
+### Still weaker
+
+| tests | commit | how |
+|---|---|---|
+| the replays `a_set_larger_than_the_slack_…` and `sets_are_found_from_a_tenth_…` | `70b3dda2` | **Their limits on fan-out rose,** from 1.1 to 2.0 and from 1.5 to 1.8. The old ones apply only with `--no-bundles`. We ran them with the default, and they fail, at 1.50 and 1.60. |
+| the replay `sets_gather_while_every_server_is_busy` | with bundles | **Its limit on waits rose** from 20 ms to 40, except with `--no-bundles`. Its limit on fan-out fell. |
+| the replay `one_hot_key_is_spread_…` | `6ca6805e` | **Its workload is five times as long.** We ran the old one, and it fails. |
+| `a_gathered_set_that_turns_loud_…` | `705f79cc` | It requires over 4 of 24 servers after 1,800 reads. Mirrors had to reach over 9 of 15 after 300. We measured 8 with checks, and 6 with witnesses. |
+| the audit's `frozen_leases`, `frozen_holders` and `frozen_copies` | `9772fc93` | They keep their faults and judges, and must now pass where they had to fail. **So no case shows that they can fail.** We ran each once at `151a547a`, and all passed. `frozen_copies` caught a planted `UseUnconfirmedCopy`. But `frozen_leases` passed with `ReadWithoutCheck`, and `frozen_holders` with `UseUnconfirmedBundle`. |
+| the planted `UseUnconfirmedBundle` | `5af5526a` | The simulation had to catch its forerunner, and now only a script of the node's must. We ran `--bundles --freezes` at `151a547a`: 3 seeds of 2,000 catch it, none among the 300 that CI plays. |
+| `guard::`'s counts of pings | with witnesses | Three tests keep to checks. One allows 9 pings for 6, and we saw that it needs them. Overlapping queries may have a ping for every ten keys, where they had none. The tests of safety use the default. |
+| the replica's `leases::` | `9772fc93` | A follower's lease is no longer judged, as no answer rests on it, so `a_new_lease_is_of_no_use_below_its_floor` has lost its subject. A flood may wait 700 ms for a silent follower, and a small write 60, where a write had 600. |
+| the audit's `many_at_bundles` | `5af5526a` | It orders its bundles, where mirrors had to start by themselves. |
+
+### Restored
+
+| tests | commit | what happened |
+|---|---|---|
+| `bundling::` | `3914d403` | **It was steered off the default, around a fault.** `757f4a20` plays both kinds of router, and `70b3dda2` fixed [that bug](../bugs/203-loud-set-stays-in-its-cell.md). |
+| `a_set_that_has_quietened_…` | `5af5526a` | It had no port. `757f4a20` requires its one visit again. Holders now keep copies that are read, and quiet sets may have them, so the rest of it and `a_quiet_set_is_not_mirrored` are gone. |
+| the audit's `more_holders` | `5af5526a` | It was dropped, and `69648383` brought it back. We didn't run it. |
+| the simulation's log for collections | `41f3f421` | **It grew 32-fold after a failure.** The log of 1 KB was wrong: it pins 32 KB, and may have 64 KB unapplied. The other two sizes were sound. `ddccae1e` raises only the first, to 8 KB, and the test's 120 seeds passed there. |
+
+### Accepted
+
+| tests | commit | verdict |
+|---|---|---|
+| the node's `frozen_clocks::` | `fa6d685d`, `9772fc93` | They keep their faults and judges, and have two more planted bugs. Only the test of trusted clocks is gone. |
+| the judges of leases, and the drills with trusted clocks | `9772fc93` | The simulations judge every pair of words, and no longer allow 8 s after a recovery. `HoldWithoutPending` and `IgnoreLeaseHolders` went with their mechanisms. Only the replica's tests still plant `ReadOnExpiredLease`. Each deleted drill has a twin with the same faults. |
+| `VouchWithoutPending` is planted elsewhere | `5ee2f216` | As strict. It is the same mistake, and the same run must catch it. |
+| ambushes lose a fence's heralds | `938c34f3` | Stricter: it adds a fault. |
+| the fault tests of mirrors, now `bundles::` | `5af5526a` | They keep their faults and limits, with one ordered holder. The simulation orders bundles too, and raises its budget in three seeds of four. |
+| the simulation's record of a dead router's commit | `86b216ca` | As strict. The recorder was wrong, and the judge is the same. |
+| `small_writes_to_a_large_set_…` | `8d104ef3` | **Its workload changed after a failure.** The old set keeps its limit on other keys' waits, and loses that of 16 entries, since its changes are now light. A set of long members has both. |
+| sizes, unknown commands, readers of backups, signs, and twice the `--evidence-bytes` | several | They follow the product. |
