@@ -23,6 +23,8 @@ pub fn run() -> anyhow::Result<()> {
     problems.extend(circles::check(&files)?);
     problems.extend(documents::check(&files, &crates));
     problems.extend(INDEXED.iter().flat_map(|folder| check_index(&files, folder)));
+    let unmerged = files.iter().filter(|(_, text)| text.contains("\n<<<<<<< "));
+    problems.extend(unmerged.map(|(path, _)| format!("{path}: it has the markers of a conflict")));
     problems.iter().for_each(|problem| println!("{problem}"));
     ensure!(problems.is_empty(), "tidy found {} problems", problems.len());
     Ok(())
