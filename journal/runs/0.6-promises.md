@@ -110,3 +110,26 @@ We started the second cluster again from copies of its disks. The difference sta
 That fits stranded tombstones, though we didn't read the records themselves.
 
 On this build we also repeated a tester's runs that had shown torn queries and unequal times to live. Neither recurred, in 32,750 reads with one clock, and 14,014 with cells 150 ms apart and servers up to 60 ms off.
+
+## `69648383`, seed 62036: a missed message
+
+The list gained 24 promises, with the letters N and E, and the check 21 scenarios. The earlier ones kept their load and their judges.
+With `BundleKeepsRevoked` planted, `bundled_crashes` fails, and with `MixBundledCopies`, `atomic_bundled_cuts`. The judges of collections and eviction have only been shown doctored records.
+`kinds_reshape` failed its first trial, since our load lacked the 1,200 keys that `new_cell_fills` counts on. We added them.
+
+All 84 scenarios then ran once, in 11 minutes. **168 promises were called kept, 2 were broken, and 10 have no scenario.** No write was lost, and no read of a key was wrong.
+Both breaches came in `users_and_messages`, when gateways started before the servers.
+
+| promise | what happened |
+|---|---|
+| E9 | A new subscriber heard one message, missed the next, heard the following 278, and wasn't closed. Another gateway's subscriber heard all. Those two were sent before its subscription was confirmed. We didn't find the cause. |
+| B16 | The gateways closed connections on which 15 commands waited. This is bug 204, which this scenario's first trial had found. |
+| E7, which counts among the kept | Two `PUBLISH`es on such connections were delivered afterwards. So we forbade `PUBLISH` to `default`, and sent one to a gateway that had started out of its servers' reach. **It was delivered in six tries of six.** Forbidden `SETNX`, `EVAL`, `FLUSHALL`, `CONFIG SET` and `HUDDLE.ADMIN` never ran. No scenario sends a forbidden `PUBLISH`. |
+
+**`power` didn't finish,** and we didn't repeat it. The check's own `umount` found a disk busy, probably with the check's sampling of its size.
+Its record has no breach, but its keys weren't read back at the end, so B2, P2 and P12 rest on a part of it. Three other scenarios play the same faults, and passed.
+
+The run judged 21.5 million reads of keys, 1.8 million saved writes, and 1.1 million transactions and queries. Bundles answered for 1.9 million keys within half a second of a fault.
+Redis gave the same replies to 63,783 commands on collections, and 2,221 of those replies were over 16 KiB. Eviction took 6,941 recorded values with an expiry, and none without.
+
+P14, O7, D6, N4, N6, N7, N11, E8, E12 and E13 have no scenario. The list still lacks the newest promise, that a policy of eviction gets `OK` only once every server has heard of it.
