@@ -211,3 +211,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | **open** |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
 | [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
+| [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |

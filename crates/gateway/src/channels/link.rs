@@ -94,6 +94,7 @@ async fn serve(
                     channels.deliver(&publication, &topics)
                 }
                 Notice::Channels(FromHub::Answer(answer)) if answer.term == term => {
+                    lock(&channels.state).answered += 1;
                     _ = lock(&waiting).pop_front().map(|asker| asker.send(answer));
                 }
                 _ => bail!("the coordinator has changed leaders"),

@@ -34,9 +34,18 @@ pub struct Channels {
 #[derive(Default)]
 struct State {
     /// Each topic's subscribers, by their connections' ids.
-    topics: BTreeMap<Topic, BTreeMap<u64, Arc<Mailbox>>>,
+    topics: BTreeMap<Topic, BTreeMap<u64, Subscription>>,
     /// A connection has one of these at a time, and one more as it ends.
     unsent: Vec<Asking>,
+    /// How many requests there have been for this link, and how many the hub has answered.
+    asked: u64,
+    answered: u64,
+}
+
+struct Subscription {
+    mailbox: Arc<Mailbox>,
+    /// The number of its request. A message that comes before the answer is for others, and a gap may follow it.
+    request: u64,
 }
 
 /// What has come for one connection.
@@ -64,8 +73,9 @@ impl Channels {
         let state = &mut *lock(&self.state);
         let change = |topic: Topic| {
             let mut all = state.topics.remove(&topic).unwrap_or_default();
-            all.remove(&mailbox.record.id);
-            all.extend(subscribes.then(|| (mailbox.record.id, mailbox.clone())));
+            let request = all.remove(&mailbox.record.id).map_or(state.asked + 1, |it| it.request);
+            let own = Subscription { mailbox: mailbox.clone(), request };
+            all.extend(subscribes.then_some((mailbox.record.id, own)));
             let count = all.len() as u32;
             state.topics.extend((count > 0).then(|| (topic.clone(), all)));
             (topic, count)
@@ -81,32 +91,32 @@ impl Channels {
 
     /// Closes the subscribers whose users have gone, or may no longer use their topics.
     pub fn close_forbidden(&self, users: &Users) {
-        for (topic, mailboxes) in &lock(&self.state).topics {
-            mailboxes.values().for_each(|mailbox| mailbox.close_if_forbidden(topic, users));
+        for (topic, all) in &lock(&self.state).topics {
+            all.values().for_each(|it| it.mailbox.close_if_forbidden(topic, users));
         }
     }
 
     fn send(&self, state: &mut State, request: ToHub) -> oneshot::Receiver<HubAnswer> {
         let (sender, answer) = oneshot::channel();
         state.unsent.push((request, sender));
+        state.asked += 1;
         self.has_requests.notify_one();
         answer
     }
 
     fn deliver(&self, publication: &Publication, topics: &[Topic]) {
         let state = lock(&self.state);
-        for (topic, mailboxes) in
-            topics.iter().filter_map(|topic| state.topics.get_key_value(topic))
-        {
+        for (topic, all) in topics.iter().filter_map(|topic| state.topics.get_key_value(topic)) {
             let message = delivery(topic, publication);
-            mailboxes.values().for_each(|mailbox| mailbox.put(message.clone()));
+            let confirmed = all.values().filter(|it| it.request <= state.answered);
+            confirmed.for_each(|it| it.mailbox.put(message.clone()));
         }
     }
 
     /// The hub has forgotten this gateway, or may have.
     fn start_over(&self) {
         let State { topics, .. } = std::mem::take(&mut *lock(&self.state));
-        topics.values().flat_map(BTreeMap::values).for_each(|mailbox| mailbox.close());
+        topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.close());
     }
 }
 
@@ -159,4 +169,38 @@ impl Mailbox {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::connection;
+    use crate::gateway::{Gateway, Worker};
+
+    #[test]
+    fn a_subscriber_hears_only_what_follows_its_first_confirmation() {
+        let (channels, mailbox) = (Channels::default(), Mailbox::new(Record::without_socket()));
+        let topics: Vec<Topic> = vec![(TopicKind::Shard, "news".into())];
+        let publication = Publication { channel: topics[0].clone(), message: "tea".into() };
+        for (answered, heard) in [(0, 0), (1, 1)] {
+            drop(channels.change(&mailbox, topics.clone(), true));
+            lock(&channels.state).answered = answered;
+            channels.deliver(&publication, &topics);
+            assert_eq!(mailbox.take().unwrap().len(), heard);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_published_before_the_users_are_known() {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let ((near, mut far), login) = (tokio::io::duplex(1024), connection::Login::from_now());
+        far.write_all(b"PUBLISH news tea\r\nQUIT\r\n").await.unwrap();
+        connection::serve(near, |_| None, Record::without_socket(), login, &worker).await;
+        let mut replies = String::new();
+        far.read_to_string(&mut replies).await.unwrap();
+        assert!(replies.starts_with("-UNAVAILABLE"), "{replies}");
+        assert_eq!(lock(&worker.gateway.channels.state).asked, 0);
+    }
 }
