@@ -133,3 +133,8 @@ The run judged 21.5 million reads of keys, 1.8 million saved writes, and 1.1 mil
 Redis gave the same replies to 63,783 commands on collections, and 2,221 of those replies were over 16 KiB. Eviction took 6,941 recorded values with an expiry, and none without.
 
 P14, O7, D6, N4, N6, N7, N11, E8, E12 and E13 have no scenario. The list still lacks the newest promise, that a policy of eviction gets `OK` only once every server has heard of it.
+
+**After the fix of [bug 207](../bugs/207-messages-at-a-start.md),** we ran two scenarios once more, on `71b8be40` with the same seed. We didn't repeat the whole check.
+The forbidden `PUBLISH` was delivered in none of five tries. `users_and_messages` kept E7 and E9, though the gap was seen only once, so one run says little of it. **B16 is still broken,** by bug 204: 30 waiting commands got no reply.
+
+`power` finished with no breach, and its keys were read back. The check now samples no disk's size while it unmounts one or forks a client. We inferred that cause of the busy disk, and didn't reproduce it.
