@@ -64,7 +64,7 @@ fn run_on_cluster(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow
     cluster.gateway(0)?.call(&["HUDDLE.ADMIN", "RESUME"])?;
     let seasons = scenes[1..].iter().map(|scene| play(scene, &mut fleet, &mut screen, stop));
     let seasons = seasons.collect::<Result<Vec<_>, _>>()?;
-    fleet.read_back()?;
+    fleet.read_back(false)?;
     screen.sum_up(&hashed, &seasons, endpoint.usage()?.moves, fleet.wrong_answers())?;
     ensure!(fleet.wrong_answers() == 0, "there were wrong answers");
     Ok(())

@@ -83,7 +83,7 @@ pub struct Args {
     pub surge: Option<Interval>,
     /// Let one of the workload's sets take a third of the queries and writes for that time.
     #[arg(long, value_name = "START+LENGTH", requires_all = ["rate", "draw_part"])]
-    #[arg(conflicts_with_all = ["from", "settle"])]
+    #[arg(conflicts_with = "settle")]
     pub loud: Option<Interval>,
     /// Seconds of load before measuring.
     #[arg(long, value_name = "S", default_value = "5", value_parser = seconds)]
@@ -135,7 +135,7 @@ pub struct Args {
     // Gains a workload too long for one machine to draw. Off because one machine can usually draw
     // it all. Turn it on for runs across many machines. See journal/best-sellers.md.
     /// Draw only this part's queries, for a built-in workload that is too long for one machine.
-    #[arg(long, requires = "part", conflicts_with = "redis")]
+    #[arg(long, requires = "part", conflicts_with = "pre_placed")]
     pub draw_part: bool,
     /// Start to play at this time, in seconds since 1970, so that the parts start together.
     #[arg(long, value_name = "UNIX_SECONDS")]
@@ -145,6 +145,11 @@ pub struct Args {
     /// At the end, read back every item that this run wrote.
     #[arg(long)]
     pub read_back: bool,
+    // Gains a check that no item was lost, as by a move. Off because only a run that follows a load of
+    // the whole catalogue can pass it. Turn it on for those. See journal/runs/0.6-scale.md.
+    /// Read back this part's other items too.
+    #[arg(long, requires = "read_back")]
+    pub whole_catalogue: bool,
 
     /// Keep setting the cluster's move budget to this many moves for each query offered.
     #[arg(long, value_name = "X", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
@@ -157,6 +162,9 @@ pub struct Args {
     /// Order those moves for items drawn from the whole catalogue, instead of for sets.
     #[arg(long, requires = "force_moves")]
     pub scattered: bool,
+    /// How many scattered items, of one home, always move together.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = between(1, 100), requires = "scattered")]
+    pub together: usize,
     // Gains percentiles across machines. Off because it makes the JSON long. Turn it on with
     // --part. See journal/benchmark.md.
     /// Give each second's histograms in the JSON, so that several parts' can be added up.

@@ -74,14 +74,15 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     if args.load_only {
         return Ok(None);
     }
+    let together = args.scattered.then_some(args.together);
+    let plan = |(gateway, rate)| Mover::plan(gateway, script, rate, together);
+    let mover = gateway.as_ref().zip(args.force_moves).map(plan).transpose()?;
     if let Some(unix_seconds) = args.start_at {
         wait_until(unix_seconds)?;
     }
     let mut run = Run { args, fleet, gateway };
     run.settle()?;
-    let mover = run.gateway.as_ref().zip(args.force_moves);
-    let start_mover = |(gateway, rate)| Mover::start(gateway, script, rate, args.scattered);
-    let mover = mover.map(start_mover).transpose()?;
+    let mover = mover.map(|mover| mover.start(args.ramp));
     let mut outcome = Outcome {
         report: run.main_phase()?,
         peak: None,
@@ -92,7 +93,8 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
         run.find_peak(&mut outcome)?;
     }
     drop(mover);
-    outcome.read_back_errors = args.read_back.then(|| run.fleet.read_back()).transpose()?;
+    let read_back = || run.fleet.read_back(args.whole_catalogue);
+    outcome.read_back_errors = args.read_back.then(read_back).transpose()?;
     outcome.report.wrong_answers = run.fleet.wrong_answers();
     outcome.report.next_query = run.fleet.next_step;
     Ok(Some(outcome))
@@ -116,6 +118,7 @@ fn draw_part(args: &Args) -> anyhow::Result<Trace> {
     let workload = name.map(str::parse::<Workload>).transpose().map_err(anyhow::Error::msg)?;
     let loud = args.rate.zip(args.loud);
     let loud_steps = loud.map_or(0..0, |(rate, loud)| main_phase_of(args).steps_in(rate, loud));
+    let loud_steps = args.from + loud_steps.start..args.from + loud_steps.end;
     let trace = workload.and_then(|workload| args.part.draw(&workload, loud_steps));
     trace.context("--draw-part needs builtin:steady, drift, popular, tallow or random")
 }

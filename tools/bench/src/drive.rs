@@ -91,7 +91,7 @@ impl Phase {
     }
 
     /// When an open loop's step is due. The ramp holds half as many steps as the full rate would.
-    fn due(&self, rate: f64, step: u64) -> Duration {
+    pub(crate) fn due(&self, rate: f64, step: u64) -> Duration {
         let (ramp, at_full_rate) = (self.ramp.as_secs_f64(), step as f64 / rate);
         let without_surge = Duration::from_secs_f64(if at_full_rate < ramp / 2.0 {
             (2.0 * at_full_rate * ramp).sqrt()

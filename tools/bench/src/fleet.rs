@@ -98,6 +98,9 @@ impl Fleet {
     pub fn load(&self, mut items: Vec<Item>) -> anyhow::Result<()> {
         // In this order a batch goes to one cell, and different clients load different cells.
         items.sort_by_cached_key(|&item| KeyHash::of(self.script.trace().catalogue().key(item)));
+        // Nor do the parts of a run all begin with the same cells.
+        let first = self.script.part().start_among(items.len());
+        items.rotate_left(first);
         for _ in 0..LOAD_ROUNDS_MAX {
             let cue = self.cue(Phase::new(Pace::Closed, Duration::ZERO));
             self.share_out(&items, |share| Job::Load(cue.clone(), share))?;
@@ -118,10 +121,11 @@ impl Fleet {
     }
 
     /// Reads every item that this run has saved, so that a lost write shows as a wrong answer even
-    /// if the trace never reads it again. Returns how many of those reads failed.
-    pub fn read_back(&self) -> anyhow::Result<u64> {
+    /// if the trace never reads it again, and if asked the others too. Returns how many reads failed.
+    pub fn read_back(&self, others_too: bool) -> anyhow::Result<u64> {
         let mut items = self.script.all_items();
-        items.retain(|&item| self.checker.is_written(item));
+        items.retain(|&item| others_too || self.checker.is_written(item));
+        items.sort_by_cached_key(|&item| KeyHash::of(self.script.trace().catalogue().key(item)));
         let cue = self.cue(Phase::new(Pace::Closed, Duration::ZERO));
         self.share_out(&items, |share| Job::ReadBack(cue.clone(), share))?;
         Ok(self.collect(Duration::ZERO, || ())?.measured.queries.failed())

@@ -24,6 +24,11 @@ impl Part {
         workload.share(self.index, self.count, loud_steps)
     }
 
+    /// Where this part begins among so many things, if all parts are spaced evenly.
+    pub(crate) fn start_among(self, things: usize) -> usize {
+        things * self.index / self.count
+    }
+
     fn writes(self, item: Item) -> bool {
         item as usize % self.count == self.index
     }
@@ -68,6 +73,10 @@ impl Script {
 
     pub(crate) fn trace(&self) -> &Trace {
         &self.trace
+    }
+
+    pub(crate) fn part(&self) -> Part {
+        self.part
     }
 
     pub(crate) fn query(&self, step: u64) -> &[Item] {
