@@ -160,6 +160,7 @@ names, or else the one below.
 | the scripts *cpu_cost*, *read_path*, *router_cost* and *move_cost* | `49d9341` | `scripts/compare.py` with `--earlier`: the rows `builds` and `defaults`. `huddle status` has the measured price of a move |
 | the scripts *gateway_costs*, *contended_key*, *pipelines*, *slow_server*, *rebuild* and *growth* | `49d9341` | the system `tls` or `watched` of `scripts/compare.py` for the first; nothing times the others |
 | the script *idle* | `df4642b` | `scripts/background.py` |
+| the scripts *peak* and *peak_plot*, and the earlier forms of *machines* and *bare_network* | `50271ebf` | `scripts/machines.py` |
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
 | the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](runs/placement.md#rivals) |
 | caution in bids, and the third anchor of a split set | `6108f74` | nothing: [they were worth too little](pruning.md#what-went) |

@@ -1,107 +1,106 @@
 #!/usr/bin/env python3
-"""Measures how many replies of a query's size the network between many machines can carry.
+"""The system `bare` of `machines.py`: what the network carries, and how soon, with no store behind it.
 
-There is no store: a server answers each request with as many bytes as it asks for. A client keeps
---in-flight requests open on each of its cores, each to a random server, and prints one JSON line
-for each size. Start all clients with the same --at, and add their lines up with `merge`.
-
-    bare_network.py server
-    bare_network.py client --hosts 'db{}' --servers 400 --at UNIX_SECONDS --value-bytes 2048,256 > bare-J.json
-    bare_network.py merge bare-*.json
+A server answers each request with as many bytes as it asks for. Each of a client's processes stands for one gateway.
+It has a connection to every server, and sends each query, on schedule, to a random one. A wait counts from when
+the query was due. The client prints a timeline like that of `huddle bench`.
 """
 
 import argparse
 import collections
+import contextlib
 import json
+import math
 import multiprocessing
 import os
 import random
-import selectors
+import select
 import socket
-import statistics
-import threading
 import time
-
-import lab
 
 VALUES_IN_A_REPLY = 107
 REPLY_BYTES_MAX = 1 << 20
 LENGTH_BYTES = 4
+# These two are as in `huddle bench`.
+PATIENCE_SECONDS = 5
+BUCKET_RATIO = 1.06
 
 
-def server(options):
-    values = memoryview(os.urandom(REPLY_BYTES_MAX))
-
-    def serve(connection):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while length := connection.recv(LENGTH_BYTES, socket.MSG_WAITALL):
-            connection.sendall(values[: int.from_bytes(length, "little")])
-
-    listener = socket.create_server(("0.0.0.0", options.port), backlog=4096)
+def serve(port: int) -> None:
+    values, links = memoryview(os.urandom(REPLY_BYTES_MAX)), {}
+    listener, poller = socket.create_server(("", port), backlog=4096), select.epoll()
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    poller.register(listener, select.EPOLLIN)
     while True:
-        threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
+        for descriptor, _ in poller.poll():
+            if descriptor == listener.fileno():
+                link = listener.accept()[0]
+                links[link.fileno()] = link
+                poller.register(link, select.EPOLLIN)
+                continue
+            with contextlib.suppress(OSError):
+                if length := links[descriptor].recv(LENGTH_BYTES, socket.MSG_WAITALL):
+                    links[descriptor].sendall(values[: int.from_bytes(length)])
+                    continue
+            links.pop(descriptor).close()
 
 
-def play(idle, reply_bytes, options, start):
-    """Returns the wait for each reply, in seconds."""
-    selector, buffer, waits = selectors.DefaultSelector(), bytearray(REPLY_BYTES_MAX), []
-    time.sleep(max(start - time.time(), 0))
-    while (is_running := time.time() < start + options.seconds) or selector.get_map():
-        while is_running and idle and len(selector.get_map()) < options.in_flight:
-            connection = idle.pop(random.randrange(len(idle)))
-            connection.sendall(reply_bytes.to_bytes(LENGTH_BYTES, "little"))
-            selector.register(connection, selectors.EVENT_READ, {"left": reply_bytes, "sent": time.time()})
-        for key, _ in selector.select():
-            count = key.fileobj.recv_into(buffer)
-            assert count, "a server closed its connection"
-            key.data["left"] -= count
-            if not key.data["left"]:
-                waits.append(time.time() - key.data["sent"])
-                idle.append(selector.unregister(key.fileobj).fileobj)
-    return waits
+def schedule(options: argparse.Namespace) -> collections.deque[float]:
+    """When each of one process's queries is due."""
+    rate, ramp, offset = options.rate / options.processes, options.ramp, random.random()
+    at_full_rate = ((step + offset) / rate for step in range(int(rate * (options.seconds - ramp / 2))))
+    return collections.deque(math.sqrt(2 * it * ramp) if it < ramp / 2 else it + ramp / 2 for it in at_full_rate)
 
 
-def play_each_size(options):
-    connections = [socket.create_connection((options.hosts.format(id), options.port)) for id in range(options.servers)]
-    starts = (options.at + turn * (options.seconds + 1) for turn in range(len(options.value_bytes)))
-    sizes = (size * VALUES_IN_A_REPLY for size in options.value_bytes)
-    return [play(connections, size, options, start) for size, start in zip(sizes, starts)]
+def play(options: argparse.Namespace) -> list[tuple[int, collections.Counter[int]]]:
+    """For each second, how many queries were due, and the waits of those that were answered."""
+    poller, buffer, reply_bytes = select.epoll(), bytearray(REPLY_BYTES_MAX), options.value_bytes * VALUES_IN_A_REPLY
+    links = [socket.create_connection(server.split(":")) for server in options.servers]
+    for link in links:
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        poller.register(link, select.EPOLLIN)
+    by_descriptor, unsent = {link.fileno(): link for link in links}, schedule(options)
+    awaited: dict[int, collections.deque[float]] = collections.defaultdict(collections.deque)
+    received: collections.Counter[int] = collections.Counter()
+    due = collections.Counter(map(int, unsent))
+    waits = [collections.Counter[int]() for _ in range(options.seconds)]
+    end = options.seconds + PATIENCE_SECONDS
+    while (now := time.time() - options.start_at) < end and (unsent or any(awaited.values())):
+        if unsent and unsent[0] <= now:
+            link = random.choice(links)
+            link.sendall(reply_bytes.to_bytes(LENGTH_BYTES))
+            awaited[link.fileno()].append(unsent.popleft())
+        # epoll's own timeout would be rounded up to a millisecond.
+        select.select([poller], [], [], max(options.start_at + (unsent[0] if unsent else end) - time.time(), 0))
+        for descriptor, _ in poller.poll(0):
+            count = received[descriptor] + by_descriptor[descriptor].recv_into(buffer)
+            replies, received[descriptor] = divmod(count, reply_bytes)
+            for asked in (awaited[descriptor].popleft() for _ in range(replies)):
+                micros = max((time.time() - options.start_at - asked) * 1e6, 1)
+                waits[int(asked)][round(BUCKET_RATIO ** math.ceil(math.log(micros, BUCKET_RATIO)))] += 1
+    return [(due[second], answered) for second, answered in enumerate(waits)]
 
 
-def client(options):
-    with multiprocessing.Pool() as pool:
-        by_core = pool.map(play_each_size, [options] * os.cpu_count(), chunksize=1)
-    for size, of_size in zip(options.value_bytes, zip(*by_core)):
-        waits = sorted(wait for of_core in of_size for wait in of_core)
-        rate, p99_ms = round(len(waits) / options.seconds), round(waits[len(waits) * 99 // 100] * 1000, 1)
-        print(json.dumps({"value_bytes": size, "per_second": rate, "p99_ms": p99_ms}))
-
-
-def merge(options):
-    sizes = collections.defaultdict(list)
-    for run in (json.loads(line) for file in options.files for line in open(file)):
-        sizes[run["value_bytes"]].append(run)
-    for size, runs in sizes.items():
-        rate, p99_ms = sum(run["per_second"] for run in runs), statistics.median(run["p99_ms"] for run in runs)
-        gigabytes = rate * size * VALUES_IN_A_REPLY / 1e9
-        print(f"values of {size} bytes: {rate} replies and {gigabytes:.1f} GB a second, median p99 {p99_ms:.1f} ms")
-
-
-def main():
-    roles = {role.__name__: role for role in (server, client, merge)}
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("role", choices=roles)
-    parser.add_argument("files", nargs="*")
-    parser.add_argument("--hosts", help="a host's name, with {} for its number")
-    parser.add_argument("--servers", type=int, default=3)
-    parser.add_argument("--port", type=int, default=6999)
-    parser.add_argument("--at", type=float, default=time.time() + 2, help="when the clients start")
-    parser.add_argument("--seconds", type=float, default=5, help="for each size")
-    parser.add_argument("--in-flight", type=int, default=4)
-    parser.add_argument("--value-bytes", type=lambda text: [int(size) for size in text.split(",")], default=[2048])
+    parser.add_argument("--listen", type=int, metavar="PORT", help="be a server")
+    parser.add_argument("--servers", nargs="+", metavar="HOST:PORT", help="be a client of these")
+    parser.add_argument("--rate", type=float)
+    parser.add_argument("--value-bytes", type=int, default=2048)
+    for name in ("processes", "start-at", "ramp", "seconds"):
+        parser.add_argument(f"--{name}", type=int)
     options = parser.parse_args()
-    lab.prepare()
-    roles[options.role](options)
+    if options.listen:
+        return serve(options.listen)
+    with multiprocessing.Pool(options.processes) as pool:
+        processes = pool.map(play, [options] * options.processes, chunksize=1)
+    timeline = []
+    for shares in zip(*processes, strict=True):
+        waits = sum((answered for _, answered in shares), collections.Counter[int]())
+        failed = sum(due for due, _ in shares) - waits.total()
+        reads = {"queries": waits.total(), "fanout": 1, "read_waits": list(waits.items()), "read_errors": failed}
+        timeline.append(reads | {"write_waits": [], "write_errors": 0})
+    print(json.dumps({"timeline": timeline}))
 
 
 if __name__ == "__main__":

@@ -34,7 +34,6 @@ from pathlib import Path
 import lab
 from full_cell_cache import cache_limit
 from full_cell_clients import Client, Items, Load, Tally, Target, every_item, scattered_batches, sets, single_items
-from machines import is_ok
 
 STEPS = "lone", "steady", "writers", "bulk", "scarce", "rebuild"
 WRITE_RATE, SETS = 1000, 1000
@@ -58,7 +57,7 @@ class HuddleCell:
 
     def rebuild_follower(self) -> None:
         self.cluster.restart(self.follower["id"])
-        lab.wait_until(lambda: is_ok(f"http://{self.follower['http']}/ready"), "a rebuild", REBUILD_SECONDS_MAX)
+        lab.wait_until(lambda: lab.is_ok(f"http://{self.follower['http']}/ready"), "a rebuild", REBUILD_SECONDS_MAX)
 
 
 class RedisCell:

@@ -3,6 +3,7 @@
 Only the standard library is needed. Only processes started here are ever signalled.
 """
 
+import contextlib
 import json
 import os
 import random
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 
 PROGRAM = str(Path(__file__).resolve().parent.parent / "target" / "release" / "huddle")
@@ -39,6 +41,11 @@ def wait_until(condition, what, seconds=120):
         if time.monotonic() > deadline:
             raise TimeoutError(f"gave up waiting for {what}")
         time.sleep(0.1)
+
+
+def is_ok(url):
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=1):
+        return True
 
 
 class Connection:

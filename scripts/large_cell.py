@@ -22,7 +22,6 @@ from pathlib import Path
 
 import lab
 from background import own_megabytes
-from machines import is_ok
 
 SERVERS, TALLOW_MILLIONS = 6, 2
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
@@ -80,7 +79,7 @@ class Steps:
         time.sleep(1)
         change(follower)
         self.cluster.restart(follower["id"])
-        self.watch(name, lambda seconds: seconds > 600 or is_ok(f"http://{follower['http']}/ready"))
+        self.watch(name, lambda seconds: seconds > 600 or lab.is_ok(f"http://{follower['http']}/ready"))
         time.sleep(3)
 
     def run(self):

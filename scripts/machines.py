@@ -1,184 +1,268 @@
 #!/usr/bin/env python3
-"""Runs one machine's part of a measurement across many machines, on a network that you trust.
+"""Measures Huddle, Redis behind twemproxy, and bare sockets across many machines, on a network that you trust.
 
-The hosts are numbered: with --hosts 'db{}', server 7 runs on db7. Start each part however you
-reach your machines. Words after -- go to `huddle server` or `huddle bench`.
+Start it with the same words on every machine, but for --index. The first --server-machines share the servers,
+and the next --client-machines the gateways and the load. Machine N is in zone N % 3, so no cell has two servers on one.
+The machines begin each quoted *stage* together, and machine 0 prints its figures.
 
-    machines.py server --hosts 'db{}' --id 7 --servers 400 --dir /data/huddle -- --placement hash
-    machines.py init --hosts 'db{}'
-    machines.py gateway --hosts 'db{}'
-    machines.py client --at UNIX_SECONDS --part 3/40 -- builtin:tallow --rate 150 > client-3.json
-    machines.py merge client-*.json
+    machines.py --hosts 'db{}' --index I --dir /data/huddle \\
+        --server-machines 9 --servers 36 --client-machines 9 --gateways 36 \\
+        'start huddle' 'load huddle builtin:tallow,hours=8 --draw-part' \\
+        'play huddle builtin:tallow,hours=8 --draw-part --rate 27000 --moves 4500 --scattered --ramp 20 --seconds 60' \\
+        'stop huddle'
 
-    machines.py record --at UNIX_SECONDS --seconds 40 > server-7.json     # `merge` takes these too
-
-For Redis, start `machines.py redis` on each server's machine, and give the clients --redis. Or start
-`machines.py twemproxy --id P --dir DIR`, for P from 0 to 3, on each client's, and give it --twemproxy.
-`peak.py` runs whole comparisons out of these parts.
-
-A second cluster can share the machines under another --port. Its gateway listens on that port.
+A stage is an action, a system (huddle, redis or bare), and options. Those that `--stage-help` doesn't list go to
+`huddle server` in a start, and otherwise to `huddle bench`. Processes run until they are stopped, so stages may be
+spread over several calls. Each play carries on in its trace where the last one ended.
+It injects no faults. Name the machines whose power you will cut with --lose, and run 'revive huddle' there afterwards.
 """
 
 import argparse
 import contextlib
+import gzip
 import json
 import os
-import re
+import shlex
+import shutil
+import signal
+import socket
+import subprocess
 import sys
-import tempfile
 import time
-import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import lab
-from machines_report import merge
+import machines_record
+import machines_report
 
-# twemproxy has one thread, so a client's machine runs several, each for a share of the servers.
-PROXIES = 4
-
-
-def host_of(options, server):
-    return options.hosts.format(options.first + server)
-
-
-def ports(options):
-    return options.port + 1, options.port + 2
+# twemproxy has one thread, so a client's machine runs several, each for a share of the shards.
+PROXIES = 6
+CLIENTS_OF_A_GATEWAY = 8
+MEETING_SECONDS_MAX = 150
+# Each kind has a range of ports, with one for each server, gateway or proxy.
+PORTS = ("data", "peer", "server-http", "gateway", "gateway-http", "redis", "proxy", "proxy-statistics", "bare")
+BARE = [sys.executable, str(Path(__file__).with_name("bare_network.py"))]
 
 
-def coordinators(options):
-    """In three different cells, where there are so many."""
-    return [0, 3, 6] if options.servers >= 9 else [0, 1, 2]
+def stage_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="a stage:", allow_abbrev=False)
+    parser.add_argument("action", choices=("start", "load", "play", "stop", "revive"))
+    parser.add_argument("system", choices=("huddle", "redis", "bare"))
+    parser.add_argument("--gateway", type=shlex.split, default=[], help="more words for `huddle gateway`")
+    parser.add_argument("--rate", type=float, default=1000, help="queries a second in all")
+    parser.add_argument("--moves", type=float, help="items a second in all that are ordered to move")
+    parser.add_argument("--ramp", type=int, default=2, help="seconds in which both rise evenly from nothing")
+    parser.add_argument("--seconds", type=int, default=20, help="with the ramp")
+    parser.add_argument("--step", type=int, default=5, help="seconds in each line")
+    parser.add_argument("--delay", type=int, default=5, help="seconds in which the clients draw their traces")
+    parser.add_argument("--lose", type=int, nargs="+", default=[], help="servers' machines that nobody waits for")
+    return parser
 
 
-def server(options, more):
-    (data, peer), host = ports(options), host_of(options, options.id)
-    hosts = ",".join(f"{id}={host_of(options, id)}:{peer}" for id in coordinators(options))
-    words = ["--id", options.id, "--dir", options.dir, "--founders", options.servers, "--coordinators", hosts]
-    words += ["--listen", f"0.0.0.0:{data}", "--advertise", f"{host}:{data}", "--insecure"]
-    words += ["--peer-listen", f"0.0.0.0:{peer}", "--peer-advertise", f"{host}:{peer}"]
-    pid_file(options).write_text(str(os.getpid()))
-    become(options, "server", *words, "--http", f"127.0.0.1:{options.port + 3}", *more)
+class Machine:
+    """This machine's part in one stage."""
+
+    def __init__(self, options: argparse.Namespace, text: str) -> None:
+        self.options = options
+        self.stage, self.words = stage_parser().parse_known_args(shlex.split(text))
+        self.folder: Path = options.dir / self.stage.system
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.client: int = options.index - options.server_machines
+        self.server_count: int = options.servers // 3 if self.stage.system == "redis" else options.servers
+        self.servers = self.gateways = self.proxies = range(0)
+        if self.client < 0:
+            self.servers = range(options.index, self.server_count, options.server_machines)
+        else:
+            self.gateways = range(self.client, options.gateways, options.client_machines)
+            self.proxies = range(self.client * PROXIES, self.client * PROXIES + min(PROXIES, self.server_count))
+
+    def port(self, kind: str, number: int) -> int:
+        width = max(self.options.servers, self.options.gateways, self.options.client_machines * PROXIES)
+        return int(self.options.port + 1 + PORTS.index(kind) * width + number)
+
+    def local(self, kind: str, number: int) -> str:
+        return f"127.0.0.1:{self.port(kind, number)}"
+
+    def address(self, kind: str, server: int) -> str:
+        return f"{self.options.hosts.format(server % self.options.server_machines)}:{self.port(kind, server)}"
+
+    def spawn(self, name: str, *command: object) -> None:
+        words = [str(word) for word in command]
+        with open(self.folder / f"{name}.log", "a") as log, open(self.folder / f"{name}.process", "w") as record:
+            json.dump({"pid": subprocess.Popen(words, stdout=log, stderr=log).pid, "command": words}, record)
+            record.flush()
+            os.fsync(record)
+
+    def processes(self) -> dict[str, Any]:
+        return {file.stem: json.loads(file.read_text()) for file in self.folder.glob("*.process")}
+
+    def meet(self, own: Any = None, absent: int = 0) -> tuple[float, list[Any]]:
+        """A barrier. It returns machine 0's time when the last one came, and on machine 0 everybody's figures."""
+        options = self.options
+        if options.index > 0:
+            with connect(options.hosts.format(0), options.port) as link:
+                link.sendall(json.dumps(own).encode() + b"\n")
+                return float(link.makefile().readline()), []
+        guests = options.server_machines + options.client_machines - 1 - absent
+        with socket.create_server(("", options.port), backlog=guests) as listener:
+            listener.settimeout(MEETING_SECONDS_MAX)
+            links = [listener.accept()[0] for _ in range(guests)]
+        said, now = [own, *(json.loads(link.makefile().readline()) for link in links)], time.time()
+        for link in links:
+            with link:
+                link.sendall(f"{now}\n".encode())
+        return now, said
+
+    def start(self) -> None:
+        {"huddle": self.start_huddle, "redis": self.start_redis, "bare": self.start_bare}[self.stage.system]()
+
+    def start_huddle(self) -> None:
+        program, peers = self.options.program, [self.address("peer", server) for server in range(9)]
+        # Processes that share a machine share its cores.
+        threads = max(len(os.sched_getaffinity(0)) // len(self.servers or self.gateways), 1)
+        os.environ.setdefault("HUDDLE_THREADS", str(threads))
+        for server in self.servers:
+            words = ["--id", server, "--dir", self.folder / f"server-{server}", "--founders", self.server_count]
+            words += ["--coordinators", ",".join(f"{host}={peers[host]}" for host in (0, 4, 8)), "--insecure"]
+            words += ["--domain", f"zone-{self.options.index % 3}", "--http", self.local("server-http", server)]
+            for kind, prefix in (("data", "--"), ("peer", "--peer-")):
+                words += [f"{prefix}listen", f"0.0.0.0:{self.port(kind, server)}"]
+                words += [f"{prefix}advertise", self.address(kind, server)]
+            self.spawn(f"server-{server}", program, "server", *words, *self.words)
+        seeds = f"--seeds={','.join(peers)}"
+        if self.options.index == 0:
+            subprocess.run([program, "init", seeds, f"--timeout={MEETING_SECONDS_MAX}"], check=True)
+        self.meet()
+        for gateway in self.gateways:
+            words = ["--listen", self.local("gateway", gateway), "--http", self.local("gateway-http", gateway)]
+            self.spawn(f"gateway-{gateway}", program, "gateway", "--cluster-id=any", seeds, *words, *self.stage.gateway)
+        pages = [f"http://{self.local('gateway-http', gateway)}/ready" for gateway in self.gateways]
+        lab.wait_until(lambda: all(map(lab.is_ok, pages)), "the gateways")
+
+    def start_redis(self) -> None:
+        for shard in self.servers:
+            words: list[object] = ["--port", self.port("redis", shard), "--protected-mode", "no", "--save", ""]
+            self.spawn(f"redis-{shard}", "redis-server", *words, *self.words)
+        self.meet()
+        for share, proxy in enumerate(self.proxies):
+            shards = [f"{self.address('redis', it)}:1" for it in range(share, self.server_count, len(self.proxies))]
+            lines = [f"listen: {self.local('proxy', proxy)}", "redis: true", "preconnect: true", "hash: murmur"]
+            lines += ["distribution: modula", "servers:", *(f" - {shard}" for shard in shards)]
+            file = self.folder / f"proxy-{proxy}.yml"
+            file.write_text("pool:\n" + "".join(f"  {line}\n" for line in lines))
+            words = ["-c", file, "-a", "127.0.0.1", "-s", self.port("proxy-statistics", proxy)]
+            self.spawn(f"proxy-{proxy}", "nutcracker", *words)
+        time.sleep(1)
+
+    def start_bare(self) -> None:
+        for server in self.servers:
+            self.spawn(f"bare-{server}", *BARE, "--listen", self.port("bare", server))
+        time.sleep(1)
+
+    def revive(self) -> None:
+        for name, process in self.processes().items():
+            self.spawn(name, *process["command"])
+
+    def stop(self) -> None:
+        """It deletes the data and the logs too."""
+        for process in self.processes().values():
+            with contextlib.suppress(OSError):
+                # Its number may have gone to another process, which wouldn't write to our log.
+                if Path(f"/proc/{process['pid']}/fd/1").resolve().parent == self.folder.resolve():
+                    os.kill(process["pid"], signal.SIGKILL)
+        time.sleep(0.5)
+        shutil.rmtree(self.folder)
+
+    def bench(self, *words: object) -> Any:
+        command = [self.options.program, "bench", f"--part={self.client}/{self.options.client_machines}"]
+        command += ["--replace", "--json", "--histograms"]
+        if self.stage.system == "huddle":
+            command += ["--gateway", ",".join(self.local("gateway", gateway) for gateway in self.gateways)]
+        elif self.stage.system == "redis":
+            command += ["--redis", ",".join(self.local("proxy", proxy) for proxy in self.proxies)]
+        else:
+            servers = (self.address("bare", server) for server in range(self.server_count))
+            command = [*BARE, f"--processes={len(self.gateways)}", "--servers", *servers]
+        ended = subprocess.run([*command, *map(str, words), *self.words], capture_output=True, text=True)
+        notes = [line for line in ended.stderr.splitlines() if "queries/s" not in line and "loading:" not in line]
+        return json.loads(ended.stdout or "{}") | {"notes": notes}
+
+    def load(self) -> Any:
+        return self.bench("--load-only", "--clients", len(self.gateways)) if self.gateways else None
+
+    def play(self) -> Any:
+        stage, found = self.stage, {}
+        at = int(self.meet()[0]) + stage.delay
+        servers = [self.local("server-http", server) for server in self.servers if stage.system == "huddle"]
+        # A gateway that is watched asks every server for its status, so only one in each zone is.
+        watched = [it for it in self.gateways if it < 3 and stage.system == "huddle"]
+        gateways = [(self.local("gateway-http", it), self.local("gateway", it)) for it in watched]
+        with ThreadPoolExecutor() as pool:
+            samples = pool.submit(machines_record.record, at, stage.seconds, servers, gateways)
+            if self.gateways:
+                found = self.play_share(at)
+        return found | {"machine": self.options.index, "at": at, "samples": samples.result()}
+
+    def play_share(self, at: int) -> Any:
+        stage, parts = self.stage, self.options.client_machines
+        words = ["--start-at", at, "--rate", stage.rate / parts, "--ramp", stage.ramp]
+        if stage.system == "bare":
+            return self.bench(*words, "--seconds", stage.seconds)
+        bookmark = self.folder / f"{Path(self.words[0]).name}.next"
+        words += ["--load=none", "--from", bookmark.read_text() if bookmark.exists() else 0]
+        # Without a warm-up, each part would put off its start to ask for the cluster's totals.
+        words += ["--warmup=1", "--seconds", stage.seconds - 1, "--clients", CLIENTS_OF_A_GATEWAY * len(self.gateways)]
+        found = self.bench(*words, *(["--force-moves", stage.moves / parts] if stage.moves else []))
+        bookmark.write_text(str(found.get("next_query", 0)))
+        return found
 
 
-def seeds(options):
-    return ",".join(f"{host_of(options, id)}:{ports(options)[1]}" for id in range(3))
-
-
-def init(options, more):
-    become(options, "init", "--seeds", seeds(options), *more)
-
-
-def gateway(options, more):
-    listen = ["--listen", f"0.0.0.0:{options.port}", "--insecure"]
-    become(options, "gateway", "--cluster-id=any", "--seeds", seeds(options), *listen, *more)
-
-
-def client(options, more):
-    start = ["--start-at", int(options.at)] if options.at else []
-    target = ["--gateway", f"{options.gateway}:{options.port}"]
-    if options.redis:
-        target = ["--redis", ",".join(redis_addresses(options))]
-    if options.twemproxy:
-        target = ["--redis", ",".join(proxy_address(options, proxy) for proxy in range(PROXIES))]
-    become(options, "bench", *target, "--part", options.part, "--json", "--histograms", *start, *more)
-
-
-def redis(options, more):
-    words = ["--port", str(options.port + 4), "--protected-mode", "no", "--save", "", "--appendonly", "no"]
-    os.execvp("redis-server", ["redis-server", *words, *more])
-
-
-def redis_addresses(options):
-    return [f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers)]
-
-
-def proxy_address(options, proxy):
-    return f"127.0.0.1:{options.port + 5 + proxy}"
-
-
-def twemproxy(options, more):
-    pool = {"listen": proxy_address(options, options.id), "redis": "true", "preconnect": "true"}
-    pool |= {"hash": "murmur", "distribution": "modula", "servers": ""}
-    lines = [f"  {name}: {value}" for name, value in pool.items()]
-    lines += [f"   - {address}:1" for address in redis_addresses(options)[options.id :: PROXIES]]
-    file = Path(options.dir, f"proxy-{options.id}.yml")
-    file.write_text("\n".join(["pool:", *lines, ""]))
-    stats_port = options.port + 5 + PROXIES + options.id
-    os.execvp("nutcracker", ["nutcracker", "-c", file, "-s", str(stats_port), "-o", "/dev/stderr", *more])
-
-
-def record(options, _):
-    """Samples this machine, and its server if one answers, every --step seconds, from --at for --seconds."""
-    samples = []
-    for turn in range(int(options.seconds // options.step) + 1):
-        time.sleep(max(options.at + turn * options.step - time.time(), 0))
-        samples.append(sample_machine())
+def connect(host: str, port: int) -> socket.socket:
+    deadline = time.monotonic() + MEETING_SECONDS_MAX
+    while time.monotonic() < deadline:
         with contextlib.suppress(OSError):
-            samples[-1] |= sample_server(options)
-    print(json.dumps({"samples": samples}))
+            return socket.create_connection((host, port), timeout=MEETING_SECONDS_MAX)
+        time.sleep(0.3)
+    raise TimeoutError(f"nobody answers at {host}:{port}")
 
 
-def sample_machine():
-    user, nice, system, _idle, _waiting, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return {
-        "time": time.time(),
-        "machine_micros": (user + nice + system + sum(interrupts)) * 10**6 // os.sysconf("SC_CLK_TCK"),
-    }
+def carry_out(options: argparse.Namespace, text: str) -> None:
+    machine, began = Machine(options, text), time.time()
+    found = getattr(machine, machine.stage.action)()
+    if machine.stage.action == "revive":
+        return
+    if machine.stage.action == "play":
+        # If the loss of a machine breaks the meeting, the others' figures are still on their disks.
+        (options.dir / "latest.json").write_text(json.dumps(found))
+    parts = [part for part in machine.meet(found, len(machine.stage.lose))[1] if part]
+    if options.index == 0:
+        print(f"== {text} ({time.time() - began:.0f} s)")
+        if machine.stage.action == "play":
+            (options.dir / f"play-{found['at']}.json.gz").write_bytes(gzip.compress(json.dumps(parts).encode(), 1))
+            machines_report.show(parts, machine.stage.step)
+        machines_report.show_notes(parts)
+        sys.stdout.flush()
 
 
-def sample_server(options):
-    with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics", timeout=0.8 * options.step) as page:
-        metrics = re.findall(r"^huddle_server_(\w+?)(?:_total)? (\d+)$", page.read().decode(), re.MULTILINE)
-    status = Path(f"/proc/{pid_file(options).read_text()}/status").read_text()
-    own_bytes = int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024
-    return {name: int(value) for name, value in metrics} | {"own_bytes": own_bytes}
-
-
-def pid_file(options):
-    return Path(tempfile.gettempdir(), f"huddle-server-{options.port}.pid")
-
-
-def ready(options, _):
-    """Run this just after starting a server. It says how long the server took, in two steps."""
-    began = time.monotonic()
-    for path in ("health", "ready"):
-        lab.wait_until(lambda: is_ok(f"http://127.0.0.1:{options.port + 3}/{path}"), path, 3600)
-        print(f"{path} after {time.monotonic() - began:.1f} s, at {time.time():.0f}", flush=True)
-
-
-def is_ok(url):
-    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=1):
-        return True
-
-
-def become(options, *words):
-    os.execv(options.program, [options.program, *map(str, words)])
-
-
-def main():
-    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, twemproxy, client, record, merge)}
+def main() -> None:
+    if "--stage-help" in sys.argv:
+        return stage_parser().print_help()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("role", choices=parts)
-    parser.add_argument("--hosts", help="a host's name, with {} for its number")
-    parser.add_argument("--first", type=int, default=0, help="the number in the name of server 0's host")
-    parser.add_argument("--id", type=int)
-    parser.add_argument("--servers", type=int, default=3)
-    parser.add_argument("--dir")
-    parser.add_argument("--port", type=int, default=7000)
-    parser.add_argument("--gateway", default="127.0.0.1", help="the host of a client's gateway")
-    parser.add_argument("--part", default="0/1")
-    parser.add_argument("--at", type=float, default=0, help="when a client, or a record, starts")
-    parser.add_argument("--seconds", type=float, default=10, help="how long a record is")
-    parser.add_argument("--redis", action="store_true", help="a client measures Redis on the servers' machines")
-    parser.add_argument("--twemproxy", action="store_true", help="the same, through this machine's proxies")
-    parser.add_argument("--step", type=int, default=10, help="seconds in each merged line")
-    parser.add_argument("--warmup", type=int, default=0, help="seconds that the last merged line leaves out")
+    parser.add_argument("stages", nargs="+")
+    parser.add_argument("--hosts", required=True, help="a host's name, with {} for its number")
+    for name in ("index", "server-machines", "servers", "client-machines", "gateways"):
+        parser.add_argument(f"--{name}", type=int, required=True)
+    parser.add_argument("--dir", type=Path, required=True, help="for data and logs, and on machine 0 all the figures")
+    parser.add_argument("--port", type=int, default=7000, help="the first of up to some thousands")
     parser.add_argument("--program", default=lab.PROGRAM)
-    words = sys.argv[1:]
-    split = words.index("--") if "--" in words else len(words)
-    options, files = parser.parse_known_args(words[:split])
+    options = parser.parse_args()
+    if options.server_machines % 3 or options.servers % 3 or options.servers < max(9, options.server_machines):
+        parser.error("--server-machines and --servers must be multiples of three, with at least nine servers")
     lab.prepare()
-    parts[options.role](options, files + words[split + 1 :])
+    for text in options.stages:
+        carry_out(options, text)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-08 | 0.6 | [Tallow's size](0.6-scale.md) | 399 servers and 400 gateways on separate machines, with faults, beside bare sockets and Redis behind twemproxy |
 | 2027-01-08 | on the way to 0.6 (`69648383` and earlier) | [beside twemproxy](0.6-rival.md) | `tallow` and `bazaar` on 12 to 399 servers on one machine, with default options, against Redis behind twemproxy |
 | 2027-01-08 | mostly 0.4 | [the figures behind the limits](limits.md) | each known loss, with its release and a link to its runs |
 | 2027-01-08 | on the way to 0.6 | [the check of the promises](0.6-promises.md) | the same check as for 0.5, with transactions, recoveries and zones |
