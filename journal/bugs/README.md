@@ -208,7 +208,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [201](201-one-item-more-than-keys.md) | A cell at rest counts one item more than it has keys | fixed |
 | [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | fixed |
 | [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | fixed |
-| [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | **open** |
+| [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | fixed |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
 | [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |

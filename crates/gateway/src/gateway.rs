@@ -110,9 +110,17 @@ impl Gateway {
         }
     }
 
-    /// A gateway with the default options, which never reaches a cluster.
+    /// A gateway that knows that there are no users, and never reaches a cluster.
     #[cfg(test)]
     pub fn without_cluster() -> Self {
+        let gateway = Self::just_started();
+        gateway.passwords.known.set_users(Default::default());
+        gateway
+    }
+
+    /// A gateway with the default options, which has heard nothing.
+    #[cfg(test)]
+    pub fn just_started() -> Self {
         use clap::{Args as _, Command, FromArgMatches};
         let options =
             Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
@@ -158,6 +166,11 @@ impl Gateway {
     /// Whether every thread has reached the cluster, and the gateway isn't stopping.
     pub fn is_ready(&self) -> bool {
         !self.is_stopping() && self.clients.iter().all(SetOnce::initialized)
+    }
+
+    /// The error for what needs the cluster before that has been reached.
+    pub fn unreached(&self) -> Error {
+        Error::Unavailable(self.seed_problem.borrow().clone())
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -227,8 +240,7 @@ impl Worker {
             let deadline = clock::instant(ends_by.min(clock::now() + self.gateway.deadline()));
             _ = Box::pin(tokio::time::timeout_at(deadline, client.wait())).await;
         }
-        let not_yet = || Error::Unavailable(self.gateway.seed_problem.borrow().clone());
-        let client = client.get().ok_or_else(not_yet)?.clone();
+        let client = client.get().ok_or_else(|| self.gateway.unreached())?.clone();
         Ok(if ends_by == Time::NEVER { client } else { client.within(ends_by - clock::now()) })
     }
 }

@@ -11,7 +11,8 @@ use huddle_wire::service::Service;
 /// The latest map that the gateway has seen, with its users.
 #[derive(Debug, Default)]
 pub struct Known {
-    latest: Mutex<Option<(Arc<Map>, Arc<Users>)>>,
+    map: Mutex<Option<Arc<Map>>>,
+    users: Mutex<Option<Arc<Users>>>,
     users_version: AtomicU64,
 }
 
@@ -23,37 +24,38 @@ impl Known {
 
     /// None until the cluster has been reached.
     pub fn users(&self) -> Option<Arc<Users>> {
-        self.latest().as_ref().map(|(_, users)| users.clone())
+        lock(&self.users).clone()
     }
 
     /// Likewise.
     pub fn service(&self) -> Option<Arc<Service>> {
-        self.latest().as_ref().map(|(map, _)| map.service.clone())
+        self.map().map(|map| map.service.clone())
     }
 
     /// Likewise.
     pub fn map(&self) -> Option<Arc<Map>> {
-        self.latest().as_ref().map(|(map, _)| map.clone())
+        lock(&self.map).clone()
     }
 
-    /// Takes up a map, unless it is an old one. If its users are news, it gives them, and whether they are the first.
-    pub fn learn(&self, map: Arc<Map>) -> Option<(Arc<Users>, bool)> {
-        let (mut latest, age) = (self.latest(), |map: &Map| (map.generation(), map.version));
-        match &mut *latest {
-            Some((old, _)) if age(old) >= age(&map) => return None,
-            Some((old, _)) if old.service.users == map.service.users => {
-                *old = map;
-                return None;
-            }
-            _ => {}
+    /// Takes up a map, unless it is an old one. If its users are news, it gives them.
+    pub fn learn(&self, map: Arc<Map>) -> Option<Arc<Users>> {
+        let (mut latest, age) = (lock(&self.map), |map: &Map| (map.generation(), map.version));
+        if latest.as_ref().is_some_and(|old| age(old) >= age(&map)) {
+            return None;
         }
-        let users = Arc::new(Users::new(map.service.users.clone()));
-        let is_first = latest.replace((map, users.clone())).is_none();
-        self.users_version.fetch_add(1, Release);
-        Some((users, is_first))
+        let users = &map.service.users;
+        let are_news = latest.replace(map.clone()).is_none_or(|old| old.service.users != *users);
+        are_news.then(|| self.set_users(Users::new(users.clone())))
     }
 
-    fn latest(&self) -> MutexGuard<'_, Option<(Arc<Map>, Arc<Users>)>> {
-        self.latest.lock().expect("no holder of the lock panics")
+    /// Has every session take these up with its next command.
+    pub fn set_users(&self, users: Users) -> Arc<Users> {
+        let users = lock(&self.users).insert(Arc::new(users)).clone();
+        self.users_version.fetch_add(1, Release);
+        users
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use huddle_admin::Order;
 use huddle_client::{Client, Error};
-use huddle_redis::users::DEFAULT;
 use huddle_wire::Map;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
@@ -34,14 +33,11 @@ impl Gateway {
         }
     }
 
-    /// Takes up a map's users, unless it is an old one, and closes the connections that they no longer allow.
+    /// Takes up a map's users, unless it is an old one, and closes the subscribers that they no longer allow.
     pub fn learn_service(&self, map: Arc<Map>) {
-        let Some((users, is_first)) = self.passwords.known.learn(map) else { return };
-        if is_first && users.stored().contains_key(DEFAULT) {
-            // They were let in, and their waiting commands were judged, as if it had no rules.
-            self.connections.all().iter().for_each(|record| self.connections.kill(record));
+        if let Some(users) = self.passwords.known.learn(map) {
+            self.channels.close_forbidden(&users);
         }
-        self.channels.close_forbidden(&users);
     }
 
     /// Has the cluster make these changes, and waits until this gateway knows of them.

@@ -132,6 +132,11 @@ impl TaskKind {
         matches!(self, Self::Keys | Self::DbSize) || self.is_flush()
     }
 
+    /// Whether a gateway that has never reached its cluster must refuse it.
+    pub fn needs_cluster(self) -> bool {
+        !matches!(self, Self::Client | Self::Info | Self::Script | Self::SlowLog | Self::Time)
+    }
+
     pub(crate) fn changes_subscriptions(self) -> bool {
         matches!(self, Self::Channels(ChannelVerb::Subscribe(_) | ChannelVerb::Unsubscribe(_)))
     }
@@ -244,6 +249,16 @@ impl Spec {
     /// Whether it may change an item.
     pub fn writes(&self) -> bool {
         self.flag == "write"
+    }
+
+    /// Whether its outcome depends on the cluster, or on the cluster's users.
+    pub fn needs_cluster(&self) -> bool {
+        use Own::{Auth, Fetch, Hello, Locate, Multi, Watch};
+        match self.action {
+            Action::Data(_) | Action::Eval { .. } => true,
+            Action::Own(own) => matches!(own, Auth | Fetch | Hello | Locate | Multi | Watch),
+            Action::Task(kind) => kind.needs_cluster(),
+        }
     }
 
     /// The keys among the words after its name, if it takes those.

@@ -194,7 +194,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn nothing_is_published_before_the_users_are_known() {
-        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let worker = Worker { gateway: Arc::new(Gateway::just_started()), index: 0 };
         let ((near, mut far), login) = (tokio::io::duplex(1024), connection::Login::from_now());
         far.write_all(b"PUBLISH news tea\r\nQUIT\r\n").await.unwrap();
         connection::serve(near, |_| None, Record::without_socket(), login, &worker).await;

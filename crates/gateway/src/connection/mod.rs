@@ -13,6 +13,7 @@ mod presence;
 mod querying;
 mod running;
 mod socket;
+mod starting;
 mod stopping;
 mod subscribing;
 #[cfg(test)]
@@ -40,6 +41,7 @@ use presence::Presence;
 pub use presence::Probing;
 use running::Doubts;
 use socket::{SLOW, Socket, SocketOf};
+use starting::Start;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 
 /// How long a client has to log in. Guessed.
@@ -108,6 +110,7 @@ struct Shell<'a, S> {
     /// Whether that is part of the strangers' budget.
     is_stranger: bool,
     login: Login,
+    start: Start,
     activity: Activity<'a>,
     pacing: Pacing,
     /// The row of the last command, which the next most likely has too.
@@ -136,6 +139,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             holding: worker.gateway.join_budget(is_stranger),
             is_stranger,
             login,
+            start: Start::default(),
             activity: Activity::new(worker, record),
             pacing: Pacing::default(),
             last_spec: None,
@@ -226,6 +230,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             let room = self.room();
             let is_heavy = self.parse_ahead(room);
             if self.connection.queued().commands == 0 {
+                if std::mem::take(&mut self.start.must_wait) {
+                    Box::pin(self.await_cluster()).await;
+                    continue;
+                }
                 self.note_caught_up();
                 return Ok(true);
             }
@@ -285,6 +293,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     fn note_caught_up(&mut self) {
         if self.socket.input.is_empty() {
             self.pacing.end_burst();
+            self.start.has_waited = false;
             self.connection.note_caught_up();
             self.socket.input.backlog.note_caught_up();
         }

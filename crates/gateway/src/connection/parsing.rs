@@ -147,6 +147,7 @@ impl<S> Shell<'_, S> {
         while self.connection.takes_commands()
             && !self.worker.gateway.is_stopping()
             && !self.is_full(room)
+            && !self.holds_back()
         {
             let session = self.connection.session();
             let (limits, may_drop) = (session.limits(), !session.is_unauthenticated());

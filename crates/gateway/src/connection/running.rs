@@ -99,6 +99,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     }
 
     async fn carry_out(&mut self, batch: Batch, cost: &mut Cost) -> Outcome {
+        if let Some(refusal) = self.refuse_unjudged(&batch.work) {
+            return Outcome::Refused(refusal);
+        }
         let task_bytes =
             if let Work::Task(task) = &batch.work { tasks::work_bytes(task) } else { 0 };
         let bytes = self.holding.at_most(batch.work_bytes + batch.reply_bytes + task_bytes);

@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Buf;
-use huddle_base::Time;
 use huddle_commands::{Error, Glob, Reply};
 use huddle_redis::Task;
 use huddle_redis::failure::Failure;
@@ -18,7 +17,6 @@ use tokio::time::timeout;
 
 use super::Shell;
 use crate::channels::{Channels, Mailbox, UNSENT_BYTES_MAX};
-use crate::tasks::describe;
 
 /// A connection's subscriptions, which end when this is dropped.
 pub(super) struct Subscriber<'a> {
@@ -62,8 +60,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let channels = &self.worker.gateway.channels;
         match ChannelRequest::parse(verb, &task.words)? {
             ChannelRequest::Publish(publication) => {
-                // Until the cluster has been reached, the command may have been judged by the wrong users.
-                self.worker.client(Time::NEVER).await.map_err(|error| describe(&error))?;
                 let answer =
                     self.hear(channels.ask(ToHub::Publish(publication)), Failure::Unknown).await?;
                 Ok(Reply::Integer(answer.counts.into_iter().map(i64::from).sum()))

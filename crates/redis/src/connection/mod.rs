@@ -6,6 +6,7 @@
 //! | `runs` | knows which reads must be one snapshot |
 //! | `sizes` | learns how large batches and their replies should be |
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
+//! | `refusing` | turns refusals into errors |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
 //! | `fanout` | counts each query's servers, however many batches it takes |
 //! | `quirks` | the errors that two client libraries would misread |
@@ -21,6 +22,7 @@ mod cutting;
 mod doubts;
 mod fanout;
 mod quirks;
+mod refusing;
 mod runs;
 mod sizes;
 #[cfg(test)]
@@ -34,11 +36,11 @@ use huddle_base::Time;
 use huddle_commands::{Error, Reply};
 use huddle_wire::keyspace::unqualified;
 
-use crate::batch::{Batch, DoubtId, Outcome, Refusal};
-use crate::failure::{self, Failure};
+use crate::batch::{Batch, DoubtId, Outcome};
+use crate::failure;
 use crate::request::{Form, Member, Request};
 use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words, reply_bytes};
-use crate::session::{Host, Session, TRANSACTION_BYTES_MAX, aborted, held_bytes_of};
+use crate::session::{Host, Session, TRANSACTION_BYTES_MAX, held_bytes_of};
 use crate::table::{Spec, TaskKind};
 use doubts::Doubts;
 use fanout::Fanout;
@@ -370,52 +372,6 @@ impl Connection {
         self.queue.shrink_to_fit();
     }
 
-    /// The running batch did nothing, and no one command is to blame.
-    fn refuse(&mut self, running: Running, refusal: Refusal) -> bool {
-        if running.can_be_cut || running.commands > 1 && self.passes_a_limit(&refusal) {
-            let keys = self.queue.range(..running.span).map(|it| it.request.key_count()).sum();
-            self.cut_smaller(running, keys);
-            return matches!(refusal, Refusal::Unavailable(_));
-        }
-        for place in 0..running.span {
-            if !self.queue[place].request.is_ready() {
-                self.set_error(place, self.error_for(&self.queue[place].request, refusal.clone()));
-            }
-        }
-        true
-    }
-
-    /// Whether the same work would always be refused.
-    fn passes_a_limit(&self, refusal: &Refusal) -> bool {
-        matches!(*refusal, Refusal::Overflow(bytes) if bytes > self.bounds.reply_bytes_max)
-            || matches!(refusal, Refusal::Invalid(_))
-    }
-
-    /// A batch of `keys` keys was too much. If it was a single run, it must have passed a fixed limit.
-    fn cut_smaller(&mut self, running: Running, keys: usize) {
-        if !running.can_be_cut {
-            self.dissolve_oldest_run();
-        }
-        self.sizes.shrink(running, keys);
-    }
-
-    fn error_for(&self, request: &Request, refusal: Refusal) -> Error {
-        let bytes_max = self.bounds.reply_bytes_max;
-        match refusal {
-            Refusal::Unavailable(reason) => request.error(Failure::Unavailable, &reason),
-            Refusal::Invalid(limit) if matches!(request, Request::Unit(it) if it.is_transaction) => {
-                return aborted(format!("ERR {limit}").into());
-            }
-            Refusal::Invalid(limit) => format!("ERR {limit}"),
-            Refusal::Overflow(bytes) if bytes > bytes_max => format!(
-                "ERR the reply would take more than this gateway's limit of {bytes_max} bytes: ask for less \
-                 at once, or raise --buffer-bytes"
-            ),
-            Refusal::Overflow(_) | Refusal::TooMany => request.error(Failure::Unavailable, "overloaded"),
-        }
-        .into()
-    }
-
     /// Says whether the task has failed.
     fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
         doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
@@ -436,27 +392,6 @@ impl Connection {
             request => *request = Request::Reply(reply),
         }
         has_failed
-    }
-
-    /// Gives the request at `place` an error that names all its keys.
-    fn fail(&mut self, place: usize, failure: Failure, reason: &str) {
-        self.set_error(place, self.queue[place].request.error(failure, reason).into());
-    }
-
-    /// A transaction whose commit is behind it keeps its replies, and only its next task gets the error.
-    fn set_error(&mut self, place: usize, error: Error) {
-        match &mut self.queue[place].request {
-            Request::Unit(unit) if unit.data.is_none() => {
-                let task = unit.next_task().expect("it would be ready");
-                unit.members[task].1 = Member::Ready(Reply::Error(error));
-            }
-            request => {
-                if let Request::Watch(_) = request {
-                    self.session.watching.fail();
-                }
-                *request = Request::Reply(Reply::Error(error));
-            }
-        }
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use huddle_wire::step::Step;
 use huddle_wire::{CellId, ServerId};
 
 use super::*;
+use crate::Refusal;
 use crate::batch::{Answered, Asked, Work};
 use crate::resp::split_words;
 use crate::settings::Right;

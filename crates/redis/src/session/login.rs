@@ -61,13 +61,22 @@ impl Session {
     #[inline]
     pub(super) fn follow_users(&mut self) {
         let version = self.host.logins.users_version();
-        if std::mem::replace(&mut self.settings.users_version, version) != version
-            && let Some(login) = &self.settings.login
-        {
-            self.settings.login = self.host.logins.users().unwrap_or_default().renewed(login);
-            if self.settings.login.is_none() {
-                (self.settings.right, self.has_ended) = (Right::Unauthenticated, true);
-            }
+        let before = std::mem::replace(&mut self.settings.users_version, version);
+        let Some(login) = self.settings.login.take_if(|_| before != version) else { return };
+        let users = self.host.logins.users().unwrap_or_default();
+        if before == 0 && login.name == DEFAULT && users.stored().contains_key(DEFAULT) {
+            // It was let in, and any open transaction was judged, as if `default` had no rules.
+            self.settings.login = match self.host.logins.free_right() {
+                Right::Unauthenticated => users.usual(),
+                _ => users.log_in(DEFAULT.as_bytes(), None),
+            };
+            self.abort_transaction(NO_AUTHENTICATION.into());
+        } else {
+            self.settings.login = users.renewed(&login);
+            self.has_ended |= self.settings.login.is_none();
+        }
+        if self.settings.login.is_none() {
+            self.settings.right = Right::Unauthenticated;
         }
     }
 
