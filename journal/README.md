@@ -1,11 +1,24 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, why one won, and the
-wrong guesses. Figures belong to the commit at which they were taken; the current ones are in
-[BENCHMARKS.md](../BENCHMARKS.md) and [the limits](../docs/limits.md), and the logs of runs in [journal/runs](runs/README.md).
-Where an option lost by argument and was never built, its entry says so.
+The journal says why Huddle is built as it is. Each entry covers one decision: the problem, the options with their numbers, why one won,
+and the wrong guesses. Where an option lost by argument and was never built, its entry says so.
 
-## Placement
+An entry describes the code of its time, and its figures belong to that commit. [The benchmarks](../BENCHMARKS.md) have the current
+figures, and [the logs of runs](runs/README.md) the measurements behind them. Entries use [the manual's words](../docs/concepts.md) and
+[the code's](walks.md#the-words). A *set* is keys that are read together, and a *loud* set takes a large share of all queries.
+
+## Where to start
+
+| to learn | read, in this order |
+|---|---|
+| how keys are gathered | [rent-or-buy](rent-or-buy.md), [remaining-gain](remaining-gain.md), [moving](moving.md), [bundle-policy](bundle-policy.md) |
+| why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md) |
+| how a transaction spans cells | [commits](commits.md), [snapshots](snapshots.md) |
+| why a bad disk loses nothing | [coming-back](coming-back.md), [rolled-back-disks](rolled-back-disks.md), [generations](generations.md) |
+| where the CPU goes | [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md) |
+| how the promises are tested | [simulation](simulation.md), [independent-audit](independent-audit.md), [the bugs](bugs/README.md) |
+
+## When items move
 
 | entry | the question |
 |---|---|
@@ -19,134 +32,185 @@ Where an option lost by argument and was never built, its entry says so.
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [automatic-budget](automatic-budget.md) | What should the budget be when nobody sets one? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
+| [missing-keys](missing-keys.md) | How do keys that don't exist gather with their set? |
+| [tags](tags.md) | How do keys with one `{tag}` start together, while stored keys are still found? |
+
+## Balance and hot sets
+
+| entry | the question |
+|---|---|
 | [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |
 | [balance](balance.md) | What should the read limit be when nobody sets one? |
 | [busy-cells](busy-cells.md) | Why did gathering stop when every cell was busy? |
 | [separate-machines](separate-machines.md) | Why did balance do nothing on separate machines, and what limits the gain there? |
-| [copy-choice](copy-choice.md) | Which items does a router copy? |
-| [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
-| [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
-| [holding-bundles](holding-bundles.md) | How do servers hold millions of copies cheaply, and what does one cost? |
-| [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? Bundles have replaced this. |
+| [loud-sets](loud-sets.md) | Why did the sets that are read most stay scattered? |
 | [loud-copies](loud-copies.md) | What sets the p99 when a set turns loud, and how do gateways' copies carry it? |
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |
 | [loud-onset](loud-onset.md) | Why did reads fail in a loud set's first seconds, and stall when a gateway died? |
-| [the-tail-of-bazaar](the-tail-of-bazaar.md) | Why did queries wait 200 ms on a cluster that was nearly idle? |
-| [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
-| [query-logs](query-logs.md) | How is a user's log read without guessing? |
-| [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
-| [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
-| [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |
 
-## The protocol
+## Copies and bundles
 
 | entry | the question |
 |---|---|
-| [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
-| [commits](commits.md) | How does a write take effect whole and once, on any keys? |
-| [one-time-for-a-commit](one-time-for-a-commit.md) | By whose clock do keys expire in a commit across cells? |
-| [tags](tags.md) | How do keys with one `{tag}` start together, while stored keys are still found? |
+| [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
+| [holding-bundles](holding-bundles.md) | How do servers hold millions of copies cheaply, and what does one cost? |
+| [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
+| [copy-choice](copy-choice.md) | Which items does a router copy? |
+| [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
+| [copies-lock](copies-lock.md) | How do a gateway's threads read the same copies without waiting for each other? |
+| [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? Bundles have replaced this. |
+
+## Predicting and comparing
+
+| entry | the question |
+|---|---|
+| [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
+| [held-out](held-out.md) | Does the policy hold on traffic that it wasn't tuned on, and what is left to win? |
+| [query-logs](query-logs.md) | How is a user's log read without guessing? |
+| [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
+| [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
+| [benchmark](benchmark.md) | How is speed measured fairly? |
+
+## Moving and finding items
+
+| entry | the question |
+|---|---|
 | [moving](moving.md) | How does an item change owner? |
 | [cheap-moves](cheap-moves.md) | How does a scattered item come to cost a fraction of a log entry? |
-| [loud-sets](loud-sets.md) | Why did the sets that are read most stay scattered? |
 | [permits](permits.md) | How is the budget kept across the cluster? |
 | [lowering-limits](lowering-limits.md) | When is a lower capacity or budget true? |
+| [storms](storms.md) | What do reads wait for when every cell aims at one? |
+| [hints](hints.md) | How does a router find an item that has moved? |
+| [signs](signs.md) | How does a router find a bundle, or a set in an old cluster, from a few keys? |
+| [relays](relays.md) | How do hundreds of routers hear of moves, without each leader telling each? |
+
+## Reads
+
+| entry | the question |
+|---|---|
+| [leases](leases.md) | When may one server answer alone? |
+| [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
+| [frozen-clocks](frozen-clocks.md) | How does a read stay right when a paused machine's clock stands still? |
+| [cheap-checks](cheap-checks.md) | What does a read's safety cost, and who should ask the second server? |
+| [witnesses](witnesses.md) | How can a router hear the second server itself, and what did that make needless? |
+| [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
+| [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
+| [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
+| [scanning](scanning.md) | How is every key listed while items move? |
+
+## Writes and commands
+
+| entry | the question |
+|---|---|
+| [commits](commits.md) | How does a write take effect whole and once, on any keys? |
+| [one-time-for-a-commit](one-time-for-a-commit.md) | By whose clock do keys expire in a commit across cells? |
+| [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
+| [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
+| [commands](commands.md) | How is a command defined in one place, and how do old log entries keep their effect? |
+| [collections](collections.md) | How does a change among a million elements cost what one among ten does, without a second way to move items? |
+| [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
+| [scripts](scripts.md) | How did Lua and `WATCH` work on one item that may move, with no Lua on the servers? |
+| [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
+| [eviction](eviction.md) | How does a cache make room, so that no order fails? |
+| [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
+
+## Servers that fail and return
+
+| entry | the question |
+|---|---|
 | [coming-back](coming-back.md) | What does a server do with a disk that may be old? |
-| [founding](founding.md) | How is a cluster founded once, and told from another? |
-| [upgrading](upgrading.md) | How did two releases run in one cluster, and what keeps the whole-cluster upgrade to 0.6 safe? |
-| [the cluster's id](cluster-id.md) | Why must a gateway be told which cluster it serves? |
-| [no mixed releases](no-mixed-releases.md) | Why does 0.6 talk to no earlier program? |
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
+| [rejoining](rejoining.md) | What keeps stand-ins, successors and revived groups from losing writes, and what can no server know? |
+| [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
 | [former-holders](former-holders.md) | What keeps a replaced server that hasn't heard so from reviving its group? |
 | [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
-| [rejoining](rejoining.md) | What keeps stand-ins, successors and revived groups from losing writes, and what can no server know? |
-| [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
-| [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
 | [copying-first](copying-first.md) | How does a spare copy a cell before it has a seat, with no new rule for rejoining? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
+| [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
+| [stalls](stalls.md) | How long does each fault of one server stop its cell? |
+| [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
+| [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |
 | [failing-fast](failing-fast.md) | How do commands that need a dead cell leave room for the others, while an election costs no error? |
 | [faults-at-the-peak](faults-at-the-peak.md) | What does each ordinary fault cost near the peak? |
-| [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |
-| [stalls](stalls.md) | How long does each fault of one server stop its cell? |
-| [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
-| [leases](leases.md) | When may one server answer alone? |
-| [frozen-clocks](frozen-clocks.md) | How does a read stay right when a paused machine's clock stands still? |
-| [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
-| [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
-| [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
-| [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
-| [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
-| [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
-| [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
-| [missing-keys](missing-keys.md) | How do keys that don't exist gather with their set? |
-| [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |
-| [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
-| [commands](commands.md) | How is a command defined in one place, and how do old log entries keep their effect? |
-| [scanning](scanning.md) | How is every key listed while items move? |
-| [hints](hints.md) | How does a router find an item that has moved? |
-| [one-router](one-router.md) | How do a gateway's threads share one router, and stay fast? |
-| [copies-lock](copies-lock.md) | How do those threads read the same copies without waiting for each other? |
-| [signs](signs.md) | How does it find a bundle, or a set in an old cluster, from a few keys? |
-| [relays](relays.md) | How do hundreds of routers hear of moves, without each leader telling each? |
-| [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
+
+## Operating and recovering
+
+| entry | the question |
+|---|---|
+| [founding](founding.md) | How is a cluster founded once, and told from another? |
+| [cluster-id](cluster-id.md) | Why must a gateway be told which cluster it serves? |
+| [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
 | [growth](growth.md) | How are cells added, drained and healed? |
 | [drains](drains.md) | Why did drains stall, and how is one cancelled? |
-| [whole-imports](whole-imports.md) | How does an import know that it has everything? |
-| [tools-that-overwrite](tools-that-overwrite.md) | How are a backup, a restore and the benchmark kept from destroying data? |
-| [following](following.md) | How does a Redis that is in use move in, and how does its data go back? |
+| [upgrading](upgrading.md) | How did two releases run in one cluster, and what keeps the whole-cluster upgrade to 0.6 safe? |
+| [no-mixed-releases](no-mixed-releases.md) | Why does 0.6 talk to no earlier program? |
 | [first-day](first-day.md) | How are health, hot keys and deployment files offered without cost to queries? |
 | [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
+| [whole-imports](whole-imports.md) | How does an import know that it has everything? |
+| [following](following.md) | How does a Redis that is in use move in, and how does its data go back? |
+| [tools-that-overwrite](tools-that-overwrite.md) | How are a backup, a restore and the benchmark kept from destroying data? |
 | [recovery](recovery.md) | How are keys mended after a cell is lost, and what did the three tools of 0.5 do? |
 | [generations](generations.md) | What is the one way back from losing disks, a cell or the coordinator? |
-| [witnesses](witnesses.md) | How can a router hear the second server itself, and what did that make needless? |
-| [cheap checks](cheap-checks.md) | What does a read's safety cost, and who should ask the second server? |
-| [keys and bytes](keys-and-bytes.md) | What do each key and each byte of a read cost? |
-| [the guard](the-guard.md) | Who keeps a cell that a recovery gave up from serving? |
+| [the-guard](the-guard.md) | Who keeps a cell that a recovery gave up from serving? |
 
-## The machinery
+## Storage
 
 | entry | the question |
 |---|---|
 | [storage-engines](storage-engines.md) | Which engines keep the log and the table, and how is damage to them found? |
 | [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
-| [full servers](full-servers.md) | What limits writes to a large table, and what did each cure gain? |
+| [full-servers](full-servers.md) | What limits writes to a large table, and what did each cure gain? |
+| [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
-| [server-shell](server-shell.md) | How does a server use threads and sockets? |
-| [cost-of-a-message](cost-of-a-message.md) | Where does a query's CPU go, and how cheap can one more visit be? |
-| [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
-| [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
-| [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
-| [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
-| [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
-| [bulk](bulk.md) | How do pings and short replies get past long frames? |
-| [collections](collections.md) | How does a change among a million elements cost what one among ten does, without a second way to move items? |
-| [eviction](eviction.md) | How does a cache make room, so that no order fails? |
-| [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
-| [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
-| [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
-| [speed](speed.md) | Where did the time go? |
-| [scale](scale.md) | What broke on the way to a thousand servers? |
-| [storms](storms.md) | What do reads wait for when every cell aims at one? |
-| [full-network](full-network.md) | Why do answers collapse when the network is offered more than it carries? |
-| [overload](overload.md) | How do gateways and routers stay useful when they are offered too much? |
 
-## The checks
+## The gateway
 
 | entry | the question |
 |---|---|
-| [bugs since 0.4](bugs/README.md) | What was broken in 0.4, how was each fixed, and what did that cost? |
-| [bugs](bugs.md) | What did the checks find before that? |
+| [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
+| [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
+| [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
+| [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
+| [one-router](one-router.md) | How do a gateway's threads share one router, and stay fast? |
+
+## Speed, scale and overload
+
+| entry | the question |
+|---|---|
+| [speed](speed.md) | Where did the time go? |
+| [cost-of-a-message](cost-of-a-message.md) | Where does a query's CPU go, and how cheap can one more visit be? |
+| [keys-and-bytes](keys-and-bytes.md) | What do each key and each byte of a read cost? |
+| [server-shell](server-shell.md) | How does a server use threads and sockets? |
+| [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
+| [bulk](bulk.md) | How do pings and short replies get past long frames? |
+| [the-tail-of-bazaar](the-tail-of-bazaar.md) | Why did queries wait 200 ms on a cluster that was nearly idle? |
+| [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
+| [scale](scale.md) | What broke on the way to a thousand servers? |
+| [full-network](full-network.md) | Why do answers collapse when the network is offered more than it carries? |
+| [overload](overload.md) | How do gateways and routers stay useful when they are offered too much? |
+
+## Checks and bugs
+
+| entry | the question |
+|---|---|
+| [bugs/](bugs/README.md) | What has been broken since 0.4, how was each bug fixed, and what did that cost? |
+| [bugs](bugs.md) | What did the checks find before 0.4? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [simulated-recoveries](simulated-recoveries.md) | Does a recovery lose only what its plan printed? |
-| [ci](ci.md) | How does CI fail for every lost write, and take a third of the time? |
-| [advisories](advisories.md) | Which known advisories apply to the dependencies, and why do they stay? |
-| [audit](audit.md) | Do they hold on real processes, and why is there now one audit? |
-| [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |
+| [audit](audit.md) | Do the promises hold on real processes, and why is there only one audit? |
+| [independent-audit](independent-audit.md) | Do the promises hold in a check that was written without reading the code, and through real power cuts? |
 | [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
-| [benchmark](benchmark.md) | How is speed measured fairly? |
+| [ci](ci.md) | How does CI fail for every lost write, and take a third of the time? |
+| [advisories](advisories.md) | Which known advisories apply to the dependencies, and why do they stay? |
+
+## The code, the manual and the releases
+
+| entry | the question |
+|---|---|
 | [walks](walks.md) | Which files does a query, a write or a move pass, and which keeps each invariant? |
+| [manual](manual.md) | How did the manual lose a third of its words, and where did its details go? |
 | [first-version](first-version.md) | What did 0.1.0 show? |
 | [earlier-releases](earlier-releases.md) | What did each release up to 0.5 change, and at what cost? |
 

@@ -4,7 +4,7 @@
 A model showed that read-only copies on single servers would bring that to 6.7. But it let every decision see every read.
 In a real cluster an owner sees no read that a holder answers, and a router knows six keys of a bundle.
 
-**The result** is in [the manual](../docs/placement.md#what-it-reaches). The aims on 399 servers were 8 for `bazaar`, 4.5 for `storefront`, 1.9 for `tallow`,
+**The result** is [below](#what-it-reaches). The aims on 399 servers were 8 for `bazaar`, 4.5 for `storefront`, 1.9 for `tallow`,
 1.2 for `flash` and 6.5 for unseen invoices. The last is missed by about 5%. With a hundredth of the items read it was 3.9 against 3.5, and with all of them 9.8 against 12.
 
 Every figure here is one run of `huddle simulate` with 400 routers and one permit for six queries, on 48 servers unless it says otherwise.
@@ -74,3 +74,25 @@ Unseen `ego-facebook` then had 3.62, and a busiest server of 3.2. Two fresh seed
   and 7 ms with moves, at fan-outs of 1.06 and 1.37. `giant` had 4.9 against 3.4, and `sparse` 1.35 against 1.00. A holder could tell owners of a bundle that has lasted; that wasn't built.
 - **Second holders wait for the market's loads,** which take a second or two. Mirrors reacted within a few hundred reads.
 - **No rule for moves was deleted.** Hashes, absent keys and clusters without panels still gather by them. We didn't try each rule again beside bundles.
+
+## What it reaches
+
+These are single runs of `huddle simulate` with 400 routers and one permit for six queries, over the second half of the queries.
+The busiest server's reads are given as a multiple of the mean. The last column has `scale=0.12`, `--rate 36` and `--move-budget 360`.
+
+    huddle simulate builtin:bazaar --servers 399 --routers 400 --move-budget 3000
+
+| workload | hashing's fan-out | fan-out | moves a query | copies | revocations | round trips | busiest | fan-out on 48 servers |
+|---|---|---|---|---|---|---|---|---|
+| `bazaar` | 56.2 | 6.21 | 0.000 | 1.11 | 0.87 | 1.6 | 1.8 | 2.57 |
+| `storefront` | 48.4 | 1.80 | 0.000 | 0.90 | 0.16 | 1.0 | 1.8 | 1.31 |
+| `tallow` | 69.4 | 1.90 | 0.000 | 0.19 | 0.86 | 1.7 | 2.0 | 1.40 |
+| `flash` | 63.0 | 1.18 | 0.002 | 0.11 | 0.02 | 1.0 | 1.8 | 1.05 |
+| a real shop's unseen invoices | 22.5 | 6.83 | 0.003 | 0.13 | 1.46 | 1.0 | 2.7 | 3.13 |
+
+The invoices are those of `online-retail`, with nine times as many unread items, a write for ten queries, `--unseen-every 5` and `--passes 40` (8 on 48 servers).
+
+- A query takes a second round trip if the bundle lacks one of its keys.
+- A bundle has one server where a cell has three, so queues are longer in a busy cluster.
+- Very large sets that are read a small part at a time do better with moves alone, which `--no-bundles` shows.
+- The gain rests on the price of a copy. At 0.17 of a permit, which `--copy-price` sets, `bazaar` touches about 7 servers, and at a third most of the gain is gone.

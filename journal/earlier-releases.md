@@ -262,7 +262,7 @@ These are narrower for other reasons: to prevent a crash or an outage, or becaus
 - It has [a README](../crates/client/README.md), can be packaged, and no longer depends on a web server. `Error` and `Options` are `#[non_exhaustive]`.
 
 **Documents**
-- New pages: [concepts](../docs/concepts.md), [limits](../docs/limits.md) and [the Rust library](../docs/client.md). [Sizing](../docs/sizing.md) now has formulas. Logs of runs are in `journal/runs`.
+- New pages: [concepts](../docs/concepts.md), [limits](../docs/limits.md) and [the Rust library](../crates/client/README.md). [Sizing](../docs/sizing.md) now has formulas. Logs of runs are in `journal/runs`.
 
 **Checks**
 - `huddle bench --surge` and `--loud` double the rate, and turn one set loud, at set times.
@@ -445,3 +445,31 @@ a cluster from 0.1.0 is not supported.
 
 The first whole Huddle: cells on Raft, moves within a capacity and a budget, rent-or-buy placement,
 the router, the gateway, the benchmark and the demo. See [its figures](first-version.md).
+
+## Skipping releases
+
+These are the steps of 0.5 and 0.4, for somebody who upgrades straight to 0.6.
+
+### Of 0.5.0 (2027-01-06)
+
+It fixed lost writes and wrong answers, and its reads stopped relying on clocks. If you come from 0.4 or 0.3:
+
+- Let servers reach all of each other's data ports, or none.
+- Check that no server's `--capacity` or `--move-budget` is below its cluster's, and that small items have [enough disk](../docs/sizing.md#disk-space).
+- Copy a data folder as its user, or as root. Give the operator's password to an exporter that reads the slow log. The shipped `server.toml` names a password file of its own.
+- Let monitors use `INFO keyspace`, since `DBSIZE` is a whole scan.
+- TLS clients must offer X25519 or P-256.
+
+### Of 0.4.0 (2027-01-05)
+
+It added scripts, `WATCH`, sets, `--cluster-mode`, mirrors and `SLOWLOG`. If you come from 0.3:
+
+- Run `huddle admin move-budget auto` to get the new default. `--copies` and `--hint-bytes` now count for a whole gateway, and not for each thread.
+- `import` copies a whole Redis Cluster unless it is given `--one-node`. `huddle audit` is gone, as are the policies `triples`, `at-once` and `groups` of `simulate`.
+- A dashboard without a password answers only to `localhost` or an IP address.
+- In the library, a write that wasn't saved fails with `Error::Unsaved`, and `fetch` of a hash with `Error::WrongType`. `mset` and `del` replace the old `set` and `delete`,
+  `Change::set_if` and `delete_if` replace `when`, and `Settings::move_budget` is a `MoveBudget`.
+
+### Of 0.3.0 (never released), 0.2.0 (2027-01-04) and 0.1.0
+
+0.3, which is commit `a543db7`, added `huddle init`, hashes, expiry and backups. The folders of 0.2 and 0.1 can't be upgraded.

@@ -145,7 +145,7 @@ Another auditor, who didn't read the source either, added 30 scenarios for what 
 |---|---|---|---|
 | `783fc91` | A script that ran out of memory inside `pcall` still saved its writes. The guide says that it changes nothing. | `refusals` | fixed in `30710ec` |
 | `c716093` | Keys that nobody read were moved to other cells, although there was room. No value was wrong. With `--placement hash`, and on 0.3, they stayed, so no order had run late. | `move_orders` | fixed in `79592a6`; the scenario is unchanged |
-| `783fc91` | Through a gateway of 0.3, a transaction that passes the size limit is partly applied, even once every server runs 0.4. | `upgrade` | stays: an upgrade [is under way](../docs/promises.md#hashes-counters-expiry-and-scans) until the gateways have it too. The scenarios no longer send that transaction during an upgrade |
+| `783fc91` | Through a gateway of 0.3, a transaction that passes the size limit is partly applied, even once every server runs 0.4. | `upgrade` | stays: an upgrade [is under way](../docs/promises.md#expiry-and-scans) until the gateways have it too. The scenarios no longer send that transaction during an upgrade |
 
 ## The runs
 

@@ -119,7 +119,7 @@ These are from before the release: `git show 1a1ed07:docs/placement.md` ends wit
 
 **Is placement paying?** The status and the dashboard show
 the visits saved each second against hashing, less the items moved times their measured price. Reads
-answered from [a gateway's copies](../docs/reads.md) are on neither side of that sum. A gateway's metrics have the same:
+answered from [a gateway's copies](../docs/operating.md#choosing-who-answers-a-read) are on neither side of that sum. A gateway's metrics have the same:
 
 | `huddle_cluster_...` | what it is |
 |---|---|

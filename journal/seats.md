@@ -110,3 +110,27 @@ On real processes, writes stalled for at most 1.42 s in three runs of each of th
 an unoptimised build on a busy machine, so it shows only that the cell goes on.
 
     sudo scripts/stalls.py {leader,follower}-killed-and-started-beside-hung
+
+## Every wait beside a dead server
+
+[The promises](../docs/promises.md#one-server-is-dead-and-another-restarts) have the short form. This one has the exact conditions in 0.6, and the reasons.
+
+- **The second server restarts before the first is excluded,** even with `SIGTERM`. The two may have saved a write that the
+  third lacks, and the restarted disk may have forgotten it. A spare can't help, and is refused. The same holds if the death
+  comes second, before the dead server has answered the restarted one, or before either survivor has the entries that it then had.
+  A seat's new holder counts as restarted, unless the former holder and the other survivor have both run since before the change, and no second machine has had the former holder's id.
+- **Both survivors restart,** the second before the first is ready. Two restored backups [would look the same](rolled-back-disks.md). A new cell's first start counts as a restart of all three.
+- **An excluded server returns while one of the other two is down,** or can't sync. Both must record a readmission. If one
+  didn't, its disk and an old copy of the other's could later exclude a server that has the only copy of a write.
+- **Two disks are empty or old,** beside a death. A successor's counts as empty until it has caught up, and the dead server's counts as it was when it
+  last answered. This wait holds even if the dead server is excluded.
+- **The cell has never started.** It holds nothing, and `REPLACE` gives the dead server's seat to a spare.
+  One that was `new` at a recovery is judged by its disks.
+- **A seat changes hands beside an excluded server, and its former holder is down.** No such order is accepted, but an earlier one may reach the group that late.
+  The group waits until the former holder has heard of it. The same holds while that server is being excluded or readmitted.
+- **A former holder is down and wasn't excluded, and another holder restarts** before the successor has heard from both, or lacks entries that only the former holder has.
+  That disk may have the only copy of a write.
+- **A disk is empty, and its group has no leader.** Its server [may be a former member](rejoining.md#confirmation). A cell waits while the coordinator is down.
+  The coordinator waits until one server outside its three is up, if there is any. One that was switched off counts until it is [retired](../docs/operating.md#replacing-a-server).
+
+*Checked by* the simulation with `--death` (`Survival`), in which one server dies for good, and each group must serve again or be in one of these waits.

@@ -153,3 +153,56 @@ The search for a linear order has a limit of 30 s on the wall clock. At `af00092
 times as much work as cores, seed 127 of the commands workload met it, and the test failed without a verdict.
 The same program replays that seed in 0.6 s, and finds the history linearizable. So we take it that the
 process was stalled. We left the limit as it is.
+
+## The planted bugs
+
+These bugs can be planted in a debug or `checked` build. In a release build their branches don't exist.
+
+| bug | caught as |
+|---|---|
+| acknowledging before the sync | `Durable` |
+| counting an entry as synced that a follower only holds | `Durable` |
+| believing a witness that was asked too early, is fenced or in a later term, or has a write that the answer lacks | `Latest`, with `--freezes` |
+| reading without a lease, although the peer's log is longer | `Latest` |
+| reading on a lease alone, beside frozen clocks | `Latest` |
+| breaking any [rule for copies](sessions-and-fences.md#how-it-is-checked), beside frozen clocks (eighteen bugs) | `Latest` |
+| releasing an item that has changed | `Latest` |
+| calling a move cancelled while its Release is in the log | `OneOwner` |
+| dropping a staged item on a timeout | `OneOwner` |
+| voting from an old disk | `ComingBack` |
+| counting an excluded server again without recording that | `ComingBack` |
+| forgetting the peers' answers when the source of a copy dies | `Survival` |
+| a seat's new holder answering as if the former one had saved nothing | `ComingBack`, with `--wide` |
+| an emptied server taking up a seat that nobody has confirmed | `ComingBack`, with `--wide` |
+| a process going on after a second machine has taken its place | `Durable`, with `--wide` |
+| two restarted servers going on without the third | `Durable` or `Latest`, with `--wide` |
+| a recovery calling a cell whole from one disk, or choosing disks before it has locked them (two bugs) | `Durable`, with `--recoveries` |
+| a cut-off server taking its disk for complete, or a plan not asking for `--others-are-off` (two bugs) | `Latest`, with `--recoveries` |
+| a router believing one cell alone, or a server answering a router of another generation (two bugs) | `Latest`, with `--recoveries` and `--freezes` |
+| taking messages from another cluster | `OneCluster` |
+| `init` not listening for an existing cluster | `OneCluster` |
+| reusing a permit early | `Budget` |
+| answering "absent" for an unreachable key | `Latest` |
+| not counting a redirect | `Fanout` |
+| a follower reading past a pending write | `Latest` |
+| showing reading threads a state only after sending messages about it | `Latest` |
+| applying a write before copies are revoked | `Latest` |
+| sending a gateway a new copy without noting that it has one | `Latest` |
+| a server keeping a revoked copy | `Latest` |
+| staging beyond capacity | `Capacity` |
+| a server keeping copies that no longer fit | `Capacity` |
+| a replica expiring an item by its own clock | `Latest` |
+| a share or a read ignoring when its keys expire, or a share setting expiries by its own time (three bugs) | `Serializable`, with `--workload expiries` |
+| never deleting expired items unasked | `Rest` |
+| leaving moved items out of a scan | `Latest` |
+| repeating a write of unknown outcome under a new id | `Latest` |
+| reading or scanning past a prepared share, or moving its item (three bugs) | `Latest` |
+| dropping a prepared share on a timeout, or without cancelling its commit (two bugs) | `Latest` |
+| deciding a commit that was cancelled | `Latest` |
+| preparing a share without room | `Capacity` |
+| running a commit whose outcome is forgotten, settling a late copy or out of order, or handing a locked key's slot over (four bugs) | a wrong value, by the model |
+| leaving a new log file without its header | a sound disk called damaged, by the store's crash test |
+
+    cargo test -p huddle-store --test crash planted
+    cargo test -p huddle-fault-sim every_planted_bug_is_caught
+    sudo checks/independent-audit/short.py target/debug/huddle   # 14 of them, on real processes; CI runs this

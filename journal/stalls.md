@@ -62,3 +62,26 @@ A leader whose *table* has had no room for 1 s, while both followers have, hands
   that restarts. That second fault stops the cell until the disk recovers or the server is stopped
   and returns with a working one. Stop a hung server *before* restarting another.
 - A complaint reaches the cell only if the router can open a connection to some replica's peer port.
+
+## The figures of 0.5
+
+These are the longest times, in seconds, between two successes of a client that waits for each reply: the worst of three runs on real
+processes, on one machine. At most one request failed in any run, and no answer was wrong.
+
+| the server | if it leads: reads | writes | if it follows: reads | writes |
+|---|---|---|---|---|
+| is stopped with `SIGTERM`, and started | 0.02 | 0.04 | 0.02 | 0.04 |
+| is killed | 0.67 | 0.73 | 0.02 | 0.04 |
+| is paused | 0.70 | 1.05 | 0.13 | 0.02 |
+| is cut off from the other servers | 0.66 | 1.05 | 0.14 | 0.02 |
+| is cut off from the gateways | 0.13 | 1.14 | 0.13 | 0.04 |
+| is cut off from both | 0.67 | 1.04 | 0.17 | 0.02 |
+| has syncs that hang | 0.06 | 0.03 | 0.02 | 0.04 |
+| has syncs that hang, under 40 MiB/s of writes | 0.08 | 0.13 | 0.06 | 0.20 |
+| has a full disk | 0.75 | 0.75 | 0.02 | 0.02 |
+| is stopped and started, while another has been dead for 10 s | 0.16 | 0.15 | 0.16 | 0.13 |
+
+    sudo scripts/stalls.py --runs 3 --at-once 21
+
+A follower's failure could stop writes for up to 0.6 s if they came at about 2 MB a second or more.
+In the last row the cell is down for as long as the restart takes, and these servers held little.

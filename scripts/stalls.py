@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures how long each fault stops one cell's reads and writes: the table in docs/promises.md.
+"""Measures how long each fault stops one cell's reads and writes: the table in journal/stalls.md.
 
     sudo scripts/stalls.py [--program PATH] [--runs N] [--at-once N] [FAULT...]
 

@@ -44,7 +44,7 @@ With seed 1, 0.4 kept all six. Each scenario was also run with a sabotage, and t
 | C3 | `loud_sets` | Five gathered sets that turned loud were each copied within 0.02 s. | `--copies 0` |
 
 With seed 51101, five were kept again, and `zones` broke `near`: the own zone had 75% of the visits, where it asks for 80%. The check was wrong.
-On the busy machine, dozens of reads took several times the usual 1.4 ms, and after each a gateway [rightly](../../docs/reads.md) reads elsewhere for a while.
+On the busy machine, dozens of reads took several times the usual 1.4 ms, and after each a gateway [rightly](../../docs/operating.md#choosing-who-answers-a-read) reads elsewhere for a while.
 It still asks for 80%, but a shortfall that such reads explain is now no case at all. `loud_sets` likewise judges only while the servers are busy enough for a set to be loud.
 The new `zones` passed with that seed (98%), and still objected to its sabotage (27%).
 The first run of `library` broke `whole` through a mistake of its own program, which took an absent hash for an error. That was mended.

@@ -10,26 +10,25 @@ use crate::{
     algebra, bits, dump, expiry, hashes, keyspace, lists, sets, sketches, sorted_sets, strings,
 };
 
-/// Each module's rows, under the title that the documents give them, and their category for users' rules.
-/// The commonest come first, since
-/// names are searched in order. Each module numbers its rows from its own hundred.
-pub(crate) static FAMILIES: &[(&str, &str, &[Row])] = &[
-    ("strings", "string", strings::ROWS),
-    ("any type", "keyspace", keyspace::ROWS),
-    ("hashes", "hash", hashes::ROWS),
-    ("expiry", "keyspace", expiry::ROWS),
-    ("sets", "set", sets::ROWS),
-    ("sorted sets", "sortedset", sorted_sets::ROWS),
-    ("set algebra", "set", algebra::SET_ROWS),
-    ("algebra of sorted sets", "sortedset", algebra::SORTED_ROWS),
-    ("lists", "list", lists::ROWS),
-    ("bits", "bitmap", bits::ROWS),
-    ("HyperLogLog", "hyperloglog", sketches::ROWS),
+/// Each module's rows, with their category for users' rules. The commonest come first, since names are
+/// searched in order. Each module numbers its rows from its own hundred.
+static FAMILIES: &[(&str, &[Row])] = &[
+    ("string", strings::ROWS),
+    ("keyspace", keyspace::ROWS),
+    ("hash", hashes::ROWS),
+    ("keyspace", expiry::ROWS),
+    ("set", sets::ROWS),
+    ("sortedset", sorted_sets::ROWS),
+    ("set", algebra::SET_ROWS),
+    ("sortedset", algebra::SORTED_ROWS),
+    ("list", lists::ROWS),
+    ("bitmap", bits::ROWS),
+    ("hyperloglog", sketches::ROWS),
 ];
 
 /// Every data command.
 pub fn rows() -> impl Iterator<Item = &'static Row> {
-    FAMILIES.iter().flat_map(|(.., rows)| *rows)
+    FAMILIES.iter().flat_map(|(_, rows)| *rows)
 }
 
 /// Looks a command up, in any case.
@@ -42,8 +41,8 @@ pub fn find(name: &[u8]) -> Option<&'static Row> {
 pub fn category_of(row: &Row) -> &'static str {
     FAMILIES
         .iter()
-        .find(|(.., rows)| rows.iter().any(|it| it.name == row.name))
-        .map_or("", |it| it.1)
+        .find(|(_, rows)| rows.iter().any(|it| it.name == row.name))
+        .map_or("", |it| it.0)
 }
 
 pub(crate) fn numbered(number: CommandNumber) -> Option<&'static Row> {
@@ -58,25 +57,4 @@ pub(crate) fn numbered(number: CommandNumber) -> Option<&'static Row> {
         all
     });
     *BY_NUMBER.get(usize::from(number.0))?
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_documents_table_is_made_from_the_rows() {
-        let line = |(title, _, rows): &(&str, &str, &[Row])| {
-            let names = rows.iter().map(|row| format!("`{}`", row.name.to_ascii_uppercase()));
-            format!("| {title} | {} |\n", Vec::from_iter(names).join(", "))
-        };
-        let table: String = FAMILIES.iter().map(line).collect();
-        let page =
-            std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/gateway.md"));
-        let is_there = page.unwrap().contains(&format!("|---|\n{table}| databases |"));
-        assert!(
-            is_there,
-            "begin the table of commands in docs/gateway.md with these lines:\n{table}"
-        );
-    }
 }

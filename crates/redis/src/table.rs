@@ -324,3 +324,42 @@ const fn for_operators(name: &'static str, arity: i64, kind: TaskKind) -> Spec {
 const fn for_anybody(name: &'static str, arity: i64, command: Own) -> Spec {
     Spec { right: Right::Unauthenticated, ..own(name, arity, command) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// The line of the manual's table that a command is in.
+    fn kind(spec: &Spec) -> &'static str {
+        match spec.action {
+            _ if spec.name.starts_with("huddle.") => "huddle",
+            Action::Data(row) => huddle_commands::category_of(row),
+            Action::Eval { .. } | Action::Task(TaskKind::Script) => "scripting",
+            Action::Own(Own::Multi | Own::Exec | Own::Discard | Own::Watch | Own::Unwatch) => {
+                "transaction"
+            }
+            Action::Own(Own::Cluster | Own::Routing) => "cluster",
+            Action::Task(TaskKind::Channels(_)) => "pubsub",
+            Action::Task(task) if task.may_touch_any_key() => "keyspace",
+            Action::Own(_) | Action::Task(_) => "server",
+        }
+    }
+
+    #[test]
+    fn the_manual_lists_exactly_these_commands() {
+        let mut kinds = BTreeMap::<_, Vec<_>>::new();
+        for spec in specs() {
+            kinds.entry(kind(spec)).or_default().push(spec.name.to_uppercase());
+        }
+        let mut table = String::from("| kind | commands |\n|---|---|\n");
+        for (kind, mut names) in kinds {
+            names.sort();
+            table += &format!("| {kind} | `{}` |\n", names.join("`, `"));
+        }
+        let page = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/gateway.md");
+        let is_there = std::fs::read_to_string(page).unwrap().contains(&format!("{table}\n"));
+        assert!(is_there, "replace the table of commands in docs/gateway.md with this:\n\n{table}");
+    }
+}

@@ -129,7 +129,7 @@ pub struct SettingsArgs {
     /// ones), off, N items a second, or a multiple of the mean such as 1.5x [default: auto]
     #[arg(long, value_name = "auto|off|N|Nx")]
     pub read_limit: Option<huddle_wire::ReadLimit>,
-    /// Memory for co-access evidence in one cell; no more than 64MiB is used [default: 1MiB]
+    /// Memory for co-access evidence in one cell; no more than 64MiB is used [default: 2MiB]
     #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
     /// Bytes a second that one cell takes in by moves; a quarter of it while it serves reads [default: 16MiB]

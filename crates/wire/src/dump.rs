@@ -1,8 +1,18 @@
 //! Whole items with their keys, as `HUDDLE.DUMP` gives them, `HUDDLE.LOAD` takes them, and a backup
-//! holds them. `docs/backup.md` describes the format.
+//! holds them.
 //!
 //! Backups outlive releases, so the encoding is written out here, and depends on the layout of no
 //! type. It may gain flags, but what it has must never change.
+//!
+//! Numbers are little-endian, and *bytes* are a `u32` length and then that many.
+//!
+//! ```text
+//! entry = database: u8, flags: u8, key: bytes,
+//!         if flags & 2: the expiry in Unix milliseconds: i64,
+//!         if flags & 1: count: u32, and that many (field: bytes, value: bytes);
+//!         else if flags & 4 (a set) or 8 (a list): count: u32, and that many (element: bytes);
+//!         else if flags & 16: count: u32, and that many (member: bytes, score: f64); else value: bytes
+//! ```
 
 use bytes::{Buf, BufMut, Bytes};
 

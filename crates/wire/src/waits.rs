@@ -1,5 +1,5 @@
 //! What a server waits for. There are five kinds, each with one thing for an operator to do, and
-//! `docs/recovery.md` has a section for each.
+//! `docs/recovery.md` explains each.
 
 use std::fmt;
 

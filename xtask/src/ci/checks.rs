@@ -1,4 +1,4 @@
-//! The list of checks. CONTRIBUTING.md says what each is for.
+//! The list of checks. `journal/ci.md` says what each is for.
 
 use std::path::Path;
 

@@ -14,6 +14,10 @@ use crate::shell;
 /// Folders whose README must name every file beside it.
 const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
+/// The most words, as `wc -w` counts them, in the README and in all pages at the root and in `docs/`.
+const README_WORDS_MAX: usize = 1_000;
+const MANUAL_WORDS_MAX: usize = 22_000;
+
 /// Every file that Git doesn't ignore, by its path, with the text of those in Markdown or Rust.
 type Files = BTreeMap<String, String>;
 
@@ -23,6 +27,7 @@ pub fn run() -> anyhow::Result<()> {
     problems.extend(circles::check(&files)?);
     problems.extend(documents::check(&files, &crates));
     problems.extend(INDEXED.iter().flat_map(|folder| check_index(&files, folder)));
+    problems.extend(check_words(&files));
     let unmerged = files.iter().filter(|(_, text)| text.contains("\n<<<<<<< "));
     problems.extend(unmerged.map(|(path, _)| format!("{path}: it has the markers of a conflict")));
     problems.iter().for_each(|problem| println!("{problem}"));
@@ -51,12 +56,33 @@ fn check_index(files: &Files, folder: &str) -> Vec<String> {
         .collect()
 }
 
+fn check_words(files: &Files) -> Vec<String> {
+    let is_page =
+        |path: &str| path.ends_with(".md") && !path.trim_start_matches("docs/").contains('/');
+    let words = |path: &str| files[path].split_whitespace().count();
+    let all = files.keys().map(String::as_str).filter(|path| is_page(path)).map(words).sum();
+    [("README.md", words("README.md"), README_WORDS_MAX), ("the manual", all, MANUAL_WORDS_MAX)]
+        .into_iter()
+        .filter(|(_, count, most)| count > most)
+        .map(|(what, count, most)| format!("{what}: it has {count} words, and may have {most}"))
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     pub fn files(all: &[(&str, &str)]) -> Files {
         all.iter().map(|&(path, text)| (path.into(), text.into())).collect()
+    }
+
+    #[test]
+    fn only_the_manual_has_limits_on_words() {
+        let (full, rest) = ("a ".repeat(1_000), "a ".repeat(21_000));
+        let mut all = files(&[("README.md", &full), ("docs/a.md", &rest), ("journal/a.md", "a")]);
+        assert!(check_words(&all).is_empty());
+        all.insert("README.md".into(), full + "more");
+        assert_eq!(check_words(&all).len(), 2);
     }
 
     #[test]

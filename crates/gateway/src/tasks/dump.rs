@@ -1,5 +1,15 @@
 //! `HUDDLE.DUMP` and `HUDDLE.LOAD`, by which `huddle restore`, `import` and users' own tools carry whole
 //! items of every database. Each is bounded work, and the gateway keeps nothing between two calls.
+//!
+//! They need no operator's password, since they read and change nothing that `SCAN`, `GET` and `SET` can't.
+//! [`huddle_wire::dump`] has the format of entries.
+//!
+//! | command | reply |
+//! |---|---|
+//! | `HUDDLE.DUMP from to count [after]` | `[next, entries]`: every item whose cursor is at least `from` and below `next`, of about `count` keys, as it is now. Cursors are the top 48 bits of keys' hashes, from 0 to 2^48, and `next` is at most `to`. If the page ends among keys that share the cursor `next`, the reply has a third element: pass it as `after` |
+//! | `HUDDLE.LOAD WATCH entries` | `[outcomes, versions]`: the bytes below, with `w` for each key whose version is given. It changes nothing that can be read. A version is `0: u8` for none, or `1: u8` (absent) or `2: u8` (present), `cell: u16`, `index: u64` |
+//! | `HUDDLE.LOAD DIGEST entries` | 16 bytes for each of the first keys, at least one: the `XXH3_128` of its present entry, with fields or members sorted, or zeros if it is absent |
+//! | `HUDDLE.LOAD REPLACE\|KEEP\|DELETE entries [versions]` | one byte for each of up to 2,048 entries, of 4 MiB in all: `w` written, `k` kept, `e` expired, `l` too large, `f` full, `n` not written, `u` unknown, `c` not written since the key has another version |
 
 use bytes::Bytes;
 use huddle_client::{Client, Error};

@@ -45,7 +45,7 @@ fn partial(path: &Path) -> PathBuf {
     format!("{}.partial", path.display()).into()
 }
 
-/// The entries of a backup, found as `docs/backup.md` says. No key may come twice.
+/// The entries of a backup, found as `tools/backup/src/file/mod.rs` says. No key may come twice.
 fn entries_of(path: &Path) -> BTreeMap<(usize, Bytes), Entry> {
     let (mut rest, mut all) = (Bytes::from(fs::read(path).unwrap()).slice(16..), BTreeMap::new());
     while !rest.is_empty() {

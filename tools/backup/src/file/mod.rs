@@ -1,8 +1,26 @@
-//! The format of a backup: a magic word, a version, and then frames. `docs/backup.md` describes it.
+//! The format of a backup: a magic word, a version, and then frames.
 //!
 //! Each frame's checksum is seeded with the one before, and the last frame says that it is the last.
 //! So a reader notices a frame that is damaged, missing, repeated, out of order or from another
 //! backup, and a file that is cut anywhere. The checksums don't stop a deliberate change.
+//!
+//! Numbers are little-endian, and *bytes* are a `u32` length and then that many. [`huddle_wire::dump`] has
+//! the format of an entry.
+//!
+//! ```text
+//! file  = "HUDDLEBACKUP", version: u32, frame 'O', any number of frames 'C', frame 'Z'
+//! frame = kind: u8, payload: bytes, checksum: u64
+//! ```
+//!
+//! | kind | payload, of at most 64 MiB |
+//! |---|---|
+//! | `O` | JSON: `cluster_id`, `lost_cells`, `started_unix_millis`, `generation`, `snapshot` and `shard`. Version 1 lacks the last three |
+//! | `C` | the entries' size: `u32`; the entries, end to end, compressed by Zstandard: *bytes*; their count: `u32`; and a bookmark for `--resume` |
+//! | `E` | in version 1, in place of `C`: plain entries |
+//! | `Z` | the number of entries in the file, as a `u64`. Nothing follows it |
+//!
+//! A checksum is `XXH3_64(payload, seed = XXH3_64(kind and length, seed = previous))`, where `previous` is the
+//! checksum before it, or for the first frame the `XXH3_64` of the file's first 16 bytes.
 
 mod page;
 mod replace;
