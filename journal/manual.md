@@ -14,7 +14,7 @@ writes do." The glossaries had grown to over 50 words, and *set*, *slot* and *re
 ## What we did
 
 Every page but the known issues was written again, for one reader and one question. We cut mechanism, repetition and old measurements,
-and kept whole sentences. The pages beside the benchmarks came to about 19,600 words.
+and kept whole sentences. The pages beside the benchmarks came to about 19,650 words.
 
 - The glossary has 20 words. A set of keys is a *read group*, and a replica is just a server. The code, the program's output and the
   journal keep the old names, since renaming them would touch nearly every file. The concepts and the architecture say so.

@@ -202,8 +202,10 @@ Huddle's own words:
 | home | directory node | the cell that a key's slot belongs to: the item starts there, and it always knows where the item went |
 | owner | current shard | the one cell that holds an item; an item owned away from home is *displaced* |
 | hint | location cache entry | a router's guess at a displaced item's owner. A router starts from the cells' lists of recently read items (`cell/src/hints.rs`) |
-| copy | cache entry | a value that a *holder*, which is a router or a mirror, keeps until it is revoked; it is never an owner, and not a replica |
-| mirror | read-through cache | a server that holds copies for all routers, and answers for them in one visit. The *width* is how many are in use |
+| copy | cache entry | a value that a *holder*, which is a router or a server, keeps until it is revoked; it is never an owner, and not a replica |
+| bundle | read-through cache | a set's copies on one server, which answers for them in one visit. Bundles replaced the *mirrors* of the walks above |
+| sign | index entry | one of the few keys by which a router finds a whole set or bundle |
+| witness | second vote | another server of the cell, whose reply to any of a router's requests shows that an answer is current |
 | anchor | co-location target | the cell where a query's items should gather |
 | rent | rent, in ski rental | the visits that an item would have saved, had it been in another cell |
 | ledger | access statistics | a cell leader's fixed-size table of rents |
