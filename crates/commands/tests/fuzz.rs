@@ -1,12 +1,14 @@
-//! No payload of `RESTORE`, sketch or stored collection makes a command panic or take much memory.
+//! No argument, payload of `RESTORE`, sketch or stored collection makes a command panic or take much memory.
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::dump::{item_of, stored_of};
-use huddle_commands::{Command, Keys, Reply, find, rdb, trees};
-use huddle_fuzz::{Metered, fuzz};
+use huddle_commands::{Command, Keys, Reply, find, rdb, rows, trees};
+use huddle_fuzz::{BATCH_INPUTS, Metered, fuzz, fuzz_batches, largest_allocation};
 use huddle_wire::item::{Contents, Item, Score};
 use huddle_wire::step::{Action, Step};
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 #[global_allocator]
 static ALLOCATOR: Metered = Metered;
@@ -91,4 +93,49 @@ fn any_stored_collection_is_refused_or_usable() {
     let lines = "ZADD k 2 a, ZREM k b, ZREVRANGE k 0 9, ZSCAN k 0, ZPOPMIN k 2, ZRANDMEMBER k 2, ZLEXCOUNT k [a +, \
         LPUSH k a, RPOP k 20, LREM k -1 b, LSET k 5 a, HSET k a b, SPOP k 2, RENAME k k";
     fuzz("collection", &examples, |stored| run_on(stored.to_vec(), lines));
+}
+
+const FIRST_LINES: &str =
+    "SET t 10, HSET h a 1 b x, SADD s a b 1, ZADD z 1 a 2 b inf c, RPUSH l a b a, PFADD p a";
+const NUMBERS: &str = "0 1 1 2 2 -1 -2 7 64 4294967295 4294967296 134217727 9223372036854775807 \
+    -9223372036854775807 -9223372036854775808 18446744073709551615 0.5 1e308 -1e308 1e-400 inf -inf nan #1";
+const OPTIONS: &str = " a b (1 (a [a - + * i64 u63 i1 NX XX GT LT CH INCR EX PX EXAT PXAT KEEPTTL GET SET \
+    INCRBY OVERFLOW SAT WRAP FAIL BIT BYTE AND NOT LIMIT COUNT MATCH REV BYSCORE BYLEX WITHSCORES WITHVALUES \
+    WEIGHTS AGGREGATE MIN MAX LEFT RIGHT BEFORE RANK MAXLEN REPLACE ABSTTL DB USAGE ENCODING";
+
+/// Says whether the command was carried out.
+fn execute(keys: &mut Keys, line: &[&str]) -> bool {
+    let words = line[1..].iter().map(|word| Bytes::from(word.to_string())).collect();
+    let row = find(line[0].as_bytes()).unwrap();
+    let Ok(command) = Command::new(row, Default::default(), words) else { return false };
+    command.keys().iter().for_each(|key| keys.load(key.clone(), None));
+    !matches!(keys.execute(&command), Err(_) | Ok(Reply::Error(_)))
+}
+
+#[test]
+fn fuzz_every_commands_arguments() {
+    let rows = Vec::from_iter(rows());
+    let [names, numbers, options] =
+        ["t h s z l p none", NUMBERS, OPTIONS].map(|words| Vec::from_iter(words.split(' ')));
+    fuzz_batches("arguments", |random| {
+        let accepts = |_: &u64| {
+            let (mut keys, row) =
+                (Keys::new(UnixMillis(9), 0, 1 << 16), rows.choose(random).unwrap());
+            for line in FIRST_LINES.split(", ") {
+                assert!(execute(&mut keys, &Vec::from_iter(line.split(' '))));
+            }
+            let further = if row.arity < 0 { random.random_range(0..6) } else { 0 };
+            let mut line = vec![row.name];
+            for place in 1..row.arity.abs() + further {
+                let usual = if place == 1 { &names } else { &numbers };
+                let kinds = [usual, usual, &names, &numbers, &options, &options];
+                line.push(kinds.choose(random).unwrap().choose(random).unwrap());
+            }
+            let (is_done, bytes) = largest_allocation(|| execute(&mut keys, &line));
+            assert!(bytes <= 64 << 20, "{line:?} reserved {bytes} bytes");
+            // The second time, it meets its own result.
+            is_done && execute(&mut keys, &line)
+        };
+        (0..BATCH_INPUTS).filter(accepts).count() as u64
+    });
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use huddle_commands::words::is;
 use huddle_fuzz::{Metered, fuzz, fuzz_batches, largest_allocation, mutants};
 use redis_protocol::resp2::types::OwnedFrame;
 use redis_protocol::{resp2, resp3};
@@ -31,6 +32,9 @@ fn examples() -> Vec<String> {
         "MULTI,INCR a,GET a,MGET a b,PING,EXEC,WATCH a,SCAN 0 TYPE hash,FLUSHDB ASYNC,CONFIG SET a b",
         "MULTI,SET a 1,SELECT 1,KEYS *,GET a,EXEC,SELECT 16,GET a",
         "MULTI,SET a 1,EXEC,DISCARD,PING a,ECHO a,SELECT 0,INFO,COMMAND COUNT,HUDDLE.CLUSTER",
+        "ACL SETUSER a on >b ~c* +@read,ACL DRYRUN default EVAL a 1 b,ACL CAT read,ACL GENPASS 8",
+        "PUBSUB NUMSUB a,PUBSUB CHANNELS a*,SPUBLISH a b,CONFIG SET maxmemory-policy allkeys-lru",
+        "ZUNIONSTORE a 2 b c WEIGHTS 1 2,LMPOP 2 a b LEFT,SINTERCARD 1 a LIMIT 1,COPY a b DB 1",
     ];
     let array = |command: &str| {
         let bulks = command.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len()));
@@ -79,10 +83,14 @@ fn fuzz_connections() {
             let owed = owed + usize::from(error.is_some());
             let replies = count_replies(&output);
             let ends = |words: &Vec<bytes::Bytes>| {
-                let name = words.first().map(|name| name.to_ascii_lowercase());
-                matches!(name.as_deref(), Some(b"quit" | b"monitor" | b"post" | b"host:"))
+                let is = |place: usize, word| words.get(place).is_some_and(|it| is(it, word));
+                ["quit", "monitor", "post", "host:"].into_iter().any(|name| is(0, name))
+                    || is(0, "client") && is(1, "kill") && (2..words.len()).any(|it| is(it, "no"))
             };
-            assert!(replies == owed || replies < owed && commands.iter().any(ends));
+            let logins = commands.iter().flatten().filter(|word| is(word, "auth")).count();
+            let is_locked_out = logins >= 8 && output.ends_with(b"or user is disabled.\r\n");
+            let has_ended = is_locked_out || commands.iter().any(ends);
+            assert!(replies == owed || replies < owed && has_ended);
             error.is_none()
         })
     });

@@ -8,10 +8,13 @@ use bytes::Bytes;
 use huddle_commands::changes::Change;
 use huddle_fuzz::{BATCH_INPUTS, Metered, fuzz_batches, largest_allocation, mutate};
 use huddle_router::{Options, Reads, Want};
+use huddle_wire::backup::{BackupId, BackupRequest};
+use huddle_wire::channels::{Publication, ToHub, TopicKind};
 use huddle_wire::codec::{Message, from_postcard};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::Condition;
+use huddle_wire::keyspace::Cursor;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::ReplicaMessage::Linked;
 use huddle_wire::replica::{Body, RaftMessage};
@@ -160,12 +163,19 @@ fn keep_busy(shop: &mut Shop, random: &mut SmallRng) {
 
 fn operate(shop: &mut Shop, keys: Vec<Bytes>, random: &mut SmallRng) {
     let (id, target) = (RequestId(random.random()), CellId(random.random_range(0..2)));
-    let control = match random.random_range(0..10) {
+    let backup = |request| Control::Backup { id, backup: BackupId(7), request };
+    let channel = (TopicKind::Channel, keys[0].clone());
+    let control = match random.random_range(0..16) {
         0 => Control::Explain { id, key: keys[0].clone() },
         1 => Control::GetStatus { id },
         2 => Control::GetOverview { id },
         3 => Control::Order { id, order: Order::SetMoveBudget(5000) },
         4 => Control::Order { id, order: Order::AddCell },
+        5 => backup(BackupRequest::Still),
+        6 => backup(BackupRequest::Page { from: Cursor(0), to: Cursor::END, after: None }),
+        7 => Control::Channels(ToHub::Subscribe(vec![((TopicKind::Pattern, "[A-M]*".into()), 1)])),
+        8 => Control::Channels(ToHub::Publish(Publication { channel, message: "news".into() })),
+        9 | 10 => Control::Copy { id, holder: ServerId(random.random_range(0..6)), keys },
         _ => Control::Move { id, target, keys },
     };
     // Every server is told, since only a leader acts.

@@ -378,3 +378,23 @@ fn one_run_finds_all_the_keys_that_a_loop_lacks() {
     let endless = run("while not redis.call('GET', 'other') do end");
     assert!(matches!(endless, Ending::Wants { .. }), "{endless:?}");
 }
+
+#[test]
+fn fuzz_what_scripts_decode() {
+    let examples: [&[u8]; 4] = [
+        br#"{"a": [1.5e3, null, "\ud83d\ude00"], "b": {}}"#,
+        b"\x82\xa1a\x93\xcb\x3f\xf8\0\0\0\0\0\0\xc0\xdc\0\x01\xd1\xff\0\x01\xdb\0\0\0\x01x",
+        b">!4 b x I3 i8 c2 s d",
+        b"<B c0 H l T f",
+    ];
+    huddle_fuzz::fuzz("what scripts decode", &examples, |input| {
+        let quoted = String::from_iter(input.iter().map(|byte| format!("\\{byte:03}")));
+        let text = format!(
+            "local input, filling = '{quoted}', string.rep('\\1\\0', 32)
+            local is_json = pcall(function() cjson.encode(cjson.decode(input)) end)
+            pcall(function() cmsgpack.pack(cmsgpack.unpack(input)) end)
+            return pcall(function() struct.pack(input, struct.unpack(input, filling)) end) or is_json"
+        );
+        matches!(run(&text), Ending::Done { replies, .. } if replies[0] == Reply::Integer(1).encode())
+    });
+}
