@@ -29,9 +29,9 @@ const MODES: [&str; 11] = [
 ];
 /// Only histories of strings can be judged after a loss.
 const RECOVERY_MODES: [&str; 3] = [
-    " --wide --recoveries",
-    " --wide --recoveries --freezes",
-    " --wide --recoveries --freezes --bundles",
+    "--wide --recoveries",
+    "--wide --recoveries --freezes",
+    "--wide --recoveries --freezes --bundles",
 ];
 
 #[derive(clap::Args)]
@@ -49,15 +49,13 @@ pub struct Args {
 
 pub fn run(Args { first, seeds, more }: &Args) -> anyhow::Result<()> {
     let mut replays = Vec::new();
-    for workload in WORKLOADS {
-        let recoveries = RECOVERY_MODES.into_iter().filter(|_| workload == WORKLOADS[0]);
-        for mode in MODES.into_iter().chain(recoveries) {
-            println!("== {workload}{mode}");
-            let line = format!("{SIMULATION} {workload}{mode}");
-            let mut command = shell::command(&format!("{line} --first {first} --seeds {seeds}"));
-            if !command.args(more).status()?.success() {
-                replays.push(format!("    {line} --seeds 1 --trace --first SEED"));
-            }
+    let usual = WORKLOADS.into_iter().flat_map(|it| MODES.map(|mode| format!("{it}{mode}")));
+    for options in usual.chain(RECOVERY_MODES.map(String::from)) {
+        println!("== {options}");
+        let line = format!("{SIMULATION} {options}");
+        let mut command = shell::command(&format!("{line} --first {first} --seeds {seeds}"));
+        if !command.args(more).status()?.success() {
+            replays.push(format!("    {line} --seeds 1 --trace --first SEED"));
         }
     }
     ensure!(replays.is_empty(), "the simulation failed. To replay:\n{}", replays.join("\n"));
