@@ -73,6 +73,26 @@ The target now writes the log, and the input is a test.
 notice. The frames' coverage was also still growing when its run ended. There is no sanitizer, since that needs a
 nightly compiler, and LMDB's C code gives no feedback. The handshake's greetings are left to the seeded tests.
 
+## The parsers that 0.6 adds
+
+These ran at `ca315754`. None of them panicked or reserved much memory.
+
+| what | inputs | accepted |
+|---|---|---|
+| every data command's arguments, with extreme numbers, on a key of each type | 5 million | 37% |
+| payloads of `RESTORE`, in each of Redis's packed forms | 5 million | 43% |
+| HyperLogLog sketches | 5 million | 4% |
+| stored lists and sorted sets | 5 million | nearly all |
+| a backup's entries, and its pages | 5 million each | 16%, 38% |
+| a source's `CLUSTER NODES` | 5 million | 41% |
+| users' rules | 1 million | 32% |
+| what `cjson`, `cmsgpack` and `struct` decode | 500,000 | 42% |
+| whole Redis connections, with the new commands | 5 million | 68% |
+| live traffic in each of three directions, with commits across cells, bundles, backups and channels | 5 million each | 19 to 22% |
+
+New examples led the mutator to two right closings that the connections' judge didn't know: a client that kills itself, and eight wrong passwords. It now allows just those.
+The follower of an import parses nothing itself: the `redis` crate reads its messages.
+
 ## What it leaves out
 
 - A replica trusts the entries and snapshots that its own two peers send with the right token and
