@@ -67,6 +67,8 @@ pub(crate) struct Cluster {
     /// Whether the router's queries had long been waiting for their turn, at its last sweep.
     pub is_crowded: bool,
     spare_connection_at: Time,
+    /// While all of these stay silent, any silent server is taken to have gone with them, and not to be overloaded.
+    pub silent_in_one_domain: Vec<ServerId>,
     pub silences: Silences,
     pub median_latency: MedianLatency,
     pub random: SmallRng,
@@ -94,6 +96,7 @@ impl Cluster {
             workload: Default::default(),
             is_crowded: false,
             spare_connection_at: Time::ZERO,
+            silent_in_one_domain: Vec::new(),
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
@@ -356,7 +359,14 @@ impl Cluster {
         let leader = self.leader(cell);
         seats.rotate_left(self.random.random_range(0..3));
         seats.sort_by_key(|&id| Some(id) == leader);
-        let has_none = seats.iter().all(|&id| matches!(self.server(id).link, Link::Closed { .. }));
+        if !self.silent_in_one_domain.iter().all(|id| self.servers[id].is_silent()) {
+            self.silent_in_one_domain.clear();
+        }
+        let is_silence_final = !self.silent_in_one_domain.is_empty();
+        let is_gone = |it: &Server| {
+            matches!(it.link, Link::Closed { .. }) || it.is_silent() && is_silence_final
+        };
+        let has_none = seats.iter().all(|&id| is_gone(self.server(id)));
         let seats = seats.map(|id| Some(id).filter(|_| Some(id) != except));
         let is_allowed = match seats.iter().flatten().any(|&id| self.server(id).will_do(now)) {
             true => self.spare_connection_at <= now && !self.is_starved(now),

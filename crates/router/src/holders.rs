@@ -67,6 +67,7 @@ impl Holders {
         let holder = self.0.get(&id).copied().unwrap_or_default();
         let is_failing = now < holder.rests_until
             || server.has_lost_connection()
+            || server.is_silent()
             || server.is_stalled(now)
             || server.refused_within(now, REST)
             || server.is_at_concurrency_limit();

@@ -50,7 +50,7 @@ const READS_ALLOWED_MIN: u32 = 4;
 /// A server in another domain ranks as if this many more reads were outstanding, so a queue at the
 /// near one spills over to it. Guessed: a few milliseconds of a server's work.
 const REMOTE_PENALTY_READS: u32 = 16;
-/// The same for a slow server, or one with a long frame under way. Derived: a healthy server in another domain comes first.
+/// The same for a slow or silent server, or one with a long frame under way. Derived: a healthy server in another domain comes first.
 const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
 
 /// A leader ranks as if one more read were outstanding for this many of the router's writes. Guessed:
@@ -120,6 +120,8 @@ pub(crate) struct Server {
     /// Whether the router has a domain, and this server is in another.
     pub is_remote: bool,
     pub slowness: Slowness,
+    /// Whether a read is late, and this connection has brought no reply since it was sent.
+    pub missed_read: bool,
     pub reads_awaited: u32,
     /// Writes and pages of scans. A read on the same connection would wait behind them.
     others_awaited: u32,
@@ -161,6 +163,11 @@ impl Server {
         now.micros < self.liveness.stalled_until.load(Relaxed)
     }
 
+    /// Unlike a stall, this lasts for as long as the server owes a read.
+    pub fn is_silent(&self) -> bool {
+        self.missed_read && self.reads_awaited > 0
+    }
+
     /// Whether a connection has broken or failed to open, and no other has opened since.
     pub fn has_lost_connection(&self) -> bool {
         self.link != Link::Open && self.disconnects > 0
@@ -181,7 +188,11 @@ impl Server {
     /// Whether it is likely to answer soon, so that no other replica need be called.
     pub fn will_do(&self, now: Time) -> bool {
         match self.link {
-            Link::Open => !self.is_stalled(now) && !self.refused_within(now, STALL_DURATION),
+            Link::Open => {
+                !self.is_silent()
+                    && !self.is_stalled(now)
+                    && !self.refused_within(now, STALL_DURATION)
+            }
             Link::Opening { since } => now - since < PROMPT_OPENING,
             Link::Closed { .. } => false,
         }
@@ -218,7 +229,9 @@ impl Server {
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
         };
-        let is_slow = self.slowness.is_avoided(now) || now - self.progressed_at < AVOIDANCE_MIN;
+        let is_slow = self.is_silent()
+            || self.slowness.is_avoided(now)
+            || now - self.progressed_at < AVOIDANCE_MIN;
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
             + u32::from(is_slow) * SLOW_PENALTY_READS
             + (self.others_awaited / WRITES_PER_PENALTY_READ).min(REMOTE_PENALTY_READS);
@@ -267,7 +280,7 @@ impl Server {
     }
 
     pub fn replied(&mut self, now: Time, load: u32) {
-        (self.replied_at, self.was_asked) = (now, false);
+        (self.replied_at, self.was_asked, self.missed_read) = (now, false, false);
         self.load = load;
         self.disconnects = 0;
         self.clear_stall();
@@ -350,7 +363,7 @@ impl Server {
     }
 
     pub fn closed(&mut self, now: Time) {
-        self.slow_openings = 0;
+        (self.slow_openings, self.missed_read) = (0, false);
         self.disconnects = self.disconnects.saturating_add(1);
         let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.disconnects);
         self.link = Link::Closed { retry_at: now + wait };

@@ -4,6 +4,7 @@
 //! no timers of their own. While any is unfinished, one `sweep` every few milliseconds serves for
 //! all deadlines, pauses and hedges.
 
+mod domains;
 mod generations;
 mod guard;
 mod replies;
@@ -41,6 +42,8 @@ pub struct Router {
     admission: Admission,
     /// Late reads that wait for the budget to allow a hedge, the oldest first.
     unhedged: VecDeque<RequestId>,
+    /// The last few servers that queries have found silent, the latest first.
+    found_silent: Vec<ServerId>,
     operations: BTreeMap<Ticket, Operation>,
     held: witnesses::HeldAnswers,
     /// The operations that inputs have touched since the last `advance`.
@@ -89,6 +92,7 @@ impl Router {
             background,
             admission: Admission::new(&shared.options),
             unhedged: VecDeque::new(),
+            found_silent: Vec::new(),
             shared,
             operations: BTreeMap::new(),
             held: Default::default(),

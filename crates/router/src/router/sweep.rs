@@ -51,6 +51,7 @@ impl Router {
 
     fn note_late_requests(&mut self, now: Time) {
         let Shared { cluster, in_flight, holders, .. } = &mut self.shared;
+        let mut silent = Vec::new();
         for id in in_flight.newly_late(now, |server| cluster.server(server).progressed_at) {
             let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
@@ -59,6 +60,10 @@ impl Router {
                 // stalled.
                 if sent.is_read() {
                     cluster.server(sent.server).stall(now);
+                    cluster.server(sent.server).missed_read = true;
+                    silent.extend(
+                        matches!(sent.purpose, Purpose::Read { .. }).then_some(sent.server),
+                    );
                 }
                 if cluster.leader(sent.cell) == Some(sent.server) {
                     cluster.suspect_leader(sent.cell);
@@ -72,6 +77,7 @@ impl Router {
                 self.unhedged.push_back(id);
             }
         }
+        silent.into_iter().for_each(|server| self.doubt_domain_of(now, server));
     }
 
     /// A request that a former leader hasn't answered counts as lost now, and not at its deadline.

@@ -13,6 +13,7 @@ mod overload;
 mod preferring;
 mod restarting;
 mod siblings;
+mod silences;
 mod surging;
 mod witnesses;
 mod writing;

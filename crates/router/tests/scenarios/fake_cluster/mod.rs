@@ -262,6 +262,10 @@ impl FakeCluster {
         ticket
     }
 
+    pub fn has_answered(&self, ticket: Ticket) -> bool {
+        self.answered.contains_key(&ticket)
+    }
+
     pub fn end_read(&mut self, ticket: Ticket) -> Answered {
         self.wait_for(|cluster| cluster.answered.remove(&ticket))
     }
