@@ -12,7 +12,7 @@ from cluster import wait_for
 from record import GatewayError, lines_of
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
-import recovering
+from harness import recovering
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
 

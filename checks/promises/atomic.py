@@ -15,15 +15,16 @@ import load
 import scenarios
 from atomic_judge import AtomicJudge, Event
 from atomic_load import ACCOUNTS, LIST_SECONDS, LOUD_LISTS, PEGS, SETS, TWINS, Command, Rests, multi
-from cluster import Cluster, Process, within
+from cluster import Cluster, Process
+from harness.waiting import within
 from record import Recorder, events, failed, now
 
 
 class AtomicCluster(Cluster):
     """Its clients of transactions have a record of their own, and a judge of their own."""
 
-    def __init__(self, folder: str, seed: str, shim: str) -> None:
-        super().__init__(folder, seed, shim)
+    def __init__(self, folder: str, seed: str) -> None:
+        super().__init__(folder, seed)
         self.began = now()
 
     def recorder(self, name: str, *gateways: Process, record: str = "atomic") -> Recorder:

@@ -17,7 +17,8 @@ import load
 import scenarios
 from atomic import AtomicCluster
 from atomic_load import ACCOUNTS, LOUD_LISTS, Rests, family
-from cluster import Cluster, within
+from cluster import Cluster
+from harness.waiting import within
 from judge import TTL
 from record import Recorder, now
 

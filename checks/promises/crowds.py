@@ -7,7 +7,8 @@ from typing import Any
 import drills
 import scenarios
 from atomic_load import Rests
-from cluster import Cluster, within
+from cluster import Cluster
+from harness.waiting import within
 from record import Recorder
 
 

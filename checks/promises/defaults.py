@@ -1,23 +1,15 @@
 """Defaults that must not lose data or serve the wrong data, and limits that must refuse cleanly."""
 
 import glob
-import os
 import signal
-import struct
 import time
 
 import load
 from atomic import own_clock
 from atomic_load import family, multi, set_all
-from cluster import Cluster, Process, within
+from cluster import Cluster
+from harness.waiting import within
 from record import Connection, failed, named
-
-HOUR_NANOS = 3600 * 10**9
-
-
-def set_clock_error(c: Cluster, process: Process, hours: int) -> None:
-    with open(f"{c.data}/{process.name}.faults", "r+b") as file:
-        os.pwrite(file.fileno(), struct.pack("q", hours * HOUR_NANOS), 16)
 
 
 def wrong_clock(c: Cluster) -> None:
@@ -29,11 +21,11 @@ def wrong_clock(c: Cluster) -> None:
     for turn, (role, hours) in enumerate((role, hours) for role in (0, 1) for hours in (2, -2)):
         server = c.cell(turn % 2)[role]
         c.log("the clock of", server, "is off by", hours, "hours")
-        set_clock_error(c, server, hours)
+        server.shim.shift_clock(hours * 3600)
         time.sleep(6)
         left = c.ask("EXISTS", *keys)
         c.expect("not_early", left == 100, f"{left} of 100 keys are left, with {server}'s clock {hours} hours off")
-        set_clock_error(c, server, 0)
+        server.shim.shift_clock(0)
         time.sleep(3)
     c.finish()
 
@@ -63,7 +55,7 @@ def mistakes(c: Cluster) -> None:
     c.expect("too_large", failed(reply) and r("EXISTS", *many[::100]) == 0, f"65,537 keys got {str(reply)[:200]}")
 
     stranger = c.add_gateway()
-    stranger.words[1] = "--cluster-id=0123456789abcdef"
+    stranger.command[2] = "--cluster-id=0123456789abcdef"
     c.gateways.remove(stranger)
     c.start(stranger)
     is_served = within(5, lambda: not failed(c.ask("GET", tagged[0], gateway=stranger)))
@@ -72,7 +64,7 @@ def mistakes(c: Cluster) -> None:
     for process in c.servers + c.gateways:
         process.child.send_signal(signal.SIGHUP)
     time.sleep(1)
-    c.expect("hang_up", all(it.runs() for it in c.servers + c.gateways), "SIGHUP ended a process")
+    c.expect("hang_up", all(it.is_running() for it in c.servers + c.gateways), "SIGHUP ended a process")
 
     owners = r("HUDDLE.LOCATE", *many[:6000])
     c.stop(*c.cell(1))

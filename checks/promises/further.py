@@ -25,7 +25,7 @@ COVERS = {
 def library(c):
     """Three programs with the library share their keys with every kind of client of a gateway. One reads by quorum, and one has siblings."""
     def prepare(process):
-        if process in c.gateways[:3]: process.program = LIBRARY
+        if process in c.gateways[:3]: process.command[0] = LIBRARY
     c.capacity = 30 << 20
     c.found(9, options=f"{MANY_MOVES} --capacity {c.capacity} --read-limit 3000", gateways=["", "--threads 2", "--reads quorum", ""], prepare=prepare)
     programs, client = c.gateways[:3], c.client("drill", c.gateways[0])
@@ -79,9 +79,9 @@ def zones(c):
     """One gateway reads, in zone 0. First that zone's servers are well, and then their replies take 0.3 s."""
     delay = multiprocessing.RawValue("d")
     def prepare(process):
-        if process in c.servers: process.words += ["--domain", f"zone{process.id % 3}"]
+        if process in c.servers: process.command += ["--domain", f"zone{process.id % 3}"]
         if process in c.servers[::3]:
-            process.ports.append(port := process.ports[0] + 2000), process.words.extend(["--advertise", f"127.0.0.1:{port}"])
+            process.ports.append(port := process.ports[0] + 2000), process.command.extend(["--advertise", f"127.0.0.1:{port}"])
             multiprocessing.Process(target=relay, args=[port, process.ports[0], delay], daemon=True).start()
     def read_for(seconds):
         """The part of all visits that zone 0 had, and each read's start and end."""
@@ -144,14 +144,14 @@ def new_certificates(c):
 def new_addresses(c):
     """Every server moves to other ports while one gateway is paused and another is cut off. Their seeds name one of the new addresses."""
     def prepare(process):
-        if process in c.gateways: process.words[process.words.index("--seeds") + 1] = "127.0.0.1:21001,127.0.0.1:23001"
+        if process in c.gateways: process.command[process.command.index("--seeds") + 1] = "127.0.0.1:21001,127.0.0.1:23001"
     c.found(6, options=f"{MANY_MOVES} --replace-after 0", prepare=prepare), c.mixed_load(extras=False)
     paused, cut_off, _ = c.gateways
     for server in c.servers: server.ports += [port + 2000 for port in server.ports]
     c.pause(paused), c.disturb(cut_off), c.cut([cut_off], c.servers)
     for server in c.rng.sample(c.servers, 6):
         c.log("move", server), c.stop(server, how=c.rng.choice([signal.SIGTERM, signal.SIGKILL]))
-        for option, port in zip(("--listen", "--peer-listen"), server.ports[2:]): server.words[server.words.index(option) + 1] = f"127.0.0.1:{port}"
+        for option, port in zip(("--listen", "--peer-listen"), server.ports[2:]): server.command[server.command.index(option) + 1] = f"127.0.0.1:{port}"
         c.start(server), time.sleep(4), c.recover()
     c.heal(), c.resume(paused)
     for gateway in paused, cut_off:
@@ -220,7 +220,7 @@ def loud_sets(c):
     """A set is gathered in one cell, and then gets nine tenths of a gateway's queries, in a cluster that writes keep busy.
     By `placement/src/loudness.rs`, that is loud in three cells once the mean server is 13% busy. Other tries aren't judged."""
     def one_thread(process):
-        if process in c.servers: process.words[-1] = 1
+        if process in c.servers: process.command[-1] = 1
     c.found(9, options="--move-budget 1000000", gateways=["", "--threads 2", "--threads 3"], prepare=one_thread)
     client, sets = c.client("drill", c.gateways[0]), [[b"r:set%d.%d" % (i, j) for j in range(30)] for i in range(4)] + [load.LOUD]
     c.fill(client, sum(sets, []) + load.REGISTERS)

@@ -15,7 +15,8 @@ import scenarios
 from atomic import AtomicCluster
 from atomic_judge import AtomicJudge, fate
 from atomic_load import Command, Rests, family, multi
-from cluster import Cluster, within
+from cluster import Cluster
+from harness.waiting import within
 from kinds_judge import (
     BOARDS,
     NAMES,

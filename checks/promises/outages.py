@@ -6,7 +6,8 @@ from collections.abc import Callable
 import load
 import scenarios
 from atomic import AtomicCluster
-from cluster import Process, within
+from cluster import Process
+from harness.waiting import within
 from record import failed, now
 
 REPLACE_AFTER_SECONDS = 10
@@ -21,7 +22,7 @@ def found_in_zones(c: AtomicCluster) -> list[list[Process]]:
     """Each of three zones has three servers with seats, a spare, and last a gateway."""
 
     def name_zone(process: Process) -> None:
-        process.words += ["--domain", f"zone{zone_of(int(process.name[1:]))}"]
+        process.command += ["--domain", f"zone{zone_of(int(process.name[1:]))}"]
 
     c.found(9, spares=3, options=f"{scenarios.MANY_MOVES} --replace-after {REPLACE_AFTER_SECONDS}", prepare=name_zone)
     c.mixed_load(extras=False)

@@ -16,10 +16,11 @@ from typing import Any
 import atomic_load
 import load
 import losses
-import recovering
 from atomic import AtomicCluster, own_clock
 from atomic_load import ACCOUNTS, Rests
-from cluster import HUDDLE, Cluster, Process, within
+from cluster import HUDDLE, Cluster, Process
+from harness import recovering
+from harness.waiting import within
 from record import Recorder, failed, now
 
 

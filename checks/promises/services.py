@@ -18,7 +18,8 @@ import load
 from atomic import AtomicCluster
 from atomic_judge import fate
 from atomic_load import Rests, family
-from cluster import HUDDLE, Cluster, within
+from cluster import HUDDLE, Cluster
+from harness.waiting import within
 from record import Connection, Recorder, failed, now
 from scenarios import MANY_MOVES
 from services_judge import judge_eviction, judge_messages
