@@ -1,70 +1,36 @@
 """A cluster started by `huddle up`, and ways to break its processes and their folders."""
 
-import http.client
 import json
 import os
 import shutil
 import signal
 import subprocess
 import time
-import urllib.request
 from pathlib import Path
 
 from record import Connection, GatewayError, credentials
+from harness import launcher
+from harness.waiting import within
 
 COMEBACK_SECONDS = 60
 
 
 def wait_for(condition, seconds):
-    end = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > end:
-            return False
-        time.sleep(0.1)
-    return True
+    return bool(within(seconds, condition))
 
 
-class Process:
-    """A server or a gateway, as `cluster.json` describes it."""
-
-    def __init__(self, entry, name, logs):
-        self.name, self.command, self.pid = name, entry["command"], entry["pid"]
-        self.address, self.http, self.dir = entry["address"], entry["http"], entry.get("dir")
-        self.peer_address = entry.get("peer_address")
-        self.log = logs / f"{name}.log"
-        self.child = self.group = None
-        self.damages = 0  # how often the audit has damaged its files
-
-    def is_running(self):
-        if self.child:
-            return self.child.poll() is None
-        try:  # comparing the command makes sure that the id hasn't gone to a stranger
-            return self.http.encode() in Path(f"/proc/{self.pid}/cmdline").read_bytes()
-        except OSError:
-            return False
-
-    def send(self, number):
-        if self.is_running():
-            os.kill(self.pid, number)
+class Process(launcher.Process):
+    damages = 0  # how often the audit has damaged its files
 
     def stop(self, number=signal.SIGKILL):
         self.send(number)
         wait_for(lambda: not self.is_running(), 20)
         time.sleep(0.2)  # its other threads may hold the ports a little longer
 
-    def start(self, *more):
-        with open(self.log, "a") as log:
-            self.child = subprocess.Popen(self.command + list(more), stdout=log, stderr=log, group=self.group)
-        self.pid = self.child.pid
-
     def get(self, path):
         tls, password = credentials()
         url = f"{'https' if '--tls-key' in self.command else 'http'}://{self.http}{path}"
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {password}"} if password else {})
-        try:
-            return urllib.request.urlopen(request, timeout=2, context=tls).read().decode()
-        except (OSError, http.client.HTTPException):
-            return None
+        return launcher.page(url, 2, tls, **({"Authorization": f"Bearer {password}"} if password else {}))
 
     def metric(self, name):
         """None if the process doesn't answer."""
@@ -111,23 +77,11 @@ class Process:
                 os.truncate(path, int(len(path.read_bytes().rstrip(b"\0")) * rng.uniform(0.7, 1)))
 
 
-class Cluster:
-    def __init__(self, program, folder, port, arguments):
-        self.folder, self.servers, self.gateways = folder, [], []
-        command = [program, "up", "--dir", folder, "--port", port, *arguments]
-        with open(f"{folder}.log", "w") as log:
-            self.up = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=log)
-        if not self.up.stdout.readline().startswith(b"ready"):
-            raise RuntimeError(f"the cluster didn't start: see {folder}.log")
-        manifest, logs = json.loads((folder / "cluster.json").read_text()), folder / "logs"
-        self.servers = [Process(entry, f"server-{entry['id']}", logs) for entry in manifest["servers"]]
-        self.gateways = [Process(entry, f"gateway-{n}", logs) for n, entry in enumerate(manifest["gateways"])]
+class Cluster(launcher.Up):
+    process_type = Process
 
-    def close(self):
-        for process in self.servers + self.gateways:
-            process.send(signal.SIGKILL)
-        self.up.terminate()
-        self.up.wait()
+    def __init__(self, program, folder, port, arguments):
+        super().__init__([program, "up", "--port", port, *arguments], folder)
 
     def call(self, *words):
         """An operator's command, repeated until it is accepted."""

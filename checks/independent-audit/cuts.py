@@ -8,13 +8,10 @@ import time
 from pathlib import Path
 
 import faults
+from harness.namespaces import nft
 
 MARKS = itertools.count(1)  # a connection keeps its mark, so each cut has a new one
 RESET = "tcp flags & rst == 0 reject with tcp reset"
-
-
-def nft(script):
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
 def cut(senders, receivers, ports=("address", "peer_address")):

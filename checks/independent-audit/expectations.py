@@ -2,17 +2,13 @@
 
 import contextlib
 import subprocess
-import sys
 import time
-from pathlib import Path
 
 from beside import in_background
 from check import READS, WRITES, out_of_order
 from cluster import wait_for
-from record import GatewayError, lines_of
-
-sys.path.append(str(Path(__file__).resolve().parent.parent))
 from harness import recovering
+from record import GatewayError, lines_of
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
 

@@ -12,18 +12,17 @@ down as its name, after each of its bytes has been compared with what that name 
 import hashlib
 import json
 import os
-import socket
 import ssl
+import sys
 import time
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent))  # for the harness, so import this module before that
+from harness.client import GatewayError, TextClient, encode, masked
 
 REPLY_TIMEOUT = 15
 ORDER_TIMEOUT = 30  # an operator's order may itself take 15 s to fail
 SECRETS = "AUDIT_SECRETS"  # this variable names a folder with `ca.pem` and `password`, if the cluster wants them
-
-
-class GatewayError(Exception):
-    """An error reply."""
 
 
 def value_of(key, name):
@@ -54,61 +53,21 @@ def credentials():
     return ssl.create_default_context(cafile=folder / "ca.pem"), (folder / "password").read_text()
 
 
-def encode(words):
-    parts = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
-    return f"*{len(words)}\r\n{parts}".encode("latin-1")
-
-
-class Connection:
-    """Just enough of RESP2 and RESP3. A map is read as a flat list, as RESP2 sends it."""
-
+class Connection(TextClient):
     def __init__(self, address, log_in=True):
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), REPLY_TIMEOUT)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         tls, password = credentials()
-        if tls:
-            self.socket = tls.wrap_socket(self.socket, server_hostname=host)
-        self.input = self.socket.makefile("rb")
+        super().__init__(address, REPLY_TIMEOUT, tls=tls)
         if password and log_in:
             self.call(["AUTH", password])
 
     def call(self, words):
         self.socket.settimeout(ORDER_TIMEOUT if words[0] in ("HUDDLE.MOVE", "HUDDLE.ADMIN") else REPLY_TIMEOUT)
-        self.socket.sendall(encode(words))
+        self.socket.sendall(encode([words], self.encoding))
         return self.read()
-
-    def send_all(self, commands):
-        self.socket.sendall(b"".join(map(encode, commands)))
 
     def read_keeping_errors(self):
         """An error, also one inside an array, is returned as {"error": text}."""
-        return self.read(keep_errors=True)
-
-    def read(self, keep_errors=False):
-        line = self.input.readline()
-        if not line.endswith(b"\r\n"):
-            raise ConnectionError("closed")
-        kind, rest = line[:1], line[1:-2].decode("latin-1")
-        if kind == b"-":
-            if keep_errors:
-                return {"error": rest}
-            raise GatewayError(rest)
-        if kind == b"+":
-            return rest
-        if kind == b"_":
-            return None
-        number = int(rest) * (2 if kind == b"%" else 1)
-        if kind == b":":
-            return number
-        if number < 0:
-            return None
-        if kind in b"*%":
-            return [self.read(keep_errors) for _ in range(number)]
-        data = self.input.read(number + 2)
-        if len(data) < number + 2:
-            raise ConnectionError("closed")
-        return data[:-2].decode("latin-1")
+        return self.read(lambda text: {"error": text})
 
 
 def expand(command):
@@ -238,10 +197,3 @@ def keys_by_word(error, command_keys=()):
         else:
             keys.append(word)
     return groups
-
-
-def masked(word, keys):
-    """The keys that '+COUNT@MASK' or '+COUNT@MASK/RUN' stands for."""
-    mask, _, run = word.partition("@")[2].partition("/")
-    bits = "" if mask == "*" else "".join(f"{int(digit, 16):04b}" for digit in mask)
-    return [key for place, key in enumerate(keys) if mask == "*" or bits[place // int(run or 1)] == "1"]

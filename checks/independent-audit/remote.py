@@ -35,8 +35,7 @@ class RemoteCluster(Cluster):
     """Known only by its gateways."""
 
     def __init__(self, addresses, pages, folder):
-        entries = [{"command": [], "pid": one, "address": one, "http": page} for one, page in zip(addresses, pages)]
-        self.gateways = [Process(entry, entry["address"], folder) for entry in entries]
+        self.gateways = [Process(one, [], folder / f"{one}.log", one, http=page, pid=one) for one, page in zip(addresses, pages)]
         self.servers = range(1 << 32)  # each is just its id
 
 

@@ -11,8 +11,6 @@ import argparse
 import json
 import os
 import shutil
-import subprocess
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -21,6 +19,7 @@ from pathlib import Path
 
 from scenarios import SCENARIOS
 from trial import perform
+from harness import namespaces
 
 LONGEST = [
     "auto_budget", "budgets", "ebb", "lost_while_draining", "one_down", "every_size", "dead_and_restarted", "growth",
@@ -28,25 +27,20 @@ LONGEST = [
 ]  # fmt: skip
 ALONE = "thousand"  # it needs the whole machine
 LIMIT_SECONDS = 900  # beyond --seconds: a scenario that takes longer has hung
-UNSHARE = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 
 def run_apart(name, options):
     """Runs one scenario in its namespaces. Returns whether it passed, and its counts."""
-    words = [sys.executable, __file__, options.program, "--inside", "--only", name, "--dir", options.dir]
+    words = [__file__, options.program, "--inside", "--only", name, "--dir", options.dir]
     words += ["--seconds", options.seconds, "--seed", options.seed, "--port", options.port]
     words += ["--earlier", options.earlier] if options.earlier else []
-    command = [*UNSHARE, "sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh", *map(str, words)]
     start, output, result = time.monotonic(), options.dir / f"{name}.txt", options.dir / name / "result.json"
     with open(output, "w") as file:
-        try:
-            code = subprocess.call(command, stdout=file, stderr=file, timeout=options.seconds + LIMIT_SECONDS)
-        except subprocess.TimeoutExpired:
-            code = 1
+        code = namespaces.run_apart(*words, output=file, seconds=options.seconds + LIMIT_SECONDS)
     counts = json.loads(result.read_text())["counts"] if result.exists() else {}
-    verdict = "FAILED" if code else "kept"
+    verdict = "FAILED" if code != 0 else "kept"
     print(f"{verdict:7}{name:24}{counts.get('faults', 0):4} faults{time.monotonic() - start:5.0f} s", flush=True)
-    if code:
+    if code != 0:
         print(
             *(f"\t{line[:400]}" for line in output.read_text().splitlines() if line[:4] != "kept"), sep="\n", flush=True
         )

@@ -22,8 +22,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from run import UNSHARE
 from scenarios import brief, drills, fanout_drills
+from harness.namespaces import UNSHARE
 
 COULD_NOT_RUN = 77
 NETWORK_TOOLS = "ip", "nft", "tcpdump", "unshare"

@@ -14,8 +14,9 @@ from check_structures import REDIS_PORT, redis
 from cluster import Cluster, wait_for
 from expectations import admin
 from load import CONTENDED, ITEMS, SHARED
+from harness.disks import make_disk, mount_again, shut_down
 from record import Client, name_of
-from scenarios.power import LAZY, make_disk, mount_again, shut_down
+from scenarios.power import LAZY
 from structures import Session, is_error
 
 KEYS = ITEMS + SHARED + CONTENDED

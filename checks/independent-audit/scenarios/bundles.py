@@ -88,9 +88,9 @@ def write_past_holder(run, stops_clock):
         owners, cell = cluster.call("HUDDLE.LOCATE", *SHARED), holder.metric("huddle_server_cell")
         thread = threading.Thread(target=write_late, args=[[key for key, at in zip(SHARED, owners) if at != cell]])
         thread.start()
-        shim.stop_clock(holder, stops_clock)
+        holder.shim.stop_clock(stops_clock)
         cut_off(cluster, holder)
-        shim.stop_clock(holder, False)
+        holder.shim.stop_clock(False)
         thread.join()
 
     write_all(run, writer, SHARED, 40)

@@ -7,7 +7,8 @@ from pathlib import Path
 import faults
 from beside import beside
 from expectations import check_pipelines, is_failure
-from record import Connection, GatewayError, encode, keys_by_word, lines_of
+from harness.client import encode
+from record import Connection, GatewayError, keys_by_word, lines_of
 from scenarios.surges import terms
 from structures import Session, is_error
 
@@ -24,7 +25,7 @@ def peak_memory(process):
 @functools.cache
 def template(count, size):
     """Encoded once: encoding each command would make the clients slower than the cluster."""
-    return encode(["MSET", *[word for n in range(count) for word in (f"@@:{size}:{n}", "#" * 16 + "v" * (size - 16))]])
+    return encode([["MSET", *[word for n in range(count) for word in (f"@@:{size}:{n}", "#" * 16 + "v" * (size - 16))]]])
 
 
 def send_mset(gateway, owner, token, count, size):

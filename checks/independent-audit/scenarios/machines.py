@@ -20,7 +20,7 @@ def commands_clocks(run):
 
     def clock_setter(_session, _gateway, rng):
         shift = rng.choice([0, 0.05, 0.5, 0.5, 2, 2, 5, 86_400]) * rng.uniform(-1, 1)
-        shim.shift_clock(rng.choice(run.cluster.servers + run.cluster.gateways), shift)
+        rng.choice(run.cluster.servers + run.cluster.gateways).shim.shift_clock(shift)
         run.count("jumps of a clock")
         time.sleep(0.1)
 

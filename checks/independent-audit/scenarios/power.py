@@ -1,11 +1,8 @@
 """Scenarios with power cuts. Each server has an ext4 file system of its own, which is shut down without a flush."""
 
-import fcntl
 import itertools
-import os
 import shutil
 import signal
-import struct
 import subprocess
 import time
 from pathlib import Path
@@ -15,36 +12,15 @@ from beside import beside, write_all
 from catalogue import Catalogue
 from cluster import wait_for
 from expectations import admin, recover
+from harness.disks import make_disk, mount_again, shut_down
 from record import Client
 from scenarios.commands import structures
 from scenarios.founding import id_from, start_init
 from scenarios.losses import allow_loss
 from structures import CELLS
 
-EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 LAZY = "commit=600"  # so that the file system saves as little as it may by itself
 LAZIER = LAZY + ",noauto_da_alloc"  # nor does a rename save the file's contents
-
-
-def mount(disk, options):
-    subprocess.run(["mount", "-o", f"loop,{options}", f"{disk}.image", disk], check=True)
-
-
-def make_disk(disk, size, options):
-    disk.mkdir()
-    subprocess.run(["mkfs.ext4", "-q", f"{disk}.image", size], check=True, capture_output=True)
-    mount(disk, options)
-
-
-def shut_down(disk):
-    handle = os.open(disk, os.O_RDONLY)
-    fcntl.ioctl(handle, EXT4_SHUTDOWN, WITHOUT_FLUSH)
-    os.close(handle)
-
-
-def mount_again(disk, options):
-    subprocess.run(["umount", disk], check=True)
-    mount(disk, options)
 
 
 def give_disks(run, options):

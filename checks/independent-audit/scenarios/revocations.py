@@ -130,9 +130,9 @@ def frozen_copies(run):
     shim.install(run)
 
     def cut_off_timelessly(cluster, _rng):
-        shim.stop_clock(cluster.gateways[0], True)
+        cluster.gateways[0].shim.stop_clock(True)
         cuts.lose(cuts.cut(cluster.gateways[:1], cluster.servers))
-        shim.stop_clock(cluster.gateways[0], False)
+        cluster.gateways[0].shim.stop_clock(False)
         time.sleep(3)
 
     change_shared_keys(run, COPIES, [cut_off_timelessly], writers=run.cluster.gateways[1:])

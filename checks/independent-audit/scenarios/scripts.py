@@ -73,7 +73,7 @@ def scripts_clocks(run):
 
     def clock_setter(_session, _gateway, rng):
         shift = rng.choice([0, 0.5, 5, 100, 86_400]) * rng.uniform(-1, 1)
-        shim.shift_clock(rng.choice(run.cluster.servers + run.cluster.gateways), shift)
+        rng.choice(run.cluster.servers + run.cluster.gateways).shim.shift_clock(shift)
         time.sleep(0.05)
 
     with scripting(run), beside(run, clock_setter, client_type=Session):

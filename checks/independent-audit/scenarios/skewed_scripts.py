@@ -36,7 +36,7 @@ def all_skewed(run, *arguments):
     start(run, *arguments)
     shim.install(run, servers := run.rng.sample(run.cluster.servers, len(run.cluster.servers)))
     for place, server in enumerate(servers):
-        shim.shift_clock(server, (place - len(servers) / 2) * STEP_SECONDS)
+        server.shim.shift_clock((place - len(servers) / 2) * STEP_SECONDS)
     with telling_time(run, len(servers) / 2 * STEP_SECONDS):
         yield
     run.verdicts = {name: found for name, found in run.verdicts.items() if "a lock" not in name and "window" not in name}
@@ -67,8 +67,8 @@ def skewed_followers(run):
     time.sleep(5)
     cells = run.cluster.cells()
     for (_, ahead, behind), seconds in zip(cells.values(), [STEP_SECONDS, 5, 25, 120]):
-        shim.shift_clock(ahead, seconds)
-        shim.shift_clock(behind, -seconds)
+        ahead.shim.shift_clock(seconds)
+        behind.shim.shift_clock(-seconds)
     with telling_time(run, 0):
         time.sleep(run.options.seconds)
     run.expect("the leaders stayed, so their clocks were right", run.cluster.cells() == cells, "")
