@@ -151,8 +151,8 @@ impl<S> Shell<'_, S> {
         {
             let session = self.connection.session();
             let (limits, may_drop) = (session.limits(), !session.is_unauthenticated());
-            let read_keys = if self.shed_unparsed() {
-                0
+            self.ends_with_read = if self.shed_unparsed() {
+                false
             } else {
                 match self.socket.input.parse(limits, may_drop) {
                     Ok(None) => break,
@@ -162,7 +162,7 @@ impl<S> Shell<'_, S> {
                     }
                     Ok(Some(Parsed::Oversized(oversized))) => {
                         self.connection.push_oversized(&oversized);
-                        0
+                        false
                     }
                     Err(error) => {
                         self.worker.gateway.metrics.protocol_errors.inc();
@@ -171,8 +171,7 @@ impl<S> Shell<'_, S> {
                     }
                 }
             };
-            (self.read_keys, self.ends_with_read) = (self.read_keys + read_keys, read_keys > 0);
-            (commands, reads) = (commands + 1, reads + usize::from(read_keys > 0));
+            (commands, reads) = (commands + 1, reads + usize::from(self.ends_with_read));
         }
         if self.socket.input.is_empty() && !self.socket.input.may_have_more {
             self.connection.note_drained();
@@ -185,9 +184,9 @@ impl<S> Shell<'_, S> {
         self.connection.queued().held_bytes - before.held_bytes >= QUEUE_BYTES_MIN
     }
 
-    /// Gives the number of its keys, if it is a read that may be part of a pipeline.
+    /// Says whether it is a read that may be part of a pipeline.
     #[inline]
-    fn push(&mut self, name: Bytes, words: Words) -> usize {
+    fn push(&mut self, name: Bytes, words: Words) -> bool {
         let spec = self.last_spec.filter(|it| is(&name, it.name)).or_else(|| Spec::find(&name));
         self.last_spec = spec;
         let (gateway, input) = (&self.worker.gateway, &mut self.socket.input);
@@ -206,11 +205,12 @@ impl<S> Shell<'_, S> {
             if input.backlog.refuse(&gateway.overload, input.bytes.len()) {
                 self.worker.counters().reads_shed.fetch_add(1, Relaxed);
                 self.connection.shed_last();
-                return 0;
+                return false;
             }
             input.backlog.note_admitted();
         }
-        pushed.read_keys
+        self.read_keys += pushed.read_keys;
+        pushed.read_keys > 0 && !pushed.is_own_query
     }
 
     /// After `RESET`, it has as long to log in as a new connection.

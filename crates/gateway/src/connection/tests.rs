@@ -27,6 +27,23 @@ async fn what_tls_keeps_of_a_reply_counts() {
     assert_eq!(charge_for_an_unread_reply(true).await, plain_bytes + TLS_UNSENT_BYTES_MAX);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_any_reads_is_parsed_a_turn_at_a_time_so_that_its_rest_can_be_refused() {
+    for name in ["MGET", "HUDDLE.FETCH"] {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let _others = Vec::from_iter((0..10_000).map(|_| worker.gateway.begin_batch()));
+        let ((near, mut far), record) = (tokio::io::duplex(1 << 20), Record::without_socket());
+        let mut shell = Shell::new(near, &record, Login::from_now(), &worker);
+        far.write_all(format!("{name}{}\r\n", " k".repeat(100)).repeat(5).as_bytes())
+            .await
+            .unwrap();
+        shell.transfer().await.unwrap();
+        shell.connection.note_backlog();
+        shell.parse_ahead(shell.room());
+        assert_eq!(shell.connection.queued().commands, 1);
+    }
+}
+
 /// Stops a gateway a second after `input` was sent. Gives how long that took, and the outcome of `client`.
 async fn stop_beside<T>(
     input: &str,

@@ -63,7 +63,8 @@ impl Connection {
             taken_keys += own_keys;
             if goes_on && !held_at_start && taken_keys < keys {
                 probe::hit("redis: queries went again, to keep their order");
-                (goes_on, self.sizes.read_keys_max) = (false, taken_keys);
+                self.sizes.note_disorder(taken_keys);
+                goes_on = false;
             }
         }
         has_failed

@@ -130,7 +130,7 @@ impl Connection {
     /// How many of the oldest requests go together. Only a batch of reads ends with a read.
     fn span(&self, first: Sharing) -> usize {
         let (keys_max, commands_max) = match first {
-            Sharing::Read => (self.sizes.read_keys_max, usize::MAX),
+            Sharing::Read => (self.sizes.read_keys_max(), usize::MAX),
             Sharing::Write => (KEYS_MAX, self.sizes.writes_max),
             Sharing::Beside => (KEYS_MAX, self.sizes.programs_max),
             Sharing::Ready | Sharing::Alone => return 1,

@@ -105,8 +105,10 @@ pub struct Queued {
 pub struct Pushed {
     /// Whether it only reads, and so may be refused for overload.
     pub is_read: bool,
-    /// If it is a read that forms one query with those sent along with it, how many keys it has.
+    /// If so, how many keys it has.
     pub read_keys: usize,
+    /// Whether it is a query by itself, whatever is sent along with it.
+    pub is_own_query: bool,
     /// If Huddle lacks it, its name as Redis writes it: `xadd`, or `client|tracking`.
     pub unsupported: Option<String>,
 }
@@ -231,10 +233,11 @@ impl Connection {
                 request => matches!(request, Request::Plain(..)),
             },
             read_keys: match &request {
-                Request::Plain(Form::Get | Form::MultiGet, keys) => keys.len(),
+                Request::Plain(_, keys) => keys.len(),
                 Request::Unit(unit) if !unit.writes && !unit.is_transaction => unit.data_len(),
                 _ => 0,
             },
+            is_own_query: matches!(request, Request::Plain(Form::Fetch | Form::Locate, _)),
             unsupported: match &request {
                 Request::Reply(Reply::Error(Error::Other(error))) => name_if_unknown(error),
                 _ => None,

@@ -21,9 +21,13 @@ const PROGRAMS_MAX: usize = 32;
 /// A commit is quick if it takes less than one part in this many of a deadline, and slow at four times that.
 /// Guessed: twice a quick one is far from a deadline.
 const QUICK_DIVISOR: u32 = 16;
+/// So many keys answered in order let one more be read ahead. Derived: a fifth at most is then read in vain.
+const KEYS_PER_KEY_AHEAD: usize = 4;
 
 pub(super) struct Sizes {
-    pub read_keys_max: usize,
+    /// The most keys of a batch of reads that have room, and that are likely to be answered in order.
+    read_keys_max: usize,
+    ordered_keys_max: usize,
     /// The most commands in a commit, and in one that is made beside the gateway.
     pub writes_max: usize,
     pub programs_max: usize,
@@ -38,6 +42,7 @@ impl Default for Sizes {
     fn default() -> Self {
         Self {
             read_keys_max: KEYS_MAX,
+            ordered_keys_max: KEYS_MAX,
             writes_max: FIRST_WRITES_MAX,
             programs_max: 1,
             bytes_per_read_key: 0,
@@ -61,7 +66,18 @@ impl Sizes {
         self.needed_bytes = bytes;
     }
 
+    pub fn read_keys_max(&self) -> usize {
+        self.read_keys_max.min(self.ordered_keys_max)
+    }
+
+    /// What followed the first `keys` keys of a batch must go again, since those may have seen a later write.
+    pub fn note_disorder(&mut self, keys: usize) {
+        self.ordered_keys_max = keys;
+    }
+
     pub fn note_read(&mut self, keys: usize, value_bytes: usize) {
+        self.ordered_keys_max =
+            KEYS_MAX.min(self.ordered_keys_max + keys.div_ceil(KEYS_PER_KEY_AHEAD));
         self.bytes_per_read_key = value_bytes.div_ceil(keys.max(1));
         self.read_keys_max =
             (REPLY_BYTES_USUAL / self.bytes_per_read_key.max(1)).clamp(1, KEYS_MAX);

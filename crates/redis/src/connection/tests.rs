@@ -447,8 +447,19 @@ fn queries_side_by_side_go_again_if_one_before_them_may_have_seen_a_later_state(
     assert_eq!(bench.batches, ["Q2"]);
     assert_eq!(bench.ask("HUDDLE.FETCH busy, HUDDLE.FETCH a"), "-MISSING busy -MISSING a");
     assert_eq!(bench.batches, ["Q2", "Q1"]);
+    let mut bench = Bench::new();
     bench.ask("HUDDLE.FETCH busy, GET a, GET b");
     assert_eq!(bench.batches, ["Q3", "Q2"], "a snapshot goes again whole");
+}
+
+#[test]
+fn a_backlog_of_queries_that_meet_writes_is_read_little_more_than_once() {
+    let mut bench = Bench::new();
+    let fetch = |at| format!("HUDDLE.FETCH a b c {}", if at % 3 == 0 { "busy" } else { "calm" });
+    bench.ask(&repeated(3, fetch));
+    bench.ask(&repeated(300, fetch));
+    let asked: usize = bench.batches.iter().map(|it| it[1..].parse::<usize>().unwrap()).sum();
+    assert!(asked <= 375 && bench.batches.len() < 300, "{:?}", bench.batches);
 }
 
 #[test]
