@@ -5,6 +5,7 @@
 //! to an open connection, so none can leave after its query has ended.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
-use crate::overload::MANY_CELLS;
+use crate::overload::{MANY_CELLS, Starvation};
 use crate::server::{InCell, Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
@@ -127,6 +128,24 @@ impl Cluster {
         self.is_in_crowd() && self.common.starvation.read().is_starved(now)
     }
 
+    fn starvation(&self) -> Option<impl DerefMut<Target = Starvation>> {
+        self.is_in_crowd().then(|| self.common.starvation.write())
+    }
+
+    /// False if a query must be refused, for the sake of starved servers.
+    pub fn admits_query(&mut self, now: Time) -> bool {
+        !self.is_in_crowd() || self.common.starvation.write().admits(now, self.random.random())
+    }
+
+    pub fn note_answer(&self, now: Time, asked_at: Time, server: ServerId) {
+        self.starvation().iter_mut().for_each(|it| it.note_answer(now, asked_at, server));
+    }
+
+    /// As [`Starvation::patience`].
+    pub fn patience(&self, now: Time) -> Duration {
+        self.starvation().map_or(Duration::ZERO, |it| it.patience(now))
+    }
+
     /// How busy the cluster is, by what its servers' replies have said.
     pub fn workload(&mut self, now: Time) -> Workload {
         if self.workload.1 <= now {
@@ -225,6 +244,7 @@ impl Cluster {
         if let RequestBody::Read(read) = &mut body {
             read.fences_after = self.common.fences.through(cell);
         }
+        self.starvation().iter_mut().for_each(|it| it.note_request());
         let history = self.map.history();
         self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
     }

@@ -129,12 +129,14 @@ pub(crate) struct InFlight {
     last_id: RequestId,
     latest_mark: Arc<Highest>,
     slowest: Duration,
+    /// Nothing is late before this, since most servers are that slow.
+    pub patience: Duration,
 }
 
 impl InFlight {
     pub fn new(latest_mark: Arc<Highest>) -> Self {
-        let (by_id, last_id) = Default::default();
-        Self { by_id, last_id, latest_mark, slowest: LATE_AFTER_MAX / 4 }
+        let (by_id, last_id, patience) = Default::default();
+        Self { by_id, last_id, latest_mark, patience, slowest: LATE_AFTER_MAX / 4 }
     }
 
     pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
@@ -213,7 +215,7 @@ impl InFlight {
     /// A read is late after this long: far slower than any recent one. A hedge counts in fan-out,
     /// so the threshold rises when the whole machine is slow.
     pub fn read_timeout(&self) -> Duration {
-        (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX)
+        (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX).max(self.patience)
     }
 
     /// The requests that have just become late. `progressed_at` says when a server last sent or took a part
@@ -223,7 +225,7 @@ impl InFlight {
         now: Time,
         mut progressed_at: impl FnMut(ServerId) -> Time,
     ) -> Vec<RequestId> {
-        let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
+        let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX).max(self.patience);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Read { .. } | Purpose::Ping => read_timeout,
             _ => LATE_AFTER_MAX,

@@ -200,6 +200,10 @@ impl Admission {
             || self.waiting.front().is_some_and(|it| Shedding::is_too_old(now - it.arrived_at))
     }
 
+    pub fn patience(&self, now: Time) -> Duration {
+        self.limit.patience(now)
+    }
+
     pub fn waiting_queries(&self) -> usize {
         self.waiting.len()
     }

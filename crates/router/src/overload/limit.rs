@@ -32,6 +32,8 @@ const BYTES_FAIR: usize = 256 << 10;
 const FAIR_GROWTH_BYTES: usize = 32 << 10;
 /// A latency above both this and the target is a jam. Derived: servers refuse reads that have waited so long.
 const JAM_LATENCY: Duration = Duration::from_millis(100);
+/// Guessed: a limit that meets a queue is cut several times a second.
+const QUEUE_REMEMBERED_FOR: Duration = Duration::from_millis(500);
 /// Guessed: a few small queries.
 const BYTES_MIN: usize = 32 << 10;
 /// While the limit isn't reached, it drifts to this many times what is used, by this part in a
@@ -55,6 +57,8 @@ pub(super) struct Limit {
     unloaded_latency: Duration,
     lowest_latency: Duration,
     growth_parts: usize,
+    /// Until then, queries count as held back by a queue.
+    queued_until: Time,
     round: Round,
 }
 
@@ -79,6 +83,7 @@ impl Limit {
             unloaded_latency: UNLOADED_FIRST,
             lowest_latency: Duration::MAX,
             growth_parts: 0,
+            queued_until: Time::ZERO,
             round: Round::default(),
         }
     }
@@ -90,6 +95,12 @@ impl Limit {
     /// How long a query may take before it counts as slow.
     pub fn target(&self) -> Duration {
         self.unloaded_latency * 3 / 2 + QUEUE_DELAY
+    }
+
+    /// While a queue holds queries back, no server is taken for slow before a jam. To avoid one would cost
+    /// requests, and so other queries their turn.
+    pub fn patience(&self, now: Time) -> Duration {
+        if now < self.queued_until { JAM_LATENCY } else { Duration::ZERO }
     }
 
     /// Whether another query may begin beside `queries` that have asked for `bytes`. Two always
@@ -121,7 +132,7 @@ impl Limit {
             self.round.latencies.push(latency);
         }
         if now >= self.round.ends_at {
-            self.end_round();
+            self.end_round(now);
             self.round.ends_at = now + self.target();
         }
     }
@@ -130,13 +141,16 @@ impl Limit {
         latency < self.unloaded_latency + QUEUE_DELAY / 4
     }
 
-    fn end_round(&mut self) {
+    fn end_round(&mut self, now: Time) {
         let mut round = std::mem::take(&mut self.round);
         let middle = round.latencies.len() / 2;
         let median = *round.latencies.select_nth_unstable(middle).1;
         let was_refused = round.refusals > middle;
         self.follow_unloaded_latency(median, round.was_loaded || was_refused);
         let is_slow = median > self.target() || was_refused;
+        if is_slow && round.was_reached {
+            self.queued_until = now + QUEUE_REMEMBERED_FOR;
+        }
         let grows = round.was_reached && !is_slow;
         self.growth_parts = if grows { GROWTH_PARTS_MAX.min(self.growth_parts + 1) } else { 0 };
         let bytes = if is_slow {

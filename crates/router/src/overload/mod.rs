@@ -20,4 +20,4 @@ mod starvation;
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;
-pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, SLOW_AFTER, Starvation};
+pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, Starvation};

@@ -1,48 +1,70 @@
 //! What one of many routers does while most of a large cluster is too slow for it.
 //!
-//! The limit never goes below two queries, and ignores those that can send nothing. But two queries
-//! from each of hundreds of routers, with their retries and searches for leaders, can keep servers
-//! from ever electing leaders again. So queries say which of their cells were slow. If most were, in two
-//! *samples* in a row, the cluster is *starved*. Each query is then followed by a pause for each cell
-//! that it needs, in which others are refused. Each such sample doubles the pause, and others shorten it.
+//! The limit never goes below two queries. But two from each of hundreds of routers can keep servers from
+//! ever electing leaders again. So a process takes *samples* of how long answers and handshakes take. A dead
+//! cell gives none, or prompt refusals, so a slow median shows a queue that all share.
 //!
-//! Meanwhile the router also reconnects and searches more slowly, keeps no copies, and blames no leader.
+//! - After one slow sample, lateness is no longer held against a server: see [`Starvation::patience`].
+//! - If the next shows a *jam*, the cluster is *starved*. Requests of every kind then count toward a rate, beyond which
+//!   queries are refused. As in TCP, a slow sample cuts that by a part, and each other answer adds to it.
+//! - What only looks like a queue may be distance. So the longer ago the last jam, the more delay is put up with.
+//!
+//! Meanwhile the router also reconnects and searches more slowly, takes no copies, and blames no leader.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_base::Time;
-use huddle_wire::CellId;
+use huddle_base::{Time, TokenBucket, decay};
+use huddle_wire::ServerId;
 
 /// With no more routers than this, their limits are enough. Measured: 24 recovered, and 240 didn't.
 pub(crate) const MANY_ROUTERS: u32 = 32;
 /// A cluster is large if it has so many cells. Guessed: a few faults are then far from most of them.
 pub(crate) const MANY_CELLS: usize = 12;
-/// A sample is as large as the cluster, up to this many cells. Guessed: a third of all cells then hardly
-/// ever pass for most of them, twice in a row.
-const SAMPLE_CELLS_MAX: usize = 24;
-/// A cell is slow if it hasn't answered a query after this long. Derived: servers that are twice as
-/// late lose their leases.
-pub(crate) const SLOW_AFTER: Duration = Duration::from_millis(250);
-/// The first pause for each cell, and the longest. Measured: `journal/bugs/75-starved-gateways.md`.
-const PAUSE_FIRST: Duration = Duration::from_millis(32);
-const PAUSE_MAX: Duration = Duration::from_millis(160);
-/// The cluster counts as starved for this many pauses. Derived: two of the widest queries and a deadline.
-const SPELL_PAUSES: u32 = 160;
-/// And for no less than this. Guessed: time for a few samples of narrow queries.
-const SPELL_MIN: Duration = Duration::from_secs(10);
+/// A sample has so many answers. Derived: one of the widest queries gives them.
+const SAMPLE_ANSWERS: usize = MANY_CELLS;
+/// It is slow if its median is this far above the lowest latency ever. Measured (`journal/overload.md`).
+const QUEUEING_MAX: Duration = Duration::from_millis(50);
+/// It shows a jam if that is this far. Derived: servers that are twice as late lose their leases.
+const QUEUEING_JAM: Duration = Duration::from_millis(250);
+/// One part in this many of the time since the last jam is put up with. Guessed.
+const TOLERANCE_DIVISOR: u32 = 200;
+/// Each answer of any other sample adds so many requests a second to the rate, or more if the median is below this.
+/// Derived: a rate that is used doubles in three seconds, or in a third of one.
+const GAIN: f32 = 0.25;
+const GAIN_WITHOUT_QUEUE: f32 = 2.0;
+const QUEUEING_NONE: Duration = Duration::from_millis(10);
+/// Patience is this many times the median, and no longer than this. Guessed.
+const PATIENCE_MULTIPLE: u32 = 4;
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// The least in a starved cluster, where the busiest servers are far slower than the median. Guessed.
+const STARVED_PATIENCE_MIN: Duration = Duration::from_millis(500);
+/// The fewest requests a second. Guessed: about what a router's pings come to.
+const RATE_MIN: f32 = 8.0;
+/// The longest that one query puts off the next, on average. Guessed: the end of a surge is soon noticed.
+const PAUSE_MAX: Duration = Duration::from_secs(3);
+/// Requests may be this far ahead of the rate. Guessed.
+const BURST: Duration = Duration::from_millis(250);
+/// A slow sample counts for this long. Derived: two of the longest pauses, and a second for answers.
+const SPELL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Starvation {
-    pause: Duration,
-    paused_until: Time,
+    /// The sample so far. A slow server counts once, however much is asked of it.
+    sample: Vec<(Duration, ServerId)>,
+    /// What was asked before the last slow sample ended says nothing new.
+    slow_at: Option<Time>,
+    lowest_latency: Option<Duration>,
+    /// By how much the last sample's median was above that.
+    queueing: Duration,
+    jammed_at: Time,
     spell_ends_at: Time,
-    /// The sample so far. One dead cell counts once, however many queries need it.
-    slow_cells: BTreeSet<CellId>,
-    prompt_cells: usize,
-    was_last_slow: bool,
-    /// Queries that began before the last slow sample ended say nothing new.
-    noticed_at: Time,
+    /// The requests a second that are allowed during a spell.
+    rate: f32,
+    bucket: TokenBucket,
+    /// The requests since it last looked, and those of about a second before.
+    new_requests: u32,
+    recent_requests: f32,
+    looked_at: Time,
 }
 
 impl Starvation {
@@ -50,49 +72,80 @@ impl Starvation {
         now < self.spell_ends_at
     }
 
-    /// Whether a query for so many cells may begin. `chance`, from 0 to 1, keeps routers out of step.
-    pub fn admits(&mut self, now: Time, cells: usize, chance: f64) -> bool {
-        let admits = !self.is_starved(now) || self.paused_until <= now;
-        if admits {
-            self.paused_until = now + self.pause.mul_f64(cells as f64 * (0.5 + chance));
+    /// No request is late before this. A hedge would only join another queue, and lengthen it.
+    pub fn patience(&self, now: Time) -> Duration {
+        let least = if self.is_starved(now) { STARVED_PATIENCE_MIN } else { Duration::ZERO };
+        match self.slow_at {
+            Some(at) if now - at < SPELL => {
+                (self.queueing * PATIENCE_MULTIPLE).clamp(least, PATIENCE_MAX)
+            }
+            _ => Duration::ZERO,
         }
-        admits
     }
 
-    /// A query for so many cells has been answered in time, by all but the `slow` ones.
-    pub fn observe(
-        &mut self,
-        now: Time,
-        began_at: Time,
-        cells: usize,
-        slow: BTreeSet<CellId>,
-        all_cells: usize,
-    ) {
-        if began_at < self.noticed_at {
+    pub fn note_request(&mut self) {
+        self.new_requests = self.new_requests.saturating_add(1);
+    }
+
+    /// Whether a query may begin. `chance`, from 0 to 1, keeps routers out of step.
+    pub fn admits(&mut self, now: Time, chance: f32) -> bool {
+        let requests = std::mem::take(&mut self.new_requests) as f32;
+        let since = std::mem::replace(&mut self.looked_at, now);
+        self.recent_requests =
+            (self.recent_requests + requests) * decay((now - since).as_secs_f32(), 1.0);
+        if !self.is_starved(now) {
+            return true;
+        }
+        let pause = Duration::from_secs_f32(requests / self.rate).min(PAUSE_MAX);
+        self.bucket.spend(since, pause.mul_f32(0.5 + chance));
+        self.bucket.limit_debt(now, PAUSE_MAX * 3 / 2);
+        self.bucket.debt(now) <= BURST
+    }
+
+    /// `server` has answered or refused a request, or accepted a connection.
+    pub fn note_answer(&mut self, now: Time, asked_at: Time, server: ServerId) {
+        let latency = now - asked_at;
+        let lowest =
+            *self.lowest_latency.insert(latency.min(self.lowest_latency.unwrap_or(latency)));
+        let is_slow = |latency| latency > lowest + QUEUEING_MAX;
+        let is_counted = || self.sample.iter().any(|it| it.1 == server && is_slow(it.0));
+        if Some(asked_at) < self.slow_at || is_slow(latency) && is_counted() {
             return;
         }
-        self.prompt_cells += cells.saturating_sub(slow.len());
-        self.slow_cells.extend(slow);
-        if self.slow_cells.len() + self.prompt_cells >= SAMPLE_CELLS_MAX.min(all_cells) {
-            self.end_sample(now);
+        self.sample.push((latency, server));
+        if self.sample.len() < SAMPLE_ANSWERS {
+            return;
+        }
+        let median = self.sample.select_nth_unstable(SAMPLE_ANSWERS / 2 - 1).1.0;
+        self.sample.clear();
+        let was_slow = std::mem::replace(&mut self.queueing, median - lowest) > QUEUEING_MAX;
+        if self.queueing > QUEUEING_MAX {
+            self.slow_at = Some(now);
+        }
+        if was_slow && self.queueing > QUEUEING_JAM {
+            self.jammed_at = now;
+            self.slow_down(now);
+        } else if self.is_starved(now) {
+            match self.queueing > QUEUEING_MAX.max((now - self.jammed_at) / TOLERANCE_DIVISOR) {
+                true => self.slow_down(now),
+                false => self.speed_up(now),
+            }
         }
     }
 
-    fn end_sample(&mut self, now: Time) {
-        let slow = std::mem::take(&mut self.slow_cells).len();
-        let is_slow = slow > std::mem::take(&mut self.prompt_cells);
-        let was_last_slow = std::mem::replace(&mut self.was_last_slow, is_slow);
-        if !self.is_starved(now) {
-            self.pause = Duration::ZERO;
-        }
-        if !is_slow {
-            return self.pause -= self.pause / if slow == 0 { 2 } else { 8 };
-        }
-        self.noticed_at = now;
-        if was_last_slow || self.is_starved(now) {
-            self.pause = (2 * self.pause).clamp(PAUSE_FIRST, PAUSE_MAX);
-            self.paused_until = self.paused_until.max(now + self.pause * slow as u32 / 2);
-            self.spell_ends_at = now + SPELL_MIN.max(SPELL_PAUSES * self.pause);
-        }
+    fn slow_down(&mut self, now: Time) {
+        let used = match self.is_starved(now) {
+            true => self.rate.min(2.0 * self.recent_requests),
+            false => self.recent_requests,
+        };
+        let share = QUEUEING_MAX.div_duration_f32(self.queueing).clamp(0.5, 0.9);
+        (self.rate, self.spell_ends_at) = (RATE_MIN.max(used * share), now + SPELL);
+    }
+
+    fn speed_up(&mut self, now: Time) {
+        let gain = if self.queueing < QUEUEING_NONE { GAIN_WITHOUT_QUEUE } else { GAIN };
+        let rate = self.rate + gain * SAMPLE_ANSWERS as f32;
+        self.bucket.limit_debt(now, self.bucket.debt(now).mul_f32(self.rate / rate));
+        self.rate = rate;
     }
 }

@@ -46,16 +46,11 @@ impl Router {
             self.background = Some(Background::new(now, &mut self.shared));
         }
         for (ticket, deadline, servers, request) in queries {
-            let keys = request.keys.len();
-            if let Some(query) = Query::new(now, ticket, request, &mut self.shared) {
-                let mut operation = Operation::Query(query.into());
-                servers.into_iter().for_each(|server| operation.set_counted(server, true));
-                self.begin(now, ticket, operation);
-                self.end_by(ticket, deadline);
-            } else {
-                self.admission.finish(now, ticket, None);
-                self.refuse(ticket, keys);
-            }
+            let query = Query::new(now, ticket, request, &mut self.shared);
+            let mut operation = Operation::Query(query.into());
+            servers.into_iter().for_each(|server| operation.set_counted(server, true));
+            self.begin(now, ticket, operation);
+            self.end_by(ticket, deadline);
         }
     }
 }

@@ -31,8 +31,10 @@ pub(crate) use guard::Guard;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
-/// The same while the cluster is starved, whose cores it may share. Guessed.
-const STARVED_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// While all servers are slow, it is one part in this many of the patience with them, up to this. The router
+/// may share their cores. Guessed.
+const SWEEPS_PER_PATIENCE: u32 = 4;
+const SWEEP_INTERVAL_MAX: Duration = Duration::from_millis(50);
 
 /// One router.
 pub struct Router {
@@ -151,6 +153,7 @@ impl Router {
         let sweeping = self.sweep_at <= now;
         if sweeping {
             self.shared.outages.note_sweep(now);
+            self.shared.in_flight.patience = self.shared.cluster.patience(now);
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
@@ -183,8 +186,8 @@ impl Router {
             let idle = self.operations.is_empty()
                 && !self.shared.write_windows.has_sent()
                 && self.shared.closings.is_empty();
-            let is_starved = self.shared.cluster.is_starved(now);
-            let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
+            let interval = (self.shared.in_flight.patience / SWEEPS_PER_PATIENCE)
+                .clamp(SWEEP_INTERVAL, SWEEP_INTERVAL_MAX);
             self.sweep_at = if idle { Time::NEVER } else { now + interval };
         }
         let has_errands = self.shared.leave_errands();
@@ -197,7 +200,7 @@ impl Router {
 
     fn make_up_for_pause(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.advanced_at, now);
-        if gap > 2 * STARVED_SWEEP_INTERVAL {
+        if gap > 2 * SWEEP_INTERVAL_MAX {
             for operation in self.operations.values_mut() {
                 if let Operation::Commit(commit) = operation {
                     commit.note_pause(now, gap, &self.shared);

@@ -14,6 +14,7 @@ use super::Router;
 use super::sweep::SIGN_OF_LIFE;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Failure, Operation};
+use crate::server::Link;
 use crate::shared::Shared;
 use crate::{Port, Ticket};
 
@@ -22,6 +23,9 @@ impl Router {
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
         let cluster = &mut self.shared.cluster;
         if port == Port::Data {
+            if let Link::Opening { since } = cluster.server(server).link {
+                cluster.note_answer(now, since, server);
+            }
             cluster.server(server).opened();
             self.sweep_at = now;
         } else if let Some(background) = &mut self.background {
@@ -88,6 +92,9 @@ impl Router {
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };
+        if sent.is_read() {
+            cluster.note_answer(now, sent.sent_at, server);
+        }
         // A server that has lost its seat reports another cell's term and leader.
         let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
         let (term, leader) = if seated { (reply.term, reply.leader) } else { (0, None) };
@@ -163,7 +170,9 @@ impl Router {
         if sent.is_read() {
             let (cluster, latency) = (&mut self.shared.cluster, now - sent.sent_at);
             self.shared.in_flight.measure(latency);
-            let was_slow = cluster.median_latency.observe(latency, sent.positions.len());
+            let patience = self.shared.in_flight.patience.max(self.admission.patience(now));
+            let was_slow =
+                cluster.median_latency.observe(latency, sent.positions.len()) && latency > patience;
             let server = cluster.server(server);
             server.slowness.record_reply(now, sent.sent_at, was_slow);
             self.shared.holders.note_reply(sent.server, server, latency);
@@ -182,9 +191,6 @@ impl Router {
     pub(super) fn give_reply(&mut self, now: Time, sent: SentRequest, reply: Reply) {
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             let ticket = sent.ticket;
-            if let Operation::Query(query) = operation {
-                query.report_slow_cells(now, &self.shared);
-            }
             operation.handle_reply(now, sent, reply, &mut self.shared);
             self.shared.learn_places();
             if matches!(operation, Operation::Query(query) if query.is_crowded_out()) {

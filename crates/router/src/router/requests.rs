@@ -90,12 +90,13 @@ impl Router {
         while let Some(waiting) = self.admission.pop_admitted(now) {
             let WaitingQuery { ticket, request, .. } = waiting;
             let (shared, count, ends_by) = (&mut self.shared, request.keys.len(), request.ends_by);
-            let Some(mut query) = Query::new(now, ticket, request, shared) else {
+            if !shared.cluster.admits_query(now) {
                 probe::hit("router: refused a query, for the sake of starved servers");
                 self.admission.finish(now, ticket, None);
                 self.refuse(ticket, count);
                 continue;
-            };
+            }
+            let mut query = Query::new(now, ticket, request, shared);
             query.backdate(waiting.arrived_at, shared);
             self.begin(now, ticket, Operation::Query(query.into()));
             self.end_by(ticket, ends_by);
@@ -105,7 +106,7 @@ impl Router {
         }
     }
 
-    pub(super) fn refuse(&mut self, ticket: Ticket, keys: usize) {
+    fn refuse(&mut self, ticket: Ticket, keys: usize) {
         self.keys_in_flight -= keys;
         self.shared.counters.overloaded += 1;
         self.shared.cluster.outputs.push_back(Output::Refused(ticket));

@@ -229,6 +229,26 @@ fn a_dead_paused_or_slow_holder_delays_only_the_first_reads_and_is_used_again_on
 }
 
 #[test]
+fn while_a_queue_holds_queries_back_a_busy_holders_reads_are_not_scattered() {
+    let (mut cluster, set) = bundled();
+    let scattered = keys("b", 40);
+    cluster.put(&scattered, None);
+    cluster.delays.extend((0..CELLS).flat_map(|it| seats(CellId(it))).map(|it| (it, millis(15))));
+    cluster.delays.insert(HOLDER, millis(80));
+    for _ in 0..40 {
+        for some in [&set, &set, &set, &scattered] {
+            cluster.begin_read(some, Want::Values);
+        }
+    }
+    let before = cluster.router.counters().bundle_hits;
+    cluster.requests.clear();
+    cluster.wait(millis(1500));
+    let asks_for_set = |body: &RequestBody| matches!(body, RequestBody::Read(read) if read.keys.iter().any(|key| key == set[0]));
+    assert!(cluster.requests.iter().all(|it| it.0 == HOLDER || !asks_for_set(&it.1.body)));
+    assert!(cluster.router.counters().bundle_hits > before + 1000);
+}
+
+#[test]
 fn a_second_holder_stands_in_for_a_dead_one() {
     let (mut cluster, set) = bundled();
     cluster.copy(ServerId(30), &set);

@@ -56,6 +56,46 @@ fn a_router_asks_little_of_a_starved_cluster_and_everything_once_that_has_recove
     }
 }
 
+/// A hundred wide queries a second, while every server takes so long. Gives how many were refused.
+fn flood(cluster: &mut FakeCluster, delay_millis: u64, seconds: usize) -> usize {
+    cluster.delays.extend(all_servers().map(|it| (it, millis(delay_millis))));
+    cluster.refused.clear();
+    for _ in 0..100 * seconds {
+        cluster.begin_read(&keys("key", 20), Want::Values);
+        cluster.wait(millis(10));
+    }
+    cluster.refused.len()
+}
+
+#[test]
+fn after_a_jam_it_keeps_the_queue_short_and_is_back_within_five_seconds() {
+    let mut cluster = crowd_on(16);
+    assert_eq!(flood(&mut cluster, 0, 1), 0);
+    flood(&mut cluster, 300, 2);
+    let hedges = cluster.router.counters().hedges;
+    assert!(flood(&mut cluster, 150, 10) > 950);
+    assert_eq!(cluster.router.counters().hedges, hedges, "no server is later than the others");
+    flood(&mut cluster, 0, 5);
+    assert_eq!(flood(&mut cluster, 0, 2), 0);
+}
+
+#[test]
+fn it_refuses_nothing_for_distance_or_for_one_stall() {
+    let mut distant = crowd_on(16);
+    assert_eq!(flood(&mut distant, 80, 5), 0);
+    assert!(flood(&mut distant, 300, 2) > 0);
+    flood(&mut distant, 80, 40);
+    assert_eq!(flood(&mut distant, 80, 2), 0);
+
+    let mut cluster = crowd_on(16);
+    flood(&mut cluster, 0, 1);
+    cluster.paused.extend(all_servers());
+    cluster.begin_read(&keys("key", 100), Want::Values);
+    cluster.wait(millis(300));
+    cluster.paused.clear();
+    assert_eq!(flood(&mut cluster, 0, 2), 0);
+}
+
 #[test]
 fn it_searches_slowly_while_no_cell_has_a_leader_and_then_finds_them_all() {
     let mut cluster = crowd();

@@ -15,7 +15,6 @@ mod receiving;
 mod repeating;
 mod rounds;
 mod sending;
-mod starving;
 
 use std::time::Duration;
 
@@ -71,8 +70,6 @@ pub(crate) struct Query {
     repeating: Repeating,
     has_awaited_refill: bool,
     hashed_fanout: u32,
-    /// How many cells it needs, until it has told `starving` how they fared.
-    unreported_cells: usize,
     /// The memory of its values.
     value_bytes: usize,
     /// Each key's part of that.
@@ -91,13 +88,7 @@ pub(crate) struct Query {
 }
 
 impl Query {
-    /// None if the cluster is too starved for it.
-    pub fn new(
-        now: Time,
-        ticket: Ticket,
-        request: QueryRequest,
-        shared: &mut Shared,
-    ) -> Option<Self> {
+    pub fn new(now: Time, ticket: Ticket, request: QueryRequest, shared: &mut Shared) -> Self {
         let QueryRequest { keys, asks, want, is_snapshot, keeps_framing, value_bytes_max, .. } =
             request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
@@ -106,7 +97,6 @@ impl Query {
         let asks =
             (!asks.is_empty()).then(|| Asks::new(asks, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
-        let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
         let rounds = Rounds::new(keys.len(), is_snapshot, shared.common.progress.heard());
         let (summarized_to, slow) = Default::default();
@@ -129,7 +119,6 @@ impl Query {
             repeating: Repeating::new(now),
             has_awaited_refill: false,
             hashed_fanout,
-            unreported_cells,
             value_bytes: 0,
             value_bytes_max,
             too_large: false,
@@ -144,7 +133,7 @@ impl Query {
         let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
         query.consult_signs(shared);
-        Some(query)
+        query
     }
 
     pub fn len(&self) -> usize {
@@ -240,7 +229,6 @@ impl Query {
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
-        self.report_slow_cells(now, shared);
         self.doubt_signs_of_owners(shared);
         self.end_hold(now, shared);
         self.drop_doubtful_answers();

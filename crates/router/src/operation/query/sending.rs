@@ -31,7 +31,6 @@ const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
-        self.report_slow_cells(now, shared);
         self.unshare(now);
         self.read_refilled_copies(now, shared);
         self.settle_loans(now, shared);
