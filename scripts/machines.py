@@ -39,7 +39,8 @@ import machines_report
 
 # twemproxy has one thread, so a client's machine runs several, each for a share of the shards.
 PROXIES = 6
-CLIENTS_OF_A_GATEWAY = 8
+# A connection's queries take turns, so there are enough for each to have one at a time, as in an application's pool.
+CLIENTS_OF_A_GATEWAY = 64
 MEETING_SECONDS_MAX = 150
 # Each kind has a range of ports, with one for each server, gateway or proxy.
 PORTS = ("data", "peer", "server-http", "gateway", "gateway-http", "redis", "proxy", "proxy-statistics", "bare")
