@@ -33,6 +33,8 @@ const LOAD_BATCH_BYTES: usize = 256 << 10;
 const LOAD_BATCH_ITEMS_MAX: usize = 1024;
 const LOAD_BATCHES_IN_FLIGHT: usize = 2;
 const LOAD_PATIENCE: Duration = Duration::from_secs(30);
+/// For each client. Its remaining reads then count as failed.
+const READ_BACK_FAILURES_MAX: u64 = 10;
 
 /// When queries are sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -213,15 +215,18 @@ impl Driver {
         _ = timeout(LOAD_PATIENCE, books.until(Books::is_idle)).await;
     }
 
-    /// Reads each item once, a few at a time.
+    /// Reads each item, a few at a time. A read that fails is tried again, until too many have.
     pub async fn read_back(&self, cue: &Cue, items: &[Item]) -> Tally {
-        let books = self.open_books(cue);
-        for batch in items.chunks(100) {
-            books.tally.borrow_mut().update(Duration::ZERO, |span| span.queries.due += 1);
-            if books.is_idle() {
-                self.connection.read(Query::begin(&books, Duration::ZERO, batch));
-                _ = timeout(PATIENCE, books.until(Books::is_idle)).await;
+        let (books, batches) = (self.open_books(cue), Vec::from_iter(items.chunks(100)));
+        let due = batches.len() as u64;
+        books.tally.borrow_mut().update(Duration::ZERO, |span| span.queries.due += due);
+        for tries in 0.. {
+            let answered = books.tally.borrow().measured.queries.answered();
+            if answered == due || tries - answered > READ_BACK_FAILURES_MAX || !books.is_idle() {
+                break;
             }
+            self.connection.read(Query::begin(&books, Duration::ZERO, batches[answered as usize]));
+            _ = timeout(BACKLOG_PATIENCE, books.until(Books::is_idle)).await;
         }
         books.tally.borrow().clone()
     }

@@ -19,6 +19,8 @@ use crate::timer::Timer;
 use crate::{Pace, Phase, Report, Script, Target};
 
 const LOAD_ROUNDS_MAX: u32 = 10;
+/// Each such read may visit a hundred servers, so more at once from many parts would overload a cluster.
+const READ_BACK_CLIENTS_MAX: usize = 8;
 /// Lets every client hear of a phase before it starts.
 const LEAD_TIME: Duration = Duration::from_millis(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -103,7 +105,7 @@ impl Fleet {
         items.rotate_left(first);
         for _ in 0..LOAD_ROUNDS_MAX {
             let cue = self.cue(Phase::new(Pace::Closed, Duration::ZERO));
-            self.share_out(&items, |share| Job::Load(cue.clone(), share))?;
+            self.share_out(&items, usize::MAX, |share| Job::Load(cue.clone(), share))?;
             self.collect(Duration::ZERO, || {
                 let sent = cue.progress.steps.load(Ordering::Relaxed);
                 eprintln!("loading: {sent} of {} items", items.len());
@@ -127,19 +129,19 @@ impl Fleet {
         items.retain(|&item| others_too || self.checker.is_written(item));
         items.sort_by_cached_key(|&item| KeyHash::of(self.script.trace().catalogue().key(item)));
         let cue = self.cue(Phase::new(Pace::Closed, Duration::ZERO));
-        self.share_out(&items, |share| Job::ReadBack(cue.clone(), share))?;
+        self.share_out(&items, READ_BACK_CLIENTS_MAX, |share| Job::ReadBack(cue.clone(), share))?;
         Ok(self.collect(Duration::ZERO, || ())?.measured.queries.failed())
     }
 
     /// Plays the next steps of the script, and waits for their answers.
     pub fn play(&mut self, phase: Phase) -> anyhow::Result<Report> {
         // Asking every server costs a little, so it is kept out of a phase where that is possible.
-        let early_sample = phase.warmup.is_zero().then(|| Sample::take(&self.target));
+        let target = self.script.part().asks_for_totals().then_some(&self.target);
+        let early_sample = phase.warmup.is_zero().then(|| Sample::take(target));
         let cue = self.cue(phase);
         for jobs in &self.jobs {
             jobs.blocking_send(Job::Play(cue.clone())).ok().context("a client has stopped")?;
         }
-        let target = &self.target;
         let (before, tally) = thread::scope(|scope| {
             let sampler = scope.spawn(|| {
                 thread::sleep((cue.start + phase.warmup).saturating_duration_since(Instant::now()));
@@ -166,8 +168,14 @@ impl Fleet {
         Cue { phase, start, first_step: self.next_step, progress: Arc::default() }
     }
 
-    fn share_out(&self, items: &[Item], job: impl Fn(Vec<Item>) -> Job) -> anyhow::Result<()> {
-        let edge = |index: usize| index * items.len() / self.jobs.len();
+    fn share_out(
+        &self,
+        items: &[Item],
+        clients_max: usize,
+        job: impl Fn(Vec<Item>) -> Job,
+    ) -> anyhow::Result<()> {
+        let clients = self.jobs.len().min(clients_max);
+        let edge = |index: usize| index.min(clients) * items.len() / clients;
         for (index, jobs) in self.jobs.iter().enumerate() {
             let share = items[edge(index)..edge(index + 1)].to_vec();
             jobs.blocking_send(job(share)).ok().context("a client has stopped")?;

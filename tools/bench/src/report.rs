@@ -18,11 +18,11 @@ pub struct Sample {
 }
 
 impl Sample {
-    pub fn take(target: &Target) -> Self {
+    pub fn take(target: Option<&Target>) -> Self {
         Self {
             machine_cpu_seconds: cpu::machine_seconds(),
             process_cpu_seconds: cpu::process_seconds(),
-            usage: target.usage(),
+            usage: target.and_then(Target::usage),
         }
     }
 }

@@ -8,6 +8,9 @@ use std::str::FromStr;
 
 use huddle_workload::{Item, Operation, Trace, Workload};
 
+/// A request for the totals goes to every server, so those of hundreds of parts at once would show in the waits.
+const ASKING_PARTS_MAX: usize = 16;
+
 /// One of several equal shares of a trace. As text: `INDEX/COUNT`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
@@ -27,6 +30,10 @@ impl Part {
     /// Where this part begins among so many things, if all parts are spaced evenly.
     pub(crate) fn start_among(self, things: usize) -> usize {
         things * self.index / self.count
+    }
+
+    pub(crate) fn asks_for_totals(self) -> bool {
+        self.index < ASKING_PARTS_MAX
     }
 
     fn writes(self, item: Item) -> bool {
