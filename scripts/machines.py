@@ -22,10 +22,10 @@ import contextlib
 import gzip
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -36,12 +36,13 @@ from typing import Any
 import lab
 import machines_record
 import machines_report
+from machines_meeting import Meeting
 
 # twemproxy has one thread, so a client's machine runs several, each for a share of the shards.
 PROXIES = 6
 # A connection's queries take turns, so there are enough for each to have one at a time, as in an application's pool.
 CLIENTS_OF_A_GATEWAY = 64
-MEETING_SECONDS_MAX = 150
+START_SECONDS_MAX = 90
 # Each kind has a range of ports, with one for each server, gateway or proxy.
 PORTS = ("data", "peer", "server-http", "gateway", "gateway-http", "redis", "proxy", "proxy-statistics", "bare")
 BARE = [sys.executable, str(Path(__file__).with_name("bare_network.py"))]
@@ -65,8 +66,8 @@ def stage_parser() -> argparse.ArgumentParser:
 class Machine:
     """This machine's part in one stage."""
 
-    def __init__(self, options: argparse.Namespace, text: str) -> None:
-        self.options = options
+    def __init__(self, options: argparse.Namespace, meeting: Meeting, text: str) -> None:
+        self.options, self.meet = options, meeting.meet
         self.stage, self.words = stage_parser().parse_known_args(shlex.split(text))
         self.folder: Path = options.dir / self.stage.system
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -99,23 +100,6 @@ class Machine:
     def processes(self) -> dict[str, Any]:
         return {file.stem: json.loads(file.read_text()) for file in self.folder.glob("*.process")}
 
-    def meet(self, own: Any = None, absent: int = 0) -> tuple[float, list[Any]]:
-        """A barrier. It returns machine 0's time when the last one came, and on machine 0 everybody's figures."""
-        options = self.options
-        if options.index > 0:
-            with connect(options.hosts.format(0), options.port) as link:
-                link.sendall(json.dumps(own).encode() + b"\n")
-                return float(link.makefile().readline()), []
-        guests = options.server_machines + options.client_machines - 1 - absent
-        with socket.create_server(("", options.port), backlog=guests) as listener:
-            listener.settimeout(MEETING_SECONDS_MAX)
-            links = [listener.accept()[0] for _ in range(guests)]
-        said, now = [own, *(json.loads(link.makefile().readline()) for link in links)], time.time()
-        for link in links:
-            with link:
-                link.sendall(f"{now}\n".encode())
-        return now, said
-
     def start(self) -> None:
         {"huddle": self.start_huddle, "redis": self.start_redis, "bare": self.start_bare}[self.stage.system]()
 
@@ -134,13 +118,13 @@ class Machine:
             self.spawn(f"server-{server}", program, "server", *words, *self.words)
         seeds = f"--seeds={','.join(peers)}"
         if self.options.index == 0:
-            subprocess.run([program, "init", seeds, f"--timeout={MEETING_SECONDS_MAX}"], check=True)
+            subprocess.run([program, "init", seeds, f"--timeout={START_SECONDS_MAX}"], check=True)
         self.meet()
         for gateway in self.gateways:
             words = ["--listen", self.local("gateway", gateway), "--http", self.local("gateway-http", gateway)]
             self.spawn(f"gateway-{gateway}", program, "gateway", "--cluster-id=any", seeds, *words, *self.stage.gateway)
         pages = [f"http://{self.local('gateway-http', gateway)}/ready" for gateway in self.gateways]
-        lab.wait_until(lambda: all(map(lab.is_ok, pages)), "the gateways")
+        lab.wait_until(lambda: all(map(lab.is_ok, pages)), "the gateways", START_SECONDS_MAX)
 
     def start_redis(self) -> None:
         for shard in self.servers:
@@ -211,7 +195,8 @@ class Machine:
         words = ["--start-at", at, "--rate", stage.rate / parts, "--ramp", stage.ramp]
         if stage.system == "bare":
             return self.bench(*words, "--seconds", stage.seconds)
-        bookmark = self.folder / f"{Path(self.words[0]).name}.next"
+        # More hours only add to a trace's end.
+        bookmark = self.folder / (re.sub(r",hours=\d+", "", Path(self.words[0]).name) + ".next")
         words += ["--load=none", "--from", bookmark.read_text() if bookmark.exists() else 0]
         # Without a warm-up, each part would put off its start to ask for the cluster's totals.
         words += ["--warmup=1", "--seconds", stage.seconds - 1, "--clients", CLIENTS_OF_A_GATEWAY * len(self.gateways)]
@@ -220,28 +205,16 @@ class Machine:
         return found
 
 
-def connect(host: str, port: int) -> socket.socket:
-    deadline = time.monotonic() + MEETING_SECONDS_MAX
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError):
-            return socket.create_connection((host, port), timeout=MEETING_SECONDS_MAX)
-        time.sleep(0.3)
-    raise TimeoutError(f"nobody answers at {host}:{port}")
-
-
-def carry_out(options: argparse.Namespace, text: str) -> None:
-    machine, began = Machine(options, text), time.time()
+def carry_out(options: argparse.Namespace, meeting: Meeting, text: str) -> None:
+    machine, began = Machine(options, meeting, text), time.time()
     found = getattr(machine, machine.stage.action)()
     if machine.stage.action == "revive":
         return
-    if machine.stage.action == "play":
-        # If the loss of a machine breaks the meeting, the others' figures are still on their disks.
-        (options.dir / "latest.json").write_text(json.dumps(found))
-    parts = [part for part in machine.meet(found, len(machine.stage.lose))[1] if part]
+    parts = [part for part in meeting.meet(found, machine.stage.lose)[1] if part]
     if options.index == 0:
         print(f"== {text} ({time.time() - began:.0f} s)")
         if machine.stage.action == "play":
-            (options.dir / f"play-{found['at']}.json.gz").write_bytes(gzip.compress(json.dumps(parts).encode(), 1))
+            (options.dir / f"play-{found['at']}.json.gz").write_bytes(gzip.compress(json.dumps(parts).encode(), 3))
             machines_report.show(parts, machine.stage.step)
         machines_report.show_notes(parts)
         sys.stdout.flush()
@@ -262,8 +235,10 @@ def main() -> None:
     if options.server_machines % 3 or options.servers % 3 or options.servers < max(9, options.server_machines):
         parser.error("--server-machines and --servers must be multiples of three, with at least nine servers")
     lab.prepare()
+    machines = options.server_machines + options.client_machines
+    meeting = Meeting((options.hosts.format(0), options.port), options.index, set(range(1, machines)))
     for text in options.stages:
-        carry_out(options, text)
+        carry_out(options, meeting, text)
 
 
 if __name__ == "__main__":

@@ -38,7 +38,8 @@ def sample_machine() -> dict[str, Any]:
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     tcp = {name: int(values[names.index(name)]) for name in ("OutSegs", "RetransSegs", "ActiveOpens")}
     whole = TICKS_PER_SECOND * (os.cpu_count() or 1)
-    return {"machine": {"busy": (sum(ticks) - ticks[3] - ticks[4]) / whole, "stolen": ticks[7] / whole} | tcp}
+    busy, stolen = (round(count / whole, 3) for count in (sum(ticks) - ticks[3] - ticks[4], ticks[7]))
+    return {"machine": {"busy": busy, "stolen": stolen} | tcp}
 
 
 def sample_programs() -> dict[str, Any]:
@@ -59,13 +60,13 @@ def sample_programs() -> dict[str, Any]:
 
 def scrape(address: str, metrics: re.Pattern[str]) -> dict[str, float]:
     with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/metrics", timeout=0.5) as page:
-        return {name: float(value) for name, value in metrics.findall(page.read().decode())}
+        return {name: round(float(value), 3) for name, value in metrics.findall(page.read().decode())}
     return {}
 
 
 def take_slow_queries(address: str) -> list[dict[str, str]]:
     """What the gateway's SLOWLOG says of its latest: their fan-out, and the server that each waited for longest."""
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, ValueError):
         connection = lab.Connection(address)
         entries = connection.call("SLOWLOG", "GET", 10)
         connection.call("SLOWLOG", "RESET")
