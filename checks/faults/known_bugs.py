@@ -54,7 +54,7 @@ def command(test: str, program: Path, folder: str) -> list[str | Path]:
         return [CHECKS / "independent-audit/run.py", program, "--dir", folder, "--only", *words]
     if kind == "overload:":
         return [HERE / "overload.py", program, *words]
-    return [HERE / "0.4/run.py", kind]
+    return [HERE / "run.py", kind]
 
 
 def complaints(output: str) -> list[str]:

@@ -11,6 +11,6 @@ It failed in 4 of 4 runs, and passed with a giver of 0.4.
 
 **Fix.** Below format 6, where a peer may run 0.3, the receiver takes a new number whenever it asks for page 0 again (`replica/src/catch_up/receiver.rs`).
 
-**Test.** `rejoining::beside_a_giver_of_0_3_no_transfer_is_begun_twice` in `crates/replica/tests/group`, and `old_giver_splices_two_transfers` in [`admitted.py`](../../checks/faults/0.4/admitted.py).
+**Test.** `rejoining::beside_a_giver_of_0_3_no_transfer_is_begun_twice` in `crates/replica/tests/group`, and `old_giver_splices_two_transfers` in [`admitted.py`](../../checks/faults/admitted.py).
 
 **Cost.** During an upgrade from 0.3, a copy can begin only if its first page arrives within 0.8 s.

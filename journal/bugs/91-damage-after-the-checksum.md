@@ -3,7 +3,7 @@
 **Fixed.** Found by the check of the promises.
 
 **How it showed.** One bit of a 1 MB value is flipped in a running server's table, while six clients read it. In some tries one gets the damaged value:
-`damage_after_the_checksum_reaches_a_client` in [`admitted.py`](../../checks/faults/0.4/admitted.py).
+`damage_after_the_checksum_reaches_a_client` in [`admitted.py`](../../checks/faults/admitted.py).
 
 **Cause.** The checksum was taken over the mapped file, and values, keys, headers and the tree's pages were then used from there.
 

@@ -10,7 +10,7 @@
 bug 46 (`dbsize_exhausts_a_gateway`). No budget counts that one page yet.
 
 **Test.** `many_keys_are_counted_exactly_while_some_of_them_move`, in `huddle/tests/cluster/library.rs`, and
-`dbsize_is_wrong_while_items_move` in [`admitted.py`](../../checks/faults/0.4/admitted.py).
+`dbsize_is_wrong_while_items_move` in [`admitted.py`](../../checks/faults/admitted.py).
 
 **Cost.** `DBSIZE` takes as long as a whole scan, and loads the cells as much. It has no deadline as a whole, and goes on if its client has
 left. A monitor should use `INFO keyspace`, which is still the cells' running count. No format changes.

@@ -10,7 +10,7 @@
 out of `SCAN`, `KEYS` and `DBSIZE`. So servers give it no answer for a set (`crates/item/src/lib.rs`), and a scan that meets one ends as `UNAVAILABLE`, naming that key.
 
 **Test.** `a_set_is_no_hash_even_to_a_router_that_knows_no_sets` and `a_scan_by_a_router_that_knows_no_sets_is_not_told_that_one_is_a_hash`, in `crates/item/src/tests.rs`, and
-`old_gateway_calls_a_set_a_hash` in [`admitted.py`](../../checks/faults/0.4/admitted.py).
+`old_gateway_calls_a_set_a_hash` in [`admitted.py`](../../checks/faults/admitted.py).
 
 **Cost.** Through a gateway of 0.3, `SCAN`, `KEYS` and a small cluster's `DBSIZE` fail after a deadline if they meet a set, even without `TYPE`. `EXISTS` or `TOUCH` of one set gives `WRONGTYPE`, since it asks
 as `TYPE` does. No set exists until the servers' upgrade is complete and a later gateway has written one.

@@ -51,7 +51,7 @@ The first run of `library` broke `whole` through a mistake of its own program, w
 
 ## What 0.4's documents admit, tried on real processes
 
-[`admitted.py`](../../checks/faults/0.4/admitted.py) has a case for each of six wrong answers that had only been read about. All six are real: bugs 89 to 94.
+[`admitted.py`](../../checks/faults/admitted.py) has a case for each of six wrong answers that had only been read about. All six are real: bugs 89 to 94.
 These were not tried: two runs of `init` at once, which risk no data; expired copies in a paused mirror, and a directory that outgrows its reservation, which no client can see;
 and the expiries of fields in an import, which need Redis 7.4.
 

@@ -1,13 +1,9 @@
-#!/usr/bin/env python3
-"""Two restored backups beside a third server that is away.
+"""Two restored backups beside a third server that is away."""
 
-    restoring.py [CASE...]        HUDDLE names the program
-"""
+import time
 
-import sys, time
-
-sys.dont_write_bytecode = True
-from known import passes, read, require, saves
+from known import Cluster  # noqa: F401 (run.py gives it to the cases)
+from known import read, require, saves
 
 
 def two_old_disks_wait_for_the_third(cluster):
@@ -29,7 +25,3 @@ def two_old_disks_wait_for_the_third(cluster):
 
 
 CASES = [two_old_disks_wait_for_the_third]
-
-if __name__ == "__main__":
-    by_name = {case.__name__: case for case in CASES}
-    sys.exit(not all([passes(by_name[name]) for name in sys.argv[1:] or by_name]))

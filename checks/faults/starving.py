@@ -1,18 +1,23 @@
-#!/usr/bin/env python3
 """Bug 75: hundreds of gateways that once ran short of CPU never answer again.
-
-    starving.py        HUDDLE names the program
 
 It starts 300 servers and 240 gateways on eight cores, which must be otherwise idle. Standard library only.
 """
 
-import contextlib, json, os, subprocess, sys, tempfile, time
+import contextlib, json, os, subprocess, time
 from pathlib import Path
 
-HUDDLE = os.environ.get("HUDDLE", "target/release/huddle")
+from harness.launcher import Up
+from rig import HUDDLE
+
 CORES = sorted(os.sched_getaffinity(0))
 AMPLE, SCARCE = CORES[:8], CORES[:3]
 RATE, SQUEEZE_FROM, SQUEEZE_UNTIL, SECONDS = 500, 4, 27, 90
+
+
+class Cluster(Up):
+    def __init__(self, folder):
+        subprocess.run(["mount", "-t", "tmpfs", "data", folder], check=True)
+        super().__init__([HUDDLE, *"up --servers 300 --gateways 240 --threads 1 --gateway-arg=--threads=1 --port 7000".split()], Path(folder, "cluster"))
 
 
 def pin(pids, cores):
@@ -20,9 +25,9 @@ def pin(pids, cores):
         with contextlib.suppress(ProcessLookupError): os.sched_setaffinity(int(thread), cores)
 
 
-def starved_gateways_never_recover(folder):
+def starved_gateways_never_recover(cluster):
     """gateway.md: a gateway that is offered more than it or the servers can do "goes on answering"."""
-    manifest = json.loads(Path(folder, "cluster.json").read_text())
+    manifest = json.loads(Path(cluster.folder, "cluster.json").read_text())
     pids = [it["pid"] for it in manifest["servers"] + manifest["gateways"]]
     gateways = ",".join(it["address"] for it in manifest["gateways"])
     bench = [HUDDLE, "bench", "builtin:tallow,scale=0.15,hours=2,seed=1", "--value-bytes", "64"]
@@ -42,23 +47,3 @@ def starved_gateways_never_recover(folder):
 
 
 CASES = [starved_gateways_never_recover]
-
-
-def passes(case):
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        up = f"up --servers 300 --gateways 240 --threads 1 --gateway-arg=--threads=1 --port 7000 --dir {folder}"
-        with subprocess.Popen([HUDDLE, *up.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as cluster:
-            try:
-                assert any(line.startswith("ready") for line in cluster.stdout), "set-up: the cluster didn't start"
-                case(folder)
-                print("pass", case.__name__, flush=True)
-                return True
-            except AssertionError as failure:
-                print(f"FAIL {case.__name__}: {failure}", flush=True)
-                return False
-            finally:
-                cluster.terminate(), cluster.communicate()
-
-
-if __name__ == "__main__":
-    sys.exit(not all(map(passes, CASES)))

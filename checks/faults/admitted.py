@@ -1,15 +1,12 @@
-#!/usr/bin/env python3
 """Wrong answers of Huddle 0.4 (6001281) that its documents admit, and that were at first only read about.
-
-    admitted.py [CASE...]        HUDDLE names the program
 
 It uses the cluster and the rules of known.py.
 """
 
-import contextlib, glob, os, socket, subprocess, sys, threading, time
+import contextlib, glob, os, socket, subprocess, threading, time
 
-sys.dont_write_bytecode = True
-from known import BASE_PORT, HOSTS, HUDDLE, Error, move_all, obeys, passes, require, require_latest, saves
+from known import Cluster  # noqa: F401 (run.py gives it to the cases)
+from known import BASE_PORT, HOSTS, HUDDLE, Error, move_all, obeys, require, require_latest, saves
 
 FIRST_GATEWAY = f"127.0.0.1:{BASE_PORT + 51}"
 
@@ -95,9 +92,3 @@ def dbsize_is_wrong_while_items_move(cluster):
 
 CASES = [init_founds_a_second_cluster, damage_after_the_checksum_reaches_a_client,
          late_write_of_a_restore_undoes_a_saved_one, dbsize_is_wrong_while_items_move]
-
-if __name__ == "__main__":
-    by_name = {case.__name__: case for case in CASES}
-    results = [passes(by_name[name]) for name in sys.argv[1:] or by_name]
-    print(f"{sum(results)} of {len(results)} cases pass")
-    sys.exit(not all(results))
