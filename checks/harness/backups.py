@@ -1,4 +1,4 @@
-"""Reads a backup by its documented format."""
+"""Reads a backup, by the format that tools/backup/src/file/mod.rs describes."""
 
 import ctypes
 import io

@@ -3,7 +3,7 @@
 import socket
 import ssl
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 
 Command = Sequence[object]
 Key = TypeVar("Key")
@@ -85,6 +85,12 @@ class Client:
             return None
         return [self.read(error) for _ in range(int(rest) * {b"*": 1, b"%": 2}[kind])]
 
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
     def close(self) -> None:
         self.replies.close()
         self.socket.close()
@@ -98,3 +104,9 @@ class TextClient(Client):
 
     def error(self, text: str) -> NoReturn:
         raise GatewayError(text)
+
+    def __call__(self, *words: object) -> Any:
+        """Unlike `read`, it leaves an error that is within a list, as in the reply to EXEC."""
+        self.send_all([words])
+        reply = self.read(Error)
+        return self.error(reply) if isinstance(reply, Error) else reply

@@ -6,8 +6,8 @@ import threading
 import time
 from dataclasses import dataclass, field
 
-import redis
-from local_cluster import Cluster, call, wait_until
+from harness.client import GatewayError, TextClient
+from local_cluster import FAILURES, Cluster, wait_until
 
 WRITERS = 6
 COUNTERS_EACH = 8
@@ -46,19 +46,19 @@ class Writer:
                 with self.cluster.connect(gateway=self.number % 2) as client:
                     while not stopping.is_set():
                         self.step(client, draw)
-            except redis.RedisError:
+            except FAILURES:
                 time.sleep(0.05)
             except Exception as error:
                 self.failure = error
                 return
 
-    def step(self, client: redis.Redis, draw: random.Random) -> None:
+    def step(self, client: TextClient, draw: random.Random) -> None:
         name = f"counter:{self.number}:{draw.randrange(COUNTERS_EACH)}"
         counter = self.counters.setdefault(name, Counter())
         counter.in_doubt += 1
         try:
-            value = call(client, "INCR", name)
-        except redis.ResponseError as error:
+            value = client("INCR", name)
+        except GatewayError as error:
             counter.in_doubt -= str(error).startswith("UNAVAILABLE")
             raise
         counter.in_doubt -= 1
@@ -66,15 +66,15 @@ class Writer:
 
         key = f"key:{self.number}:{len(self.possible)}"
         self.possible[key] = {None, key}
-        call(client, "SET", key, key)
+        client("SET", key, key)
         self.possible[key] = {key}
         self.confirmed += 2
 
         key = f"key:{self.number}:{draw.randrange(len(self.possible))}"
-        assert call(client, "GET", key) in self.possible[key], f"{key} was read wrongly"
+        assert client("GET", key) in self.possible[key], f"{key} was read wrongly"
         if self.possible[key] == {key} and draw.random() < 0.3:
             self.possible[key].add(None)
-            call(client, "DEL", key)
+            client("DEL", key)
             self.possible[key] = {None}
             self.confirmed += 1
 
@@ -94,7 +94,7 @@ class Load:
         draw = random.Random(0)
         while not self.stopping.wait(0.02):
             keys = [f"counter:{number}:{draw.randrange(COUNTERS_EACH)}" for number in range(WRITERS)]
-            with contextlib.suppress(redis.RedisError):
+            with contextlib.suppress(*FAILURES):
                 self.cluster.call("HUDDLE.MOVE", draw.randrange(2), *keys)
 
     def confirmed(self) -> int:

@@ -4,15 +4,14 @@ import json
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Self
 
-import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
+from harness.client import GatewayError, TextClient
+from harness.launcher import Launcher, Process
+from harness.waiting import within
 
 NAME = "fixture"
 COORDINATORS = (0, 1, 3)
@@ -20,24 +19,20 @@ SERVERS_MAX = 9
 PATIENCE_SECONDS = 120
 # After this long a dead server is excluded, and a dead cell may be written off.
 SILENCE_SECONDS = 12
+FAILURES = (GatewayError, ConnectionError, TimeoutError)
 
 
 def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> None:
     """An error from a gateway counts as "not yet"."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while time.monotonic() < deadline:
+
+    def holds_now() -> object:
         try:
-            if holds():
-                return
-        except redis.RedisError:
-            pass
-        time.sleep(pause)
-    raise TimeoutError(f"gave up waiting until {what}")
+            return holds()
+        except FAILURES:
+            return False
 
-
-def call(client: redis.Redis, *words: object) -> Any:
-    execute: Callable[..., Any] = client.execute_command
-    return execute(*words)
+    if not within(PATIENCE_SECONDS, holds_now, pause):
+        raise TimeoutError(f"gave up waiting until {what}")
 
 
 def release(program: Path) -> str:
@@ -45,11 +40,14 @@ def release(program: Path) -> str:
     return ".".join(subprocess.check_output([program, "--version"], text=True).split()[1].split(".")[:2])
 
 
-class Cluster:
+class Cluster(Launcher):
     """Takes 20 ports from `first_port` on. Leaving a `with` block kills its processes."""
 
+    folder: Path
+
     def __init__(self, folder: Path, servers: int, first_port: int) -> None:
-        self.folder, self.ids, self.first_port = folder, range(servers), first_port
+        super().__init__("", folder)
+        self.ids, self.first_port = range(servers), first_port
         self.servers: dict[int, subprocess.Popen[bytes]] = {}
         self.gateways: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -77,25 +75,25 @@ class Cluster:
     def identity(self, server: int) -> dict[str, Any]:
         return dict(json.loads((self.data_folder(server) / "identity").read_text().splitlines()[0]))
 
-    def spawn(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        with (self.folder / f"{name}.log").open("wb") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log)
+    def spawn(self, program: Path, process: Process) -> subprocess.Popen[bytes]:
+        """Its log has only its latest run."""
+        process.command[0] = program
+        process.log.write_bytes(b"")
+        return process.start("--threads=1")
 
     def start(self, program: Path, servers: Iterable[int], *options: str) -> None:
         hosts = ",".join(f"{host}={self.peer_address(host)}" for host in COORDINATORS)
+        words = f"--cluster={NAME}", f"--coordinators={hosts}", "--placement=hash", f"--founders={len(self.ids)}"
         for server in servers:
-            command = [str(program), "server", f"--cluster={NAME}", f"--id={server}", "--threads=1"]
-            command += [f"--dir={self.data_folder(server)}", f"--coordinators={hosts}", "--placement=hash"]
-            command += [f"--listen={self.address(server)}", f"--peer-listen={self.peer_address(server)}"]
-            command += [f"--founders={len(self.ids)}", *options]
-            self.servers[server] = self.spawn(f"server-{server}", command)
+            places = str(self.data_folder(server)), self.address(server), self.peer_address(server)
+            process = self.new_server(f"server-{server}", server, *places, *words, *options)
+            self.servers[server] = self.spawn(program, process)
 
     def start_gateway(self, program: Path, gateway: int = 0) -> None:
-        seeds = ",".join(map(self.peer_address, self.ids))
+        seeds, address = ",".join(map(self.peer_address, self.ids)), f"127.0.0.1:{self.gateway_port(gateway)}"
         cluster_id = self.identity(0)["affiliation"]["Member"]
-        command = [str(program), "gateway", f"--seeds={seeds}", f"--cluster-id={cluster_id:016x}", "--threads=1"]
-        command.append(f"--listen=127.0.0.1:{self.gateway_port(gateway)}")
-        self.gateways[gateway] = self.spawn(f"gateway-{gateway}", command)
+        process = self.new_gateway(f"gateway-{gateway}", address, seeds, cluster_id=f"{cluster_id:016x}")
+        self.gateways[gateway] = self.spawn(program, process)
 
     def found(self, program: Path) -> None:
         self.start(program, self.ids)
@@ -124,29 +122,18 @@ class Cluster:
         for server in servers:
             shutil.rmtree(self.data_folder(server))
 
-    def connect(self, database: int = 0, gateway: int = 0) -> redis.Redis:
-        """It never resends a command, and leaves replies as they came, with a character for each byte."""
-        client = redis.Redis(
-            "127.0.0.1",
-            self.gateway_port(gateway),
-            database,
-            protocol=2,
-            encoding="latin-1",
-            decode_responses=True,
-            single_connection_client=True,
-            socket_timeout=30,
-            retry=Retry(NoBackoff(), 0),
-        )
-        client.response_callbacks.clear()
+    def connect(self, database: int = 0, gateway: int = 0) -> TextClient:
+        client = TextClient(f"127.0.0.1:{self.gateway_port(gateway)}", 30)
+        if database:
+            client("SELECT", database)
         return client
 
     def call(self, *words: object, database: int = 0, gateway: int = 0) -> Any:
         with self.connect(database, gateway) as client:
-            return call(client, *words)
+            return client(*words)
 
     def command(self, program: Path, *words: str) -> subprocess.CompletedProcess[str]:
-        gateway = f"--gateway=127.0.0.1:{self.gateway_port(0)}"
-        return subprocess.run([program, *words, gateway], capture_output=True, text=True)
+        return self.tool(*words, f"--gateway=127.0.0.1:{self.gateway_port(0)}", program=program, timeout=None)
 
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.call("HUDDLE.STATUS")))

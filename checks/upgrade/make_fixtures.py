@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import json
 import signal
+import sys
 import tarfile
 import tempfile
 import threading
@@ -18,8 +19,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-import redis
-from local_cluster import NAME, SILENCE_SECONDS, Cluster, release, wait_until
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from local_cluster import FAILURES, NAME, SILENCE_SECONDS, Cluster, release, wait_until
 from sample import Sample
 
 FIXTURES = Path(__file__).resolve().parents[2] / "huddle/tests/fixtures"
@@ -60,7 +61,7 @@ class Maker:
 
     def begin_move(self, cell: int, keys: list[str]) -> None:
         def move() -> None:
-            with contextlib.suppress(redis.RedisError):
+            with contextlib.suppress(*FAILURES):
                 self.cluster.call("HUDDLE.MOVE", cell, *keys)
 
         threading.Thread(target=move, daemon=True).start()

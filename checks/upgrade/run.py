@@ -6,13 +6,15 @@ No confirmed write may be lost, no deleted key may return, and whatever waits mu
 
 import argparse
 import signal
+import sys
 import tempfile
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-import redis
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from harness.client import GatewayError
 from load import Load
 from local_cluster import SILENCE_SECONDS, Cluster, release, wait_until
 from sample import Sample
@@ -51,7 +53,7 @@ class Upgrade:
         def is_refused() -> bool:
             try:
                 self.cluster.call("GET", "key", gateway=gateway)
-            except redis.ResponseError as error:
+            except GatewayError as error:
                 return text in str(error)
             return False
 

@@ -5,8 +5,8 @@ import time
 from dataclasses import dataclass
 from typing import Any
 
-import redis
-from local_cluster import Cluster, call
+from harness.client import GatewayError, TextClient
+from local_cluster import Cluster
 
 # In the year 2100.
 FAR_MILLIS = 4_102_444_800_000
@@ -124,8 +124,8 @@ class Sample:
                 for words in filter(None, map(shlex.split, text.split("; "))):
                     sender, words = (other, words[1:]) if words[0] == "other" else (client, words)
                     try:
-                        call(sender, *(key if word == "@" else word for word in words))
-                    except redis.ResponseError:
+                        sender(*(key if word == "@" else word for word in words))
+                    except GatewayError:
                         # A write that fails is in the log too.
                         if not key.endswith(("refused", "hash-counters", "too-large")):
                             raise
@@ -138,9 +138,9 @@ class Sample:
         ]
 
 
-def read_key(client: redis.Redis, key: str) -> dict[str, Any]:
-    kind = call(client, "TYPE", key)
+def read_key(client: TextClient, key: str) -> dict[str, Any]:
+    kind = client("TYPE", key)
     if kind == "none":
         return {"type": kind}
-    reply = call(client, {"string": "MGET", "hash": "HGETALL", "set": "SMEMBERS"}[kind], key)
-    return {"type": kind, "contents": reply, "expiry": call(client, "PEXPIRETIME", key)}
+    reply = client({"string": "MGET", "hash": "HGETALL", "set": "SMEMBERS"}[kind], key)
+    return {"type": kind, "contents": reply, "expiry": client("PEXPIRETIME", key)}
