@@ -132,7 +132,7 @@ No program can listen before it runs, so the test was wrong. The tests' `restart
 | `tidy` | no crate imports a higher layer; links and paths in documents exist; the indexes are complete |
 | `fuzz-targets` | the fuzzer's targets still compile. Fuzzing is random, so it is not part of this run |
 | `audit` | [a short audit](../checks/independent-audit/short.py) of real processes: a sound build keeps every promise, and each planted bug breaks the one that it should. Half of it needs root, `nft`, `tcpdump` and `redis-server` |
-| `known-bugs` | [each known bug's cases](../checks/faults/README.md) on real processes. A wrong answer, a lost write or a hang fails it. It needs root |
+| `known-bugs` | [each known bug's cases](../checks/README.md) on real processes. A wrong answer, a lost write or a hang fails it. It needs root |
 | `audit-checks`, `known-bugs-judge` | try the judges of those two on outcomes that are known to be bad |
 | `planted-loss` | plants a bug that loses a write, and requires that a run of `known-bugs` fail for it |
 | `guide` | follows the operating guide on three hosts, with TLS, a partition and new certificates |
