@@ -212,3 +212,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
 | [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |
+| [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |

@@ -1,6 +1,6 @@
 //! Halting a replica for a survey, and starting it from a [`Seed`].
 //!
-//! A seed replaces all that a disk knows of its group but the log and the table. It is one write of
+//! A seed replaces all that a disk knows of its group but the log, the table and the lives. It is one write of
 //! the record beside the log, so a crash leaves all of it or none, and no answer is sent before it is
 //! synced. The caller must keep replicas without the seed from being heard.
 //!
@@ -9,7 +9,7 @@
 
 use huddle_base::{Time, probe};
 use huddle_store::{Disk, Table};
-use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, Start};
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, Lineage, Start};
 use huddle_wire::seeding::{DiskSurvey, Seed};
 
 use super::Replica;
@@ -96,7 +96,10 @@ impl Replica {
         }
         probe::hit("replica: it is seeded");
         let absent = seed.absent.and_then(|it| seed.seats.seat_of(it));
+        // A claim that is forgotten could be made again, lower. A disk that knows the first would then show a stand-in.
+        let (lives, taken_up) = (self.state.lineage.lives, seed.seats.generation);
         self.state = HardState {
+            lineage: Lineage { lives, taken_up, ..Lineage::default() },
             term: seed.term,
             trusted: true,
             start: Some(Start { floor: seed.floor, absent: absent.map(|it| it as u8) }),
@@ -104,7 +107,6 @@ impl Replica {
             is_clearing: self.state.is_clearing,
             ..HardState::empty(seed.seats)
         };
-        self.state.lineage.taken_up = seed.seats.generation;
         let records = [0, 1, 2].map(|seat| {
             let stage = if absent == Some(seat) { Stage::Excluded } else { Stage::Included };
             Exclusion { readmissions: 0, stage }

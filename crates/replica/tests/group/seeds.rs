@@ -337,3 +337,37 @@ fn a_replica_that_was_vacating_its_seat_takes_a_full_part_after_a_seed() {
     group.wait_until("it may read", |it| it.replica(2).may_read(it.servers[2].now));
     assert!(!group.replica(2).has_resigned());
 }
+
+#[test]
+fn a_disk_from_before_its_seed_does_not_stop_a_successor() {
+    for number in 0..8 {
+        let mut group = Group::unstarted(number);
+        group.wipe(2);
+        (0..3).for_each(|server| group.start(server));
+        // It saves the claim of server 1, but can't join.
+        group.cut(0, 2);
+        group.run(500);
+        group.heal();
+        let backup = group.servers[2].disk.image();
+        (0..2).for_each(|server| group.wipe(server));
+        group.begin_generation(&[2], group.seats);
+        group.checker = Default::default();
+        for server in 0..3 {
+            group.start(server);
+            let (now, seed) = (group.servers[server].now, Seed::of_new_group(group.seats));
+            group.replica_mut(server).seed(now, &seed);
+        }
+        group.settle();
+        group.write(5);
+
+        group.crash(2);
+        group.servers[2].disk.restore(backup);
+        group.isolate(1);
+        group.start(2);
+        group.run(2000);
+        group.hand_over(1);
+        group.run(2000);
+        group.heal();
+        group.settle();
+    }
+}
