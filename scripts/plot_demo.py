@@ -9,16 +9,16 @@ import sys
 
 import matplotlib.figure
 
-ROW = re.compile(r"\s*(\d+) s\s+([\d.]+) \S*\s+(\d+) ")
-CAPTIONS = {"Moves are on": "moves on", "Drift": "half the sets change", "A new season": "every set changes"}
+ROW = re.compile(r"\s*(\d+) s\s+([\d.]+) \S*\s+(\d+)\s+(\d+) ")
+CAPTIONS = {"Gathering is on": "gathering on", "Drift": "half the groups change", "A new season": "every group changes"}
 
 
 def read(lines):
-    """Each second's fan-out and moves, and the seconds at which the shop changed."""
+    """Each second's fan-out and items gathered, and the seconds at which the shop changed."""
     rows, changes = [], []
     for line in lines:
         if row := ROW.match(line):
-            rows.append((int(row[1]), float(row[2]), int(row[3])))
+            rows.append((int(row[1]), float(row[2]), int(row[3]) + int(row[4])))
         changes += [(len(rows), caption) for start, caption in CAPTIONS.items() if line.startswith(start)]
     return rows, changes
 
@@ -36,7 +36,7 @@ def main():
     top.text(seconds[-1], fanouts[-1] + 0.4, "Huddle", color="C0", ha="right")
     top.set(ylabel="servers read per query", ylim=(0, fanouts[0] * 1.15))
     bottom.bar(seconds, moves, color="C1")
-    bottom.set(ylabel="items moved", xlabel="seconds, on a real cluster of 30 servers; each query reads 70 items")
+    bottom.set(ylabel="items moved\nor copied", xlabel="seconds, on a real cluster of 30 servers; each query reads 70 items")
     for second, caption in changes:
         top.axvline(second, color="lightgrey", zorder=0)
         top.text(second + 0.4, fanouts[0] * 1.07, caption)

@@ -32,12 +32,12 @@ enum Order {
         #[arg(value_name = "auto|N")]
         budget: huddle_wire::MoveBudget,
     },
-    /// Set what one server may hold; less than any has ever held is refused
+    /// Set what one server may hold, such as 30GB; it can't be less than any cell has ever held
     Capacity {
         #[arg(value_parser = huddle_base::bytes_from::<u64, 1>)]
         bytes: u64,
     },
-    /// Set the load that placement may steer onto one server: auto, off, items a second, or a
+    /// Set the load that gathering may put on one server: auto, off, items a second, or a
     /// multiple of the mean such as 1.5x
     ReadLimit {
         #[arg(value_name = "auto|off|N|Nx")]
@@ -48,16 +48,16 @@ enum Order {
         #[arg(value_name = "auto|VISITS")]
         price: String,
     },
-    /// Let four cells confirm any copies (on), or only their owners, so that no write depends on another cell
+    /// Turn panels on or off. Bundles need them; without them, no write depends on another cell
     Panels {
         #[arg(value_parser = ["on", "off"])]
         state: String,
     },
-    /// Begin no more moves
+    /// Begin no more moves or bundles
     Pause,
     /// Let moves begin again
     Resume,
-    /// Form cells from three spares each, and give each a fair share
+    /// Form cells from three spares each, and give each a fair share of the keys
     AddCell {
         /// How many cells
         #[arg(default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]

@@ -46,7 +46,7 @@ enum Command {
     Gateway(huddle_gateway::Args),
     /// Show a cluster's cells and servers.
     Status(status::Args),
-    /// Say where an item is, and how much rent it has paid toward moving.
+    /// Say where an item and its copies are, and how close it is to moving.
     Explain(explain::Args),
     /// Name the keys that are read and written most often.
     HotKeys(hot_keys::Args),

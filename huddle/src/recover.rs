@@ -23,8 +23,9 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The peer addresses of one or more of the servers that are left
+    /// The --peer-listen addresses of one or more of the servers that are left
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = huddle_base::parse_address)]
     seeds: Vec<String>,
     /// Carry out the plan that has this hash; it can't be undone
     #[arg(long, value_name = "HASH")]

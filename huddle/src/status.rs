@@ -13,8 +13,8 @@ use huddle_wire::waits::Need;
 const SHOWN_SKEW_MILLIS_MIN: i64 = 500;
 
 const AFTER_HELP: &str = "\
-It exits with 4 if a cell is down, and with 3 if the coordinator is down, or a group could not survive
-the loss of one server or domain. With --json it exits with 0, and gives that as `verdict`.
+It exits with 4 if a cell is down, and with 3 if the coordinator is down, or if losing one more
+server or domain would stop it or a cell. With --json it exits with 0, and gives that as `verdict`.
 
 Examples:
   huddle status --gateway 127.0.0.1:6379";
@@ -80,7 +80,7 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
         let step = format!("{step:?}").to_lowercase();
         writeln!(
             output,
-            "RECOVERING   at the step \"{step}\" of the mend, which needs every cell"
+            "RECOVERING   at the step \"{step}\"; it ends by itself if every cell is up"
         )?;
     }
 
@@ -123,10 +123,14 @@ fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let Some(visits) = visits.filter(|visits| visits.if_hashed >= 1.0) else {
         return Ok(());
     };
-    let (Visits { if_hashed, spent_on_moves, .. }, net) = (visits, visits.net_saved());
-    writeln!(
-        output,
-        "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves and copies"
+    writeln!(output, "saved        {}", describe_savings(visits))
+}
+
+fn describe_savings(visits: Visits) -> String {
+    let Visits { if_hashed, spent_on_moves, .. } = visits;
+    let net = visits.net_saved().round() as i64;
+    format!(
+        "{net} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves and copies"
     )
 }
 
@@ -144,7 +148,10 @@ fn write_bundles(output: &mut impl Write, status: &Status) -> io::Result<()> {
 fn write_keyless(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let sum = |count: fn(&Server) -> u64| status.servers.iter().map(count).sum::<u64>();
     let (pings, checks) = (sum(|it| it.pings), sum(|it| it.check_messages));
-    writeln!(output, "keyless      {pings} pings and {checks} messages of checks so far")
+    writeln!(
+        output,
+        "confirming   reads took {pings} pings from gateways and {checks} messages between servers so far"
+    )
 }
 
 fn write_held_back(output: &mut impl Write, status: &Status) -> io::Result<()> {
@@ -253,5 +260,18 @@ fn size(bytes: u64) -> String {
     match units.into_iter().find(|&(unit, _)| bytes >= unit) {
         Some((unit, name)) => format!("{:.1} {name}", bytes as f64 / unit as f64),
         None => format!("{bytes} B"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_that_rounds_to_nothing_has_no_sign() {
+        let spending =
+            |spent_on_moves| describe_savings(Visits { spent_on_moves, ..Visits::default() });
+        assert!(spending(0.2).starts_with("0 of"));
+        assert!(spending(0.7).starts_with("-1 of"));
     }
 }

@@ -21,6 +21,7 @@ fn the_demo_sums_up_and_leaves_nothing() {
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
     assert!(text.contains("hashing") && text.contains(" 0 wrong answers"), "{text}");
+    assert!(text.contains(" items and copied "), "{text}");
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }
 

@@ -7,6 +7,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 |---|---|---|---|
 | 2027-01-08 | 0.6 | [Tallow's size](0.6-scale.md) | 399 servers and 400 gateways on separate machines, with faults, beside bare sockets and Redis behind twemproxy |
 | 2027-01-08 | on the way to 0.6 (`69648383` and earlier) | [beside twemproxy](0.6-rival.md) | `tallow` and `bazaar` on 12 to 399 servers on one machine, with default options, against Redis behind twemproxy |
+| 2027-01-08 | on the way to 0.6 (`2dec5e39`) | [a new user](0.6-new-user.md) | the manual followed from installing to recovering and upgrading, with common mistakes |
 | 2027-01-08 | 0.3 to 0.5 | [the figures behind the sizing guide](sizing.md) | where each constant was measured, and three worked sizes |
 | 2027-01-08 | mostly 0.4 | [the figures behind the limits](limits.md) | each known loss, with its release and a link to its runs |
 | 2027-01-08 | on the way to 0.6 | [the check of the promises](0.6-promises.md) | the same check as for 0.5, with transactions, recoveries and zones |

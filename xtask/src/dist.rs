@@ -109,10 +109,14 @@ fn fill_prefix(prefix: &str, installed_at: &str, zsh_folder: &str) -> anyhow::Re
         copy(&format!("deploy/{role}.toml"), &format!("{documents}/examples/{role}.toml"))?;
     }
     copy("LICENSE", &format!("{documents}/copyright"))?;
-    for name in ["README.md", "CHANGELOG.md", "docs/concepts.md", "docs/operating.md"] {
-        copy(name, &format!("{documents}/{name}"))?;
-    }
-    Ok(())
+    copy_manual(Path::new("."), Path::new(&documents))
+}
+
+/// Copies the pages for users, and the alert rules, to where their links find each other.
+fn copy_manual(checkout: &Path, to: &Path) -> anyhow::Result<()> {
+    let mut copy =
+        command("cp -R --parents README.md CHANGELOG.md BENCHMARKS.md docs deploy/alerts.yml");
+    shell::run(copy.arg(std::path::absolute(to)?).current_dir(checkout))
 }
 
 fn copy(from: &str, to: &str) -> anyhow::Result<()> {
@@ -122,4 +126,18 @@ fn copy(from: &str, to: &str) -> anyhow::Result<()> {
 fn write(path: &str, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     fs::create_dir_all(Path::new(path).parent().expect("every path here is in a folder"))?;
     fs::write(path, contents).with_context(|| format!("can't write {path}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_package_has_the_files_that_logs_and_the_checklist_name() {
+        let folder = tempfile::tempdir().unwrap();
+        copy_manual(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."), folder.path()).unwrap();
+        for name in ["docs/recovery.md", "docs/known-issues.md", "deploy/alerts.yml"] {
+            assert!(folder.path().join(name).is_file(), "{name}");
+        }
+    }
 }

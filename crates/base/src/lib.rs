@@ -1,8 +1,9 @@
-//! The small tools that every layer shares: time, averages, sizes, prefetching, a token bucket and seeded hash tables,
-//! and the probes and planted bugs with which the tests are tested.
+//! The small tools that every layer shares: time, averages, sizes, addresses, prefetching, a token bucket and
+//! seeded hash tables, and the probes and planted bugs with which the tests are tested.
 //!
 //! Nothing here knows of a message or does I/O.
 
+mod addresses;
 mod averages;
 pub mod planted;
 mod prefetching;
@@ -12,6 +13,7 @@ mod sizes;
 mod time;
 mod token_bucket;
 
+pub use addresses::parse_address;
 pub use averages::{DecayingAverage, RunningMedian, decay};
 pub use prefetching::{prefetch, prefetch_all};
 pub use seeded::{Seeded, SeededMap, SeededSet};

@@ -23,11 +23,12 @@ const ROUTER_SHARES_MAX: usize = 4;
 /// Serves a cluster to Redis clients.
 #[derive(clap::Args, Clone, Debug)]
 #[command(after_help = "Examples:
-  huddle gateway --seeds 10.0.0.1:7001,10.0.0.2:7001 --cluster-id 6f1c0a9e2b7d4c35 --http 127.0.0.1:8080
-  huddle gateway --seeds db1:7001 --cluster-id any --certs certs --listen 0.0.0.0:6379 --password-file password")]
+  huddle gateway --seeds 10.0.0.1:7401,10.0.0.2:7401 --cluster-id 6f1c0a9e2b7d4c35 --http 127.0.0.1:8080
+  huddle gateway --seeds db1:7401 --cluster-id any --certs certs --listen 0.0.0.0:6379 --password-file password")]
 pub struct Args {
-    /// The peer addresses of one or more of the cluster's servers
+    /// The --peer-listen addresses of one or more of the cluster's servers
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = huddle_base::parse_address)]
     pub seeds: Vec<String>,
     /// The cluster's name; another cluster is refused [default: whichever answers]
     #[arg(long, value_name = "NAME")]
@@ -45,24 +46,24 @@ pub struct Args {
     /// Threads that serve clients; they share one set of hints and copies [default: one a core, at most 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Leased copies of shared items that the whole gateway may keep; 0 is off
+    /// Cached copies of shared items that the whole gateway may keep; 0 is off
     #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
     pub copies: usize,
     /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: usize,
-    /// Memory for the few keys by which it finds each bundle or gathered set; with 0 it uses no bundle
+    /// Memory for the few keys by which it finds each bundle or gathered read group; with 0 it uses no bundle
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().sign_bytes_max)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub sign_bytes: usize,
-    /// Which servers answer reads [default: as in the client library]
+    /// Which servers answer reads [default: any]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
     // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
     // knows the zone. Set it where that traffic is slow or paid for. See
     // journal/choosing-a-replica.md.
-    /// The zone that this gateway is in, as the servers' --domain names it; reads prefer its replicas
+    /// The zone that this gateway is in, as the servers' --domain names it; reads prefer its servers
     #[arg(long, value_name = "NAME")]
     pub domain: Option<String>,
     /// How long a read or a write may take, retries included
@@ -72,7 +73,7 @@ pub struct Args {
     /// The most clients at once; fewer if the system allows too few open files
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     pub max_clients: usize,
-    /// Memory for all unfinished commands and unsent replies; beyond it, the greediest are closed
+    /// Memory for all unfinished commands and unsent replies; beyond it commands wait, and clients that don't read are closed
     #[arg(long, value_name = "BYTES", default_value_t = 256 << 20)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, { 1 << 20 }>)]
     pub buffer_bytes: usize,
@@ -100,7 +101,7 @@ pub struct Args {
     /// Holds the password for AUTH, which is also the bearer token for HTTP
     #[arg(long, value_name = "FILE", help_heading = "Security")]
     pub password_file: Option<PathBuf>,
-    /// Holds a separate password for HUDDLE.ADMIN and HUDDLE.MOVE [default: the clients']
+    /// Holds a separate password for operators' commands, such as HUDDLE.ADMIN, CONFIG SET and ACL SETUSER [default: the clients']
     #[arg(long, value_name = "FILE", help_heading = "Security")]
     pub operator_password_file: Option<PathBuf>,
     // Gains privacy, and keeps strangers out. Off because it needs certificates, and raised a
@@ -134,7 +135,7 @@ pub enum ReadsOption {
     /// Each cell's leader
     #[value(alias = "quorum")]
     Leader,
-    /// The least loaded replica
+    /// The least busy of each cell's servers
     Any,
 }
 

@@ -123,7 +123,7 @@ impl Gateway {
     pub fn just_started() -> Self {
         use clap::{Args as _, Command, FromArgMatches};
         let options =
-            Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
+            Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=127.0.0.1:1"]);
         Self::new(Args::from_arg_matches(&options).unwrap(), Passwords::default())
     }
 

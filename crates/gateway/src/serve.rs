@@ -31,8 +31,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The first attempt to reach the cluster is short, so that a mistake is reported at once. Guessed.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 
-const SEED_ADVICE: &str = "each seed must be a server's --peer-listen address, and --certs must be given if the servers have it";
-
 /// Runs a gateway until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.check()?;
@@ -166,7 +164,7 @@ async fn connect(gateway: Arc<Gateway>, mut options: Options) {
         match Client::connect(&gateway.args.seeds, options.clone()).await {
             Ok(client) => break client,
             Err(error) => {
-                tracing::warn!(%error, "can't reach the cluster yet ({SEED_ADVICE})");
+                tracing::warn!(%error, "can't reach the cluster yet; check --seeds, --cluster-id and --certs");
                 gateway.seed_problem.send_replace(error.to_string());
             }
         }

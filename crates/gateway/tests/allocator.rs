@@ -15,7 +15,7 @@ fn resident_kib() -> usize {
 
 #[test]
 fn a_gateway_gives_large_buffers_back_to_the_system() {
-    let words = ["", "--seeds=nowhere", "--cluster-id=any", "--password-file=/dev/null/none"];
+    let words = ["", "--seeds=127.0.0.1:1", "--cluster-id=any", "--password-file=/dev/null/none"];
     let options = Args::augment_args(Command::new("")).get_matches_from(words);
     huddle_gateway::run(Args::from_arg_matches(&options).unwrap()).unwrap_err();
 

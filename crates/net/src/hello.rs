@@ -169,6 +169,9 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), Strin
         return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
     }
     match (*cluster_id, hello.cluster_id) {
+        (Some(mine), Some(theirs)) if mine != theirs && hello.caller == Caller::Router => {
+            return Err(format!("this server's cluster has the id {mine}, not {theirs}"));
+        }
         (Some(mine), Some(theirs)) if mine != theirs => {
             return Err(format!(
                 "this server's data folder belongs to another cluster of the same name: its id is \

@@ -79,7 +79,7 @@ pub enum Error {
     )]
     EarlierRelease(huddle_wire::version::Supported),
     /// What the other end sent first is no handshake.
-    #[error("the other end isn't a Huddle server or router, or only one uses TLS")]
+    #[error("the other end isn't a Huddle process, or only one end uses TLS (--certs)")]
     NotHuddle,
 }
 

@@ -44,10 +44,11 @@ pub fn read_password(path: &Path) -> io::Result<Vec<u8>> {
         io::Error::other(format!("can't use the password file {}: {reason}", path.display()))
     };
     let contents = fs::read(path).map_err(|error| unusable(&error))?;
-    let line = contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents);
-    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    let text = contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents);
+    let mut lines = text.split(|&byte| byte == b'\n');
+    let line = lines.next().unwrap_or_default();
     let line = line.strip_suffix(b"\r").unwrap_or(line);
-    if line.is_empty() || line.contains(&b'\n') {
+    if line.is_empty() || lines.any(|later| !later.trim_ascii().is_empty()) {
         return Err(unusable(&"it must hold one line that isn't empty"));
     }
     if line.contains(&0) {
@@ -70,10 +71,10 @@ mod tests {
             fs::write(&file, contents).unwrap();
             read_password(file.path()).ok()
         };
-        for contents in [&b"a word"[..], b"a word\n", b"\xef\xbb\xbfa word\r\n"] {
+        for contents in [&b"a word"[..], b"a word\n", b"a word\n \n\n", b"\xef\xbb\xbfa word\r\n"] {
             assert_eq!(read(contents).unwrap(), b"a word");
         }
-        for contents in [&b"\n"[..], b"word \n", b"\tword", b"a\nb", b"\xff\xfew\0o\0"] {
+        for contents in [&b"\n"[..], b"word \n", b"\tword", b"a\n\nb", b"\xff\xfew\0o\0"] {
             assert_eq!(read(contents), None);
         }
     }

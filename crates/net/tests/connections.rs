@@ -73,7 +73,7 @@ async fn clusters_of_one_name_are_told_apart_by_their_ids() {
         shake_hands(hello, called).await.unwrap();
     }
     for (hello, called, reason) in [
-        (router(theirs), ours, "another cluster of the same name"),
+        (router(theirs), ours, "has the id 0000000000000001, not 0000000000000002"),
         (server(theirs), ours, "another cluster of the same name"),
         (router(ours), None, "has joined no cluster"),
     ] {

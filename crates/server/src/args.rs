@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use huddle_base::bytes_from;
+use huddle_base::{bytes_from, parse_address};
 use huddle_node::{Config, Host};
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 
@@ -38,7 +38,7 @@ pub struct Args {
     /// The cluster's name; servers of different clusters refuse each other
     #[arg(long, default_value = "huddle", value_parser = parse_name, value_name = "NAME")]
     pub cluster: String,
-    /// The three servers that first hosted the coordinator, the same on every server
+    /// The three servers on which the coordinator starts, with commas; the same on every server
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_host)]
     #[arg(value_name = "ID=HOST:PEER_PORT")]
     pub coordinators: Vec<Host>,
@@ -55,11 +55,11 @@ pub struct Args {
     #[arg(long, value_parser = parse_name, value_name = "NAME")]
     pub domain: Option<String>,
 
-    /// Where to listen for routers' reads and writes
+    /// Where to listen for gateways' reads and writes
     #[arg(long, default_value = "127.0.0.1:7400", value_parser = parse_address)]
     #[arg(value_name = "HOST:PORT")]
     pub listen: String,
-    /// Where to listen for everything else: Raft, moves, feeds and operators
+    /// Where to listen for everything else inside the cluster; --seeds and --coordinators name this port
     #[arg(long, default_value = "127.0.0.1:7401", value_parser = parse_address)]
     #[arg(value_name = "HOST:PORT")]
     pub peer_listen: String,
@@ -89,10 +89,10 @@ pub struct Args {
     #[arg(long)]
     pub insecure: bool,
 
-    /// Threads that answer reads; with 1, the thread that runs Raft does [default: the cores, up to 8]
+    /// Threads that answer reads; with 1, the thread that handles writes does [default: the cores, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Memory for copies of other cells' items; they also count toward the capacity
+    /// Memory for bundles, which are cached copies of other cells' items; they also count toward the capacity
     #[arg(long, default_value = "1GiB", value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
     pub bundle_memory: u64,
     /// A spare takes the seat of a server that is silent this long; 0 is never
@@ -111,10 +111,10 @@ pub struct Args {
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
 #[command(next_help_heading = "Settings of a new cluster", about = None, long_about = None)]
 pub struct SettingsArgs {
-    /// Whether items that are read together move together [default: adaptive]
+    /// Whether items that are read together are gathered [default: adaptive]
     #[arg(long, value_parser = parse_placement, value_name = "adaptive|hash")]
     pub placement: Option<Placement>,
-    /// Bytes of keys, values and pointers that one server may hold [default: 4GiB]
+    /// The most data that one server may hold, such as 20GB; its disk needs three times that or more [default: 4GiB]
     #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub capacity: Option<u64>,
     /// Items that the whole cluster may move in any 60 seconds: auto (7500 for each server in a
@@ -125,11 +125,11 @@ pub struct SettingsArgs {
     /// number [default: auto]
     #[arg(long, value_name = "auto|VISITS")]
     pub move_price: Option<huddle_wire::MovePrice>,
-    /// The load that placement may steer onto one server: auto (busy servers shed load to quiet
+    /// The load that gathering may put on one server: auto (busy servers shed load to quiet
     /// ones), off, N items a second, or a multiple of the mean such as 1.5x [default: auto]
     #[arg(long, value_name = "auto|off|N|Nx")]
     pub read_limit: Option<huddle_wire::ReadLimit>,
-    /// Memory for co-access evidence in one cell; no more than 64MiB is used [default: 2MiB]
+    /// Memory in which one cell counts what is read together; no more than 64MiB is used [default: 2MiB]
     #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
     /// Bytes a second that one cell takes in by moves; a quarter of it while it serves reads [default: 16MiB]
@@ -241,13 +241,6 @@ fn advertised(given: &Option<String>, listen: &str, option: &str) -> anyhow::Res
 fn parse_name(text: &str) -> Result<String, &'static str> {
     let plain = text.bytes().all(|byte| byte.is_ascii_graphic()) && (1..=64).contains(&text.len());
     plain.then(|| text.to_owned()).ok_or("expected 1 to 64 ASCII characters, without spaces")
-}
-
-fn parse_address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':').map(|(host, port)| (host.len(), port.parse::<u16>())) {
-        Some((1..=255, Ok(1..))) => Ok(text.to_owned()),
-        _ => Err("expected HOST:PORT"),
-    }
 }
 
 fn parse_host(text: &str) -> Result<Host, &'static str> {

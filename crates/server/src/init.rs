@@ -29,8 +29,9 @@ Examples:
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The peer addresses of one or more of the servers
+    /// The --peer-listen addresses of one or more of the servers
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = huddle_base::parse_address)]
     pub seeds: Vec<String>,
     /// The name that the servers must have [default: any]
     #[arg(long, value_name = "NAME")]

@@ -132,7 +132,7 @@ impl Figures {
             ),
         ]);
         self.counters.extend([
-            ("requests", "Reads and writes received from routers", count(&totals.requests)),
+            ("requests", "Reads and writes received from gateways", count(&totals.requests)),
             (
                 "requests_old",
                 "Those that had waited long or found no room to wait: the reads were refused",
@@ -143,7 +143,7 @@ impl Figures {
                 "Times that a read was set aside to wait for the disk",
                 count(&totals.fetches),
             ),
-            ("controls", "Other messages received from routers and operators", server.controls),
+            ("controls", "Other messages received from gateways and operators", server.controls),
             ("peer_messages_sent", "Messages for other servers", outbound.sent),
             (
                 "peer_messages_dropped",
@@ -205,7 +205,7 @@ impl Figures {
         ]);
         self.counters.extend([
             ("items_served", "Items that it has served", cell.items_served),
-            ("pings", "Routers' questions without keys that it has answered", cell.pings),
+            ("pings", "Gateways' questions without keys that it has answered", cell.pings),
             (
                 "check_messages",
                 "Messages that it has sent to vouch for reads, or to ask for that",

@@ -53,7 +53,7 @@ fn run_on_cluster(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow
     let script = Arc::new(Script::new(shop::trace(&scenes), Part::WHOLE));
     let gateway = &cluster.manifest.gateways[0];
     let endpoint = Endpoint { address: gateway.address.clone(), password: None };
-    let target = Target::Gateways(vec![endpoint.clone()]);
+    let target = Target::Gateways(vec![endpoint]);
     let mut fleet = Fleet::connect(Arc::clone(&script), target, CLIENTS, VALUE_BYTES)?;
     fleet.load(script.all_items())?;
     screen::say(&shop::description())?;
@@ -65,7 +65,7 @@ fn run_on_cluster(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow
     let seasons = scenes[1..].iter().map(|scene| play(scene, &mut fleet, &mut screen, stop));
     let seasons = seasons.collect::<Result<Vec<_>, _>>()?;
     fleet.read_back(false)?;
-    screen.sum_up(&hashed, &seasons, endpoint.usage()?.moves, fleet.wrong_answers())?;
+    screen.sum_up(&hashed, &seasons, fleet.wrong_answers())?;
     ensure!(fleet.wrong_answers() == 0, "there were wrong answers");
     Ok(())
 }

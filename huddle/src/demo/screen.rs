@@ -30,14 +30,14 @@ impl Screen {
 
     pub fn announce(&self, title: &str) -> io::Result<()> {
         say(&format!("\n{}", self.paint(BOLD, title)))?;
-        say(&format!("      {:46} {:>7} {:>9}", "servers read per query", "moved", "median"))
+        say(&format!("      {:46}   moved  copied    median", "servers read per query"))
     }
 
     pub fn show_second(&mut self, report: &Report) -> io::Result<()> {
         self.seconds += 1;
-        let moved = report.moves_per_query.unwrap_or(0.0) * report.queries as f64;
+        let (moved, copied) = (moved(report), copied(report));
         let bar = self.bar(report.fanout);
-        say(&format!("{:3} s {bar} {moved:7.0} {:6.2} ms", self.seconds, report.p50_ms))
+        say(&format!("{:3} s {bar} {moved:7} {copied:7} {:6.2} ms", self.seconds, report.p50_ms))
     }
 
     /// The reports are one a second.
@@ -45,7 +45,6 @@ impl Screen {
         &self,
         hashed: &[Report],
         seasons: &[Vec<Report>],
-        moves: u64,
         wrong_answers: u64,
     ) -> io::Result<()> {
         let adaptive = || seasons.iter().flatten();
@@ -62,9 +61,10 @@ impl Screen {
         }
         let total = |count: fn(&Report) -> u64| adaptive().chain(hashed).map(count).sum::<u64>();
         let (queries, writes) = (total(|report| report.queries), total(|report| report.writes));
+        let (moved, copied) = (total(moved), total(copied));
         let errors = total(|report| report.errors);
         say(&format!(
-            "\nHuddle moved {moves} items during {queries} queries and {writes} writes."
+            "\nHuddle moved {moved} items and copied {copied}, during {queries} queries and {writes} writes."
         ))?;
         say(&format!("Every value was checked: {wrong_answers} wrong answers, {errors} errors."))
     }
@@ -83,6 +83,14 @@ impl Screen {
     fn paint(&self, code: &str, text: &str) -> String {
         if self.has_colour { format!("\x1b[{code}m{text}\x1b[0m") } else { text.to_owned() }
     }
+}
+
+fn moved(report: &Report) -> u64 {
+    (report.moves_per_query.unwrap_or(0.0) * report.queries as f64).round() as u64
+}
+
+fn copied(report: &Report) -> u64 {
+    (report.copies_per_query.unwrap_or(0.0) * report.queries as f64).round() as u64
 }
 
 fn mean_fanout<'a>(reports: impl Iterator<Item = &'a Report>) -> f64 {

@@ -23,28 +23,24 @@ pub struct Scene {
 pub fn scenes(seconds: u32) -> [Scene; 4] {
     [
         Scene {
-            title: "Hashing. Moves are paused, so this is any sharded store.",
+            title: "Hashing. Gathering is paused, so this is any sharded store.",
             seconds: seconds.div_ceil(6),
             sets_changed: SETS,
         },
         Scene {
-            title: "Moves are on. Nobody tells Huddle what the sets are.",
+            title: "Gathering is on. Nobody tells Huddle what the groups are.",
             seconds,
             sets_changed: 0,
         },
-        Scene {
-            title: "Drift: half of the sets are dealt again.",
-            seconds,
-            sets_changed: SETS / 2,
-        },
-        Scene { title: "A new season: every set changes.", seconds, sets_changed: SETS },
+        Scene { title: "Drift: half of the groups change.", seconds, sets_changed: SETS / 2 },
+        Scene { title: "A new season: every group changes.", seconds, sets_changed: SETS },
     ]
 }
 
 pub fn description() -> String {
     format!(
-        "A shop has {SETS} sets of {SET_ITEMS} products. Each query reads {QUERY_ITEMS} from one \
-         set, and prices keep changing."
+        "A shop has {SETS} groups of {SET_ITEMS} products. Each query reads {QUERY_ITEMS} from one \
+         group, and prices keep changing."
     )
 }
 

@@ -37,6 +37,17 @@ fn unknown_commands_and_options_are_named() {
 }
 
 #[test]
+fn a_malformed_address_is_refused_at_once() {
+    for command in
+        ["gateway --seeds", "init --timeout 1 --seeds", "recover --seeds", "status --gateway"]
+    {
+        for address in ["127.0.0.1", "127.0.0.1:1,2", "redis://127.0.0.1:1"] {
+            fails_saying(huddle(&format!("{command} {address}")), "expected HOST:PORT");
+        }
+    }
+}
+
+#[test]
 fn a_port_in_use_is_named() {
     let scratch = tempfile::tempdir().unwrap();
     let dir = scratch.path().join("cluster").display().to_string();

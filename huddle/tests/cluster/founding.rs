@@ -130,7 +130,7 @@ fn a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back() {
             Ok(_) => panic!("a second cluster is served"),
             Err(error) => (error.code() == Some("UNAVAILABLE")).then_some(error),
         });
-        assert!(error.to_string().contains("another cluster of the same name"), "{error}");
+        assert!(error.to_string().contains(&format!("has the id {second}, not")), "{error}");
     }
     give_gateway_id(&mut cluster, &second);
     cluster.restart(GATEWAY).unwrap();

@@ -36,23 +36,23 @@ pub struct Args {
     // wasn't measured. This one gains the library's rate, without a gateway's hop. Off because most
     // applications use a gateway. Turn it on to measure the library, or the servers' limit. See
     // journal/benchmark.md.
-    /// Give each client its own router, asking the gateway only where the cluster is.
+    /// Let each client read the servers itself, asking the gateway only where the cluster is.
     #[arg(long, conflicts_with_all = ["redis", "bare_socket"])]
     pub direct: bool,
-    /// Leased copies that each of those routers may keep [default: as many as the gateway].
+    /// Cached copies that each of those clients may keep [default: as many as the gateway].
     #[arg(long, value_name = "N", requires = "direct")]
     pub copies: Option<usize>,
-    /// Which servers those routers read from [default: the library's choice].
+    /// Which servers those clients read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
     /// Only so that it can be refused with the reason.
     #[arg(long, hide = true)]
     pub trust_clocks: bool,
-    /// Memory for each of those routers' hints [default: the library's choice].
+    /// Memory for each of those clients' hints [default: the library's choice].
     #[arg(long, value_name = "BYTES", requires = "direct")]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: Option<usize>,
-    /// The certificates for those routers, if the cluster uses TLS.
+    /// The certificates for those clients, if the cluster uses TLS.
     #[arg(long, value_name = "DIR", requires = "direct")]
     pub certs: Option<PathBuf>,
     /// A file with the password for the gateways or the Redis servers.
@@ -63,7 +63,7 @@ pub struct Args {
     pub redis: Vec<String>,
     // Gains the best that Redis could do. Off because it uses hindsight that no application has.
     // Turn it on for an upper bound on that rival. See journal/benchmark.md.
-    /// Put each of the trace's sets whole on one Redis server.
+    /// Put each of the trace's read groups whole on one Redis server.
     #[arg(long, conflicts_with_all = ["gateway", "bare_socket"])]
     pub pre_placed: bool,
     // Gains the machine's own floor: a p99 of 0.45 ms at 80,000 a second. Off because it measures
@@ -81,7 +81,7 @@ pub struct Args {
     /// Send twice the rate for LENGTH seconds, from START seconds after the warm-up begins.
     #[arg(long, value_name = "START+LENGTH", requires = "rate")]
     pub surge: Option<Interval>,
-    /// Let one of the workload's sets take a third of the queries and writes for that time.
+    /// Let one of the workload's read groups take a third of the queries and writes for that time.
     #[arg(long, value_name = "START+LENGTH", requires_all = ["rate", "draw_part"])]
     #[arg(conflicts_with = "settle")]
     pub loud: Option<Interval>,
@@ -154,12 +154,12 @@ pub struct Args {
     /// Keep setting the cluster's move budget to this many moves for each query offered.
     #[arg(long, value_name = "X", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
     pub moves_per_query: Option<f64>,
-    /// Order this many items a second to move, as whole sets, while the clients run.
+    /// Order this many items a second to move, as whole read groups, while the clients run.
     #[arg(long, value_name = "N", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
     pub force_moves: Option<f64>,
-    // Gains the cost of moving single items. Off because whole sets are what is read. Turn it on to
+    // Gains the cost of moving single items. Off because whole read groups are what is read. Turn it on to
     // measure moves at their dearest. See journal/cheap-moves.md.
-    /// Order those moves for items drawn from the whole catalogue, instead of for sets.
+    /// Order those moves for items drawn from the whole catalogue, instead of for read groups.
     #[arg(long, requires = "force_moves")]
     pub scattered: bool,
     /// How many scattered items, of one home, always move together.
@@ -191,7 +191,7 @@ pub enum Load {
 pub enum ReadsFrom {
     /// Each cell's leader.
     Leader,
-    /// Any replica.
+    /// Any of a cell's servers.
     Any,
 }
 

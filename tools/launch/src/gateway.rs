@@ -24,7 +24,7 @@ const WRONG_PORT: &str = "it isn't a gateway's Redis port, or it expects TLS (--
 pub struct Target {
     /// Any gateway of the cluster, or several with commas between them
     #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6379")]
-    #[arg(value_name = "HOST:PORT")]
+    #[arg(value_name = "HOST:PORT", value_parser = parse_addresses)]
     gateway: String,
     /// A file with the password, if the gateway asks for one
     #[arg(long, global = true, env = "HUDDLE_PASSWORD_FILE", value_name = "FILE")]
@@ -32,6 +32,11 @@ pub struct Target {
     /// Use TLS, and trust the authority in this file
     #[arg(long, global = true, env = "HUDDLE_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
+}
+
+fn parse_addresses(text: &str) -> Result<String, &'static str> {
+    text.split(',').try_for_each(|one| huddle_base::parse_address(one.trim()).map(drop))?;
+    Ok(text.to_owned())
 }
 
 impl Target {

@@ -30,7 +30,7 @@ pub struct Options {
     #[arg(long, value_name = "G", default_value_t = 1)]
     #[arg(value_parser = value_parser!(u16).range(1..=1_000))]
     pub gateways: u16,
-    /// Leased copies that one gateway may keep; 0 is off
+    /// Cached copies that one gateway may keep; 0 is off
     #[arg(long, value_name = "N")]
     pub copies: Option<u64>,
     /// Threads that answer reads in each server [default: its share of the cores, up to 8]

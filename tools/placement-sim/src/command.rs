@@ -116,14 +116,14 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
         "Second half of the queries
   fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
   moves           {moves_per_query:.4} items a query
-  copies          {copies:.4} a query, at {copy_price} of a permit each; {copy_mib:.1} MiB at the end
+  copies          {copies:.4} a query, at {copy_price} of a move each; {copy_mib:.1} MiB at the end
   revocations     {revocations:.4} a query; {delayed:.1}% of writes wait for one
-  saved           {saved:.2} visits a query, less {price} for each permit and {COPY_WRITE_VISITS} for each revocation
+  saved           {saved:.2} visits a query, less {price} for each move's worth and {COPY_WRITE_VISITS} for each revocation
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run
   fan-out         {fanout_whole:.2} servers a query
   moves           {moves} items, at most {most_moves} of one item
-  permits         at most {peak_moves_per_minute} in a minute
+  budget used     at most {peak_moves_per_minute} in a minute
   fullest server  {peak_percent:.1}% of capacity{unseen}"
     )
 }

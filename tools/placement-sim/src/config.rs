@@ -31,11 +31,11 @@ pub struct Config {
     /// for each server in a cell, and at least 60000.
     #[arg(long, default_value_t = Settings::default().move_budget, value_name = "auto|N")]
     pub move_budget: MoveBudget,
-    /// Capacity above the mean holding, or the fullest cell under hashing if that is more. Unless this
-    /// is given, a MONITOR capture gets the default capacity of a real cluster.
+    /// A cell's spare room, as a share of what the mean cell holds. Every cell still has room for
+    /// what hashing gives it. Unless this is given, a MONITOR capture gets the default capacity of a real cluster.
     #[arg(long, default_value_t = 0.25)]
     pub slack: f64,
-    /// Items a second that placement may steer onto one server; or a multiple of the mean, such as
+    /// Items a second that gathering may put on one server; or a multiple of the mean, such as
     /// 1.5x; or off. Without --visit-micros there is no CPU to measure, so auto is 3x.
     #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
     pub read_limit: ReadLimit,
@@ -43,21 +43,21 @@ pub struct Config {
     /// and then measures its own. Unless this is given, a MONITOR capture gets a usual result, 5.
     #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
     pub move_price: f32,
-    /// The share of a permit that one copy on a server takes.
+    /// What one copy on a server takes from the move budget, as a share of a move.
     #[arg(long, default_value_t = huddle_wire::bundles::COPY_PRICE, value_name = "SHARE")]
     pub copy_price: f32,
     // Gains nothing, so it is off. Turn it on to see what moves alone do. See journal/bundle-policy.md.
     /// Make no copies on servers.
     #[arg(long)]
     pub no_bundles: bool,
-    /// Copies that one router may keep for itself; 0 is off. A trace stands for a far larger
+    /// Cached copies that one gateway may keep for itself; 0 is off. A trace stands for a far larger
     /// catalogue, so the default is one for 200000 items, as a gateway's is among 2 billion.
-    /// A MONITOR capture gets a gateway's default. More than 64 routers keep none.
+    /// A MONITOR capture gets a gateway's default. More than 64 gateways keep none.
     #[arg(long)]
     pub copies: Option<usize>,
     #[arg(long, hide = true)]
     pub(crate) mirrors: Option<String>,
-    /// Memory for co-access evidence in one cell.
+    /// Memory in which one cell counts what is read together.
     #[arg(long, default_value_t = Settings::default().evidence_bytes)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub evidence_bytes: u64,
@@ -67,7 +67,7 @@ pub struct Config {
     /// Leave every Nth line out of the replay, and report what those queries would touch at its end.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub unseen_every: Option<u32>,
-    /// Routers, each with its own hints and copies. Each operation goes to one at random.
+    /// Gateways, each with its own hints and copies. Each operation goes to one at random.
     /// Unless this is given, a MONITOR capture gets one for each host of its clients.
     #[arg(long, default_value_t = 8)]
     pub routers: usize,
@@ -90,7 +90,7 @@ pub struct Config {
     /// Also say why queries touch more than one server.
     #[arg(long)]
     pub causes: bool,
-    /// Seeds the shuffles and the choice of routers.
+    /// Seeds the shuffles and the choice of gateways.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// When each query comes, if not evenly. `rate` is then the mean.

@@ -29,7 +29,7 @@ pub fn verdict(config: &Config, input: &Input, outcome: &Outcome) -> anyhow::Res
     let mut lines = vec![format!("Verdict: {}{but}", answer(outcome, !doubts.is_empty()))];
     lines.extend_from_slice(doubts);
     lines.push(format!(
-        "Once it has learned, {touches}, where hashing touches {fanout_hashed:.1}. With the cost \
+        "In the second half, {touches}, where hashing touches {fanout_hashed:.1}. With the cost \
          of moves and copies counted, that saves {}% of the visits to servers.",
         (100.0 * visits_saved / fanout_hashed).round() as i64
     ));

@@ -18,58 +18,58 @@ const QUERIES_PER_HOUR: f64 = 1_080_000.0;
 /// services, and those between are meant to hurt. `--help` shows only the reference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Mix {
-    /// Separate sets that last for ever.
+    /// Separate read groups that last for ever.
     Steady,
-    /// Sets that last about an hour, and are partly built from the remains of earlier ones.
+    /// Read groups that last about an hour, and are partly built from the remains of earlier ones.
     Drift,
-    /// Lasting sets, read together with a few items that everyone wants.
+    /// Lasting read groups, read together with a few items that everyone wants.
     Popular,
     /// Drift and best-sellers, with stray items and writes.
     Tallow,
     /// Queries with nothing in common, so that no move can pay.
     Random,
-    /// Sets that are read 3 to 10,000 times, with members that change, among one-off queries.
+    /// Read groups that are read 3 to 10,000 times, with members that change, among one-off queries.
     Bazaar,
-    /// Every set starts with a third of its items on the same cell, so all want to gather there.
+    /// Every read group starts with a third of its items on the same cell, so all want to gather there.
     #[value(hide = true)]
     Storm,
-    /// Sets that die after six reads, just as they seem worth buying.
+    /// Read groups that die after six reads, just as they seem worth buying.
     #[value(hide = true)]
     Fleeting,
-    /// Lasting sets, which teach early buying; from half time, sets that die after three reads.
+    /// Lasting read groups, which teach early buying; from half time, read groups that die after three reads.
     #[value(hide = true)]
     Bait,
-    /// One set takes 30% of the queries.
+    /// One read group takes 30% of the queries.
     #[value(hide = true)]
     Hot,
-    /// Each minute a new set takes 20% of the queries, and is then forgotten.
+    /// Each minute a new read group takes 20% of the queries, and is then forgotten.
     #[value(hide = true)]
     Flash,
-    /// Two groups of sets take turns, for twenty minutes each.
+    /// Two halves of the read groups take turns, for twenty minutes each.
     #[value(hide = true)]
     Diurnal,
-    /// Sets of 6,000 items, more than a cell has room for.
+    /// Read groups of 6,000 items, more than a cell has room for.
     #[value(hide = true)]
     Giant,
-    /// Sets of 1,000 items, of which a query reads about a tenth.
+    /// Read groups of 1,000 items, of which a query reads about a tenth.
     #[value(hide = true)]
     Sparse,
-    /// A query reads a stretch of one long ring, so there are no sets to find.
+    /// A query reads a stretch of one long ring, so there are no read groups to find.
     #[value(hide = true)]
     Chain,
-    /// A query reads three small sets that have nothing else to do with each other.
+    /// A query reads three small read groups that have nothing else to do with each other.
     #[value(hide = true)]
     Overlap,
     /// The same items are grouped in two unrelated ways, which take turns every five minutes.
     #[value(hide = true)]
     FlipFlop,
-    /// Sets of two to four items.
+    /// Read groups of two to four items.
     #[value(hide = true)]
     Tiny,
     /// One query in twenty reads over a thousand items; the others read a few of the same.
     #[value(hide = true)]
     Huge,
-    /// Lasting sets, read with best-sellers that are written after every other query.
+    /// Lasting read groups, read with best-sellers that are written after every other query.
     #[value(hide = true)]
     Contended,
     /// A quarter of each query is stray items.
@@ -78,7 +78,7 @@ pub enum Mix {
     /// Items drawn independently, some far more often than others.
     #[value(hide = true)]
     Skewed,
-    /// Every item is in a set, and most sets are seldom read.
+    /// Every item is in a read group, and most read groups are seldom read.
     #[value(hide = true)]
     LongTail,
     /// A query merges 8 to 20 users' pages of 15 items, as a shared connection does.
@@ -113,13 +113,13 @@ pub struct Workload {
     /// The kind of traffic. journal/runs/placement.md names more, which model services or are meant to hurt.
     #[arg(value_name = "NAME")]
     pub mix: Mix,
-    /// Multiplies the numbers of items, sets and queries (0.001 to 100).
+    /// Multiplies the numbers of items, read groups and queries (0.001 to 100).
     #[arg(long, default_value_t = 1.0, value_parser = parse_scale)]
     pub scale: f64,
     /// Chooses among traces with the same statistics.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How long the shop is open. A set that drifts lives for about one of these hours
+    /// How long the shop is open. A read group that drifts lives for about one of these hours
     /// [default: 2, or 1 for bazaar].
     #[arg(long, value_parser = parse_hours)]
     pub hours: Option<usize>,

@@ -44,7 +44,7 @@ fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {
     (is_used && scarcity_price > SHORT_TIMES_PRICE * price).then(|| HeldBack {
         limit: "budget".into(),
         reason: format!(
-            "a move costs {price:.0} visits, but must save {scarcity_price:.0} to get a permit"
+            "a move costs {price:.0} visits, but must save {scarcity_price:.0} to fit in it"
         ),
         command: format!("huddle admin move-budget {larger}"),
     })

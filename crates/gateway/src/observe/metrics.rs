@@ -41,7 +41,7 @@ const ROUTER_COUNTERS: [RouterMetric; 23] = [
 ];
 
 const ROUTER_GAUGES: [RouterMetric; 8] = [
-    ("copies", "Leased copies held", |all| all.copies),
+    ("copies", "Cached copies held", |all| all.copies),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("signs", "Signs held", |all| all.signs),
@@ -177,7 +177,11 @@ fn register_accounts(registry: &mut Registry, accounts: Accounts) {
     }
     let mut gauges = vec![
         ("move_price_visits", "The price at which moves are bought", move_price.into()),
-        ("scarcity_price_visits", "What a move must save to get a permit", scarcity_price.into()),
+        (
+            "scarcity_price_visits",
+            "What a move must save to fit in the move budget",
+            scarcity_price.into(),
+        ),
         (
             "observed_share",
             "The share of queries that placement learns from",

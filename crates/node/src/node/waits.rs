@@ -83,7 +83,7 @@ impl Node {
                     .because(format!("cell {id} went on from an old disk, and was never mended"))
             } else if cell.may_hold_given_keys() {
                 Need::Time.because(format!(
-                    "cell {id} was salvaged, and serves once all cells have mended"
+                    "cell {id} was salvaged, and serves once all cells have gone through their keys"
                 ))
             } else {
                 return None;

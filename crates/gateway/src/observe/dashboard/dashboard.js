@@ -148,7 +148,7 @@ function showUnevenLoad({ cells, placement, read_limit_setting: limit }) {
   const reads = busiest?.reads_per_second ?? 0;
   const mean = sum(others.map((cell) => cell.reads_per_second)) / others.length;
   byId("uneven").hidden = !(reads >= UNEVEN_READS_MIN && reads >= UNEVEN_RATIO * mean);
-  const remedy = limit === "auto" ? "it will shed some sets" : "a lower read limit spreads its sets";
+  const remedy = limit === "auto" ? "it will shed read groups" : "a lower read limit spreads its load";
   const advice = placement === "hash" ? "" : ` If its servers are short of CPU, ${remedy}.`;
   byId("uneven").textContent = `Uneven load: cell ${busiest?.id} serves ${short(Math.round(reads))} items a second, ` +
     `and the others ${short(Math.round(mean))} on average.${advice}`;
