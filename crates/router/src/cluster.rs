@@ -141,9 +141,17 @@ impl Cluster {
         self.starvation().iter_mut().for_each(|it| it.note_answer(now, asked_at, server));
     }
 
+    pub fn note_refusal(&self, server: ServerId) {
+        self.starvation().iter_mut().for_each(|it| it.note_refusal(server));
+    }
+
     /// As [`Starvation::patience`].
     pub fn patience(&self, now: Time) -> Duration {
-        self.starvation().map_or(Duration::ZERO, |it| it.patience(now))
+        if self.is_in_crowd() {
+            self.common.starvation.read().patience(now)
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// How busy the cluster is, by what its servers' replies have said.

@@ -4,13 +4,14 @@
 //! ever electing leaders again. So a process takes *samples* of how long answers and handshakes take. A dead
 //! cell gives none, or prompt refusals, so a slow median shows a queue that all share.
 //!
-//! - After one slow sample, lateness is no longer held against a server: see [`Starvation::patience`].
-//! - If the next shows a *jam*, the cluster is *starved*. Requests of every kind then count toward a rate, beyond which
+//! - The longer that queue, the less is lateness held against a server: see [`Starvation::patience`].
+//! - After two slow samples in a row, with a *jam* at some servers, the cluster is *starved*. Requests of every kind then count toward a rate, beyond which
 //!   queries are refused. As in TCP, a slow sample cuts that by a part, and each other answer adds to it.
 //! - What only looks like a queue may be distance. So the longer ago the last jam, the more delay is put up with.
 //!
 //! Meanwhile the router also reconnects and searches more slowly, takes no copies, and blames no leader.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_base::{Time, TokenBucket, decay};
@@ -22,22 +23,26 @@ pub(crate) const MANY_ROUTERS: u32 = 32;
 pub(crate) const MANY_CELLS: usize = 12;
 /// A sample has so many answers. Derived: one of the widest queries gives them.
 const SAMPLE_ANSWERS: usize = MANY_CELLS;
-/// It is slow if its median is this far above the lowest latency ever. Measured (`journal/overload.md`).
+/// It is slow if most of them are this far above the lowest latency ever. Where servers are known to be full, a quarter will do,
+/// since a query waits for its slowest server. Measured (`journal/overload.md`).
+const SLOW_ANSWERS: usize = SAMPLE_ANSWERS / 2 + 1;
+const STARVED_SLOW_ANSWERS: usize = SAMPLE_ANSWERS / 4;
 const QUEUEING_MAX: Duration = Duration::from_millis(50);
-/// It shows a jam if that is this far. Derived: servers that are twice as late lose their leases.
+/// It shows a jam if so many servers were this late meanwhile. Derived: twice as late, they would lose their leases.
+const JAMMED_SERVERS: usize = 2;
 const QUEUEING_JAM: Duration = Duration::from_millis(250);
 /// One part in this many of the time since the last jam is put up with. Guessed.
 const TOLERANCE_DIVISOR: u32 = 200;
-/// Each answer of any other sample adds so many requests a second to the rate, or more if the median is below this.
+/// Each answer of any other sample adds so many requests a second to the rate, or more if the queueing is below this.
 /// Derived: a rate that is used doubles in three seconds, or in a third of one.
 const GAIN: f32 = 0.25;
 const GAIN_WITHOUT_QUEUE: f32 = 2.0;
 const QUEUEING_NONE: Duration = Duration::from_millis(10);
-/// Patience is this many times the median, and no longer than this. Guessed.
-const PATIENCE_MULTIPLE: u32 = 4;
-const PATIENCE_MAX: Duration = Duration::from_secs(2);
-/// The least in a starved cluster, where the busiest servers are far slower than the median. Guessed.
+/// Patience is this many times the queueing. Guessed: the busiest servers are far slower than the median.
+const PATIENCE_MULTIPLE: u32 = 8;
+/// Its bounds in a starved cluster. Guessed.
 const STARVED_PATIENCE_MIN: Duration = Duration::from_millis(500);
+const STARVED_PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// The fewest requests a second. Guessed: about what a router's pings come to.
 const RATE_MIN: f32 = 8.0;
 /// The longest that one query puts off the next, on average. Guessed: the end of a surge is soon noticed.
@@ -51,10 +56,12 @@ const SPELL: Duration = Duration::from_secs(10);
 pub(crate) struct Starvation {
     /// The sample so far. A slow server counts once, however much is asked of it.
     sample: Vec<(Duration, ServerId)>,
+    jammed: BTreeSet<ServerId>,
+    has_refusal: bool,
     /// What was asked before the last slow sample ended says nothing new.
-    slow_at: Option<Time>,
+    slow_at: Time,
     lowest_latency: Option<Duration>,
-    /// By how much the last sample's median was above that.
+    /// By how much the last sample was above that.
     queueing: Duration,
     jammed_at: Time,
     spell_ends_at: Time,
@@ -74,12 +81,10 @@ impl Starvation {
 
     /// No request is late before this. A hedge would only join another queue, and lengthen it.
     pub fn patience(&self, now: Time) -> Duration {
-        let least = if self.is_starved(now) { STARVED_PATIENCE_MIN } else { Duration::ZERO };
-        match self.slow_at {
-            Some(at) if now - at < SPELL => {
-                (self.queueing * PATIENCE_MULTIPLE).clamp(least, PATIENCE_MAX)
-            }
-            _ => Duration::ZERO,
+        let patience = self.queueing.saturating_sub(QUEUEING_NONE) * PATIENCE_MULTIPLE;
+        match self.is_starved(now) {
+            true => patience.clamp(STARVED_PATIENCE_MIN, STARVED_PATIENCE_MAX),
+            false => patience.min(QUEUEING_JAM),
         }
     }
 
@@ -102,27 +107,39 @@ impl Starvation {
         self.bucket.debt(now) <= BURST
     }
 
+    /// `server` has refused a read for overload, which neither distance nor a slow link explains.
+    pub fn note_refusal(&mut self, server: ServerId) {
+        self.has_refusal = true;
+        self.jammed.insert(server);
+    }
+
     /// `server` has answered or refused a request, or accepted a connection.
     pub fn note_answer(&mut self, now: Time, asked_at: Time, server: ServerId) {
         let latency = now - asked_at;
         let lowest =
             *self.lowest_latency.insert(latency.min(self.lowest_latency.unwrap_or(latency)));
+        if latency > lowest + QUEUEING_JAM {
+            self.jammed.insert(server);
+        }
         let is_slow = |latency| latency > lowest + QUEUEING_MAX;
         let is_counted = || self.sample.iter().any(|it| it.1 == server && is_slow(it.0));
-        if Some(asked_at) < self.slow_at || is_slow(latency) && is_counted() {
+        if asked_at < self.slow_at || is_slow(latency) && is_counted() {
             return;
         }
         self.sample.push((latency, server));
         if self.sample.len() < SAMPLE_ANSWERS {
             return;
         }
-        let median = self.sample.select_nth_unstable(SAMPLE_ANSWERS / 2 - 1).1.0;
+        let is_full = std::mem::take(&mut self.has_refusal) || self.is_starved(now);
+        let slow = if is_full { STARVED_SLOW_ANSWERS } else { SLOW_ANSWERS };
+        let latency = self.sample.select_nth_unstable(SAMPLE_ANSWERS - slow).1.0;
         self.sample.clear();
-        let was_slow = std::mem::replace(&mut self.queueing, median - lowest) > QUEUEING_MAX;
-        if self.queueing > QUEUEING_MAX {
-            self.slow_at = Some(now);
+        let was_slow = std::mem::replace(&mut self.queueing, latency - lowest) > QUEUEING_MAX;
+        let is_slow = self.queueing > QUEUEING_MAX;
+        if is_slow {
+            self.slow_at = now;
         }
-        if was_slow && self.queueing > QUEUEING_JAM {
+        if std::mem::take(&mut self.jammed).len() >= JAMMED_SERVERS && is_slow && was_slow {
             self.jammed_at = now;
             self.slow_down(now);
         } else if self.is_starved(now) {

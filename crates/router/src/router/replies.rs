@@ -3,6 +3,8 @@
 //! Each first corrects what the router believes of the server and of its cell's leader, and then
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
+use std::time::Duration;
+
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
@@ -114,6 +116,10 @@ impl Router {
             }
             if sent.is_read() {
                 cluster.server(server).note_refused_read();
+            }
+            if sent.is_read() && refusal == Refusal::Overloaded {
+                cluster.note_refusal(server);
+                self.shared.holders.note_overloaded(now, server);
             }
             if refusal == Refusal::Overloaded {
                 self.admission.note_overloaded_server(now);
@@ -249,6 +255,11 @@ impl Router {
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);
             operation.handle_failure(now, id, &sent, failure, &mut self.shared);
+            if let (Operation::Query(query), Failure::Refused) = (operation, failure)
+                && self.shared.holders.must_wait(Duration::ZERO)
+            {
+                query.return_to_holder(&sent, &self.shared);
+            }
         }
     }
 }

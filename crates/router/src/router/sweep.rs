@@ -34,10 +34,20 @@ impl Router {
         self.note_late_requests(now);
         let newly_late = self.unhedged.len() - already_withheld;
         let price = if self.admission.is_crowded(now) { CROWDED_HEDGE_PRICE } else { 1 };
+        let mut awaited = Vec::new();
         while let Some(&id) = self.unhedged.front() {
             if let Some(sent) = self.shared.in_flight.get(id)
                 && let Some(operation) = self.operations.get_mut(&sent.ticket)
             {
+                let (holders, cluster) = (&self.shared.holders, &mut self.shared.cluster);
+                let silence = now - sent.sent_at.max(cluster.server(sent.server).heard_at());
+                if matches!(sent.purpose, Purpose::Read { borrows: true, .. })
+                    && holders.must_wait(silence)
+                    && cluster.silent_in_one_domain.is_empty()
+                {
+                    awaited.extend(self.unhedged.pop_front());
+                    continue;
+                }
                 if !self.shared.hedge_budget.try_spend(now, price) {
                     probe::hit("router: a hedge waits for the budget");
                     break;
@@ -47,6 +57,7 @@ impl Router {
             self.unhedged.pop_front();
         }
         self.shared.counters.hedges_withheld += newly_late.min(self.unhedged.len()) as u64;
+        self.unhedged.extend(awaited);
     }
 
     fn note_late_requests(&mut self, now: Time) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_router::{Found, Options, Reads, Want};
+use huddle_wire::control::Notice;
 use huddle_wire::data::RequestBody;
 use huddle_wire::signs::SignKind;
 use huddle_wire::snapshot::Age;
@@ -246,6 +247,23 @@ fn while_a_queue_holds_queries_back_a_busy_holders_reads_are_not_scattered() {
     let asks_for_set = |body: &RequestBody| matches!(body, RequestBody::Read(read) if read.keys.iter().any(|key| key == set[0]));
     assert!(cluster.requests.iter().all(|it| it.0 == HOLDER || !asks_for_set(&it.1.body)));
     assert!(cluster.router.counters().bundle_hits > before + 1000);
+}
+
+#[test]
+fn a_crowd_goes_round_a_slow_holder_only_within_a_budget_but_always_round_a_silent_one() {
+    let (mut cluster, set) = bundled();
+    cluster.notify(CellId(0), Notice::Subscribers(400));
+    let others = keys("b", 3);
+    cluster.put(&others, None);
+    cluster.delays.insert(HOLDER, millis(150));
+    let mut visits = || fanout(&mut cluster, &set) + fanout(&mut cluster, &others);
+    let visits: u32 = (0..400).map(|_| visits()).sum();
+    assert!(visits < 400 * 4 * 2, "{visits} visits");
+
+    cluster.paused.insert(HOLDER);
+    let began = cluster.now;
+    assert!((0..50).all(|_| fanout(&mut cluster, &set) > 1));
+    assert!(cluster.now - began < millis(600), "{:?}", cluster.now - began);
 }
 
 #[test]

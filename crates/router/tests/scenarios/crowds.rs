@@ -8,6 +8,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::{CellId, ServerId};
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+use crate::overload::stream;
 
 const CELLS: u16 = 60;
 
@@ -77,6 +78,16 @@ fn after_a_jam_it_keeps_the_queue_short_and_is_back_within_five_seconds() {
     assert_eq!(cluster.router.counters().hedges, hedges, "no server is later than the others");
     flood(&mut cluster, 0, 5);
     assert_eq!(flood(&mut cluster, 0, 2), 0);
+}
+
+#[test]
+fn a_jam_is_noticed_though_most_servers_are_far_less_late() {
+    let mut cluster = crowd_on(16);
+    flood(&mut cluster, 0, 1);
+    let delay = |server: ServerId| millis(if server.0 < 12 { 400 } else { 80 });
+    cluster.delays.extend(all_servers().map(|it| (it, delay(it))));
+    stream(&mut cluster, &keys("key", 100), 1, 1500);
+    assert!(cluster.refused.len() > 1000, "{} were refused", cluster.refused.len());
 }
 
 #[test]

@@ -23,8 +23,8 @@ use crate::shared::Shared;
 impl Query {
     pub(super) fn ask_holder(&mut self, now: Time, (seat, positions): Visit, shared: &mut Shared) {
         let (server, is_trial) = match shared.holders.fitness(now, seat, &mut shared.cluster) {
-            None => return self.leave_holder(&positions),
-            Some((_, Fitness::Opening)) => return self.plan.unsent.push((seat, positions)),
+            None => return self.pass_over_holder(&positions),
+            Some((_, Fitness::Soon)) => return self.plan.unsent.push((seat, positions)),
             Some((server, fitness)) => (server, fitness == Fitness::OnTrial),
         };
         let cell = seat.cell();
@@ -64,7 +64,7 @@ impl Query {
         let unawaited = if is_trial { positions.clone() } else { Vec::new() };
         let part = SubRequest { cell, server, positions };
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);
-        self.leave_holder(&unawaited);
+        self.pass_over_holder(&unawaited);
     }
 
     /// Takes a holder's copies out of its `answers`. Those that are left are its cell's.
@@ -139,8 +139,13 @@ impl Query {
         }
     }
 
+    pub(super) fn pass_over_holder(&mut self, positions: &[u32]) {
+        self.plan.is_detour |= !positions.is_empty();
+        self.leave_holder(positions);
+    }
+
     /// Lets those of the keys go on that still wait for a holder.
-    pub(super) fn leave_holder(&mut self, positions: &[u32]) {
+    fn leave_holder(&mut self, positions: &[u32]) {
         for &position in positions {
             let key_search = &mut self.search.per_key[position as usize];
             if key_search.stage == Stage::AtHolder {

@@ -33,6 +33,8 @@ pub(super) struct Plan {
     route: Option<Route>,
     is_complete: bool,
     pub lacks_hints: bool,
+    /// Whether a holder has been passed over.
+    pub is_detour: bool,
     /// Those of bundles. Their items are positions in the query, in order.
     pub signs: Vec<SignAt>,
     /// Those of gathered sets, each after its position.
@@ -137,7 +139,8 @@ impl Query {
 
     /// Says whether it chose any.
     fn choose_holders(&mut self, now: Time, step: Step, shared: &mut Shared) -> bool {
-        let Plan { route: Some(route), signs, summary, unsent, .. } = &mut self.plan else {
+        let Plan { route: Some(route), signs, summary, unsent, is_detour, .. } = &mut self.plan
+        else {
             return false;
         };
         if step == Step::Cover && signs.is_empty() {
@@ -171,6 +174,7 @@ impl Query {
         let mut chosen = choose(&signs, cluster);
         if chosen.0.iter().any(|&(seat, _)| holders.fitness(now, seat, cluster).is_none()) {
             probe::hit("router: a holder was passed over");
+            *is_detour = true;
             signs.retain(|sign| holders.may_be_fit(now, sign.seat, cluster));
             chosen = choose(&signs, cluster);
         }

@@ -218,7 +218,7 @@ impl Query {
             self.search.uncount(sent.server);
         }
         if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
-            self.leave_holder(&sent.positions);
+            self.pass_over_holder(&sent.positions);
         }
         let had_summary = matches!(sent.purpose, Purpose::Read { carries_summary: true, .. });
         if had_summary && matches!(failure, Failure::Unsent | Failure::Refused) {

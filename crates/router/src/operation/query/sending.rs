@@ -102,6 +102,9 @@ impl Query {
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }
+        if self.plan.is_detour && shared.cluster.is_in_crowd() {
+            shared.holders.note_detour();
+        }
         shared.counters.hedges += u64::from(slow.is_some());
         self.slow.retain(|slow| slow.0 != cell);
 
