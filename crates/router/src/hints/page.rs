@@ -61,8 +61,14 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Page<VALUE_BITS, BOUNDS> {
         (start, start + offset as usize, end)
     }
 
-    /// Whether the key's bucket has any entry.
+    /// The bit that stands for the key's bucket, in a set of a page's buckets.
     #[inline]
+    pub fn bucket_bit(hash: KeyHash) -> u64 {
+        const { assert!(BOUNDS <= u64::BITS as usize + 1) };
+        1 << Self::locate(hash).0
+    }
+
+    /// Whether the key's bucket has any entry.
     pub fn may_have(&self, hash: KeyHash) -> bool {
         let (bucket, _) = Self::locate(hash);
         self.bounds[bucket] != self.bounds[bucket + 1]

@@ -5,18 +5,25 @@
 use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 
+use huddle_base::prefetch;
 use huddle_wire::KeyHash;
+use smallvec::SmallVec;
 
 use super::page::Page;
 
 /// Measured (`journal/hints.md`): 4,096 makes insertions cost more than twice as much, and 1,024
 /// wastes memory in small tables.
 const PAGE_ENTRIES_MAX: usize = 2048;
+/// Looking up so many keys takes no allocation. Guessed: a usual query.
+const INLINE_KEYS: usize = 128;
 
 #[derive(Debug)]
 pub(super) struct Pages<const VALUE_BITS: u32, const BOUNDS: usize> {
     /// There are none until the first entry.
     pages: Vec<Page<VALUE_BITS, BOUNDS>>,
+    /// For each page, the buckets that may have an entry. Until the table is large most have none, and this stays in
+    /// the processor's cache where the pages don't.
+    occupied: Vec<u64>,
     page_count: usize,
     page_entries_max: usize,
     entries: usize,
@@ -25,14 +32,15 @@ pub(super) struct Pages<const VALUE_BITS: u32, const BOUNDS: usize> {
 }
 
 impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
-    const EMPTY_PAGE_BYTES: usize = size_of::<Page<VALUE_BITS, BOUNDS>>();
+    const EMPTY_PAGE_BYTES: usize = size_of::<Page<VALUE_BITS, BOUNDS>>() + size_of::<u64>();
 
     pub fn new(bytes_max: usize) -> Self {
         let page_count = bytes_max.div_ceil(PAGE_ENTRIES_MAX * size_of::<u32>()).max(1);
         let page_bytes = (bytes_max / page_count).saturating_sub(Self::EMPTY_PAGE_BYTES);
         let page_entries_max = page_bytes / size_of::<u32>();
-        let (pages, overflowed) = (Vec::new(), page_entries_max == 0);
-        Self { pages, page_count, page_entries_max, entries: 0, entry_bytes: 0, overflowed }
+        let (pages, occupied, entries, entry_bytes) = Default::default();
+        let overflowed = page_entries_max == 0;
+        Self { pages, occupied, page_count, page_entries_max, entries, entry_bytes, overflowed }
     }
 
     pub fn len(&self) -> usize {
@@ -40,7 +48,7 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
     }
 
     pub fn clear(&mut self) {
-        (self.pages, self.entries, self.entry_bytes) = Default::default();
+        (self.pages, self.occupied, self.entries, self.entry_bytes) = Default::default();
     }
 
     pub fn bytes(&self) -> usize {
@@ -62,8 +70,9 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         // levels is loaded in a loop that does nothing else.
         let pages = hashes.map(|hash| (&self.pages[self.page_of(hash)], hash));
         black_box(pages.clone().fold(0, |sum, (page, _)| sum ^ page.len()));
-        let entries: Vec<_> = pages.map(|(page, hash)| page.first_entry(hash)).collect();
-        black_box(entries.into_iter().fold(0, |sum, entry| sum ^ entry.load(Relaxed)));
+        let entries: SmallVec<[_; INLINE_KEYS]> =
+            pages.map(|(page, hash)| page.first_entry(hash)).collect();
+        black_box(entries.iter().fold(0, |sum, entry| sum ^ entry.load(Relaxed)));
     }
 
     /// The value of a key that has at most one.
@@ -82,16 +91,13 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         if self.entries == 0 {
             return;
         }
-        // Until the table is large, most buckets are empty. With no branch here, these loads overlap too.
-        let (mut keys, mut count) = (Vec::from_iter((0..).zip(hashes)), 0);
-        for at in 0..keys.len() {
-            let (number, hash) = keys[at];
-            keys[count] = (number, hash);
-            count += usize::from(self.pages[self.page_of(hash)].may_have(hash));
-        }
-        keys.truncate(count);
+        let occupied = |hash| &self.occupied[self.page_of(hash)];
+        hashes.clone().map(occupied).for_each(prefetch);
+        let may_have = |hash| occupied(hash) & Page::<VALUE_BITS, BOUNDS>::bucket_bit(hash) != 0;
+        let mut keys = SmallVec::<[_; INLINE_KEYS]>::new();
+        keys.extend((0..).zip(hashes).filter(|key| may_have(key.1)));
         self.prefetch(keys.iter().map(|key| key.1));
-        for (number, hash) in keys {
+        for &(number, hash) in &keys {
             let page = &self.pages[self.page_of(hash)];
             page.search(hash).for_each(|position| found(number, page.use_entry(position)));
         }
@@ -136,6 +142,7 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
             return self.overflowed = true;
         }
         self.pages.resize_with(self.page_count, Page::default);
+        self.occupied.resize(self.page_count, 0);
         if self.pages[self.page_of(hash)].len() == entries_max {
             self.overflowed = true;
             self.change(hash, Page::evict);
@@ -149,6 +156,9 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         self.entries -= page.len();
         self.entry_bytes -= page.heap_bytes();
         change(page);
+        let (occupied, bit) =
+            (&mut self.occupied[number], Page::<VALUE_BITS, BOUNDS>::bucket_bit(hash));
+        *occupied = if page.may_have(hash) { *occupied | bit } else { *occupied & !bit };
         self.entries += page.len();
         self.entry_bytes += page.heap_bytes();
     }

@@ -85,6 +85,20 @@ impl Hints {
         self.pages.get(hash).map(|cell| CellId(cell as u16))
     }
 
+    /// The same for many keys, whose cache misses then overlap.
+    pub fn get_all(
+        &self,
+        hashes: impl ExactSizeIterator<Item = KeyHash> + Clone,
+    ) -> Vec<Option<CellId>> {
+        let mut cells = vec![None; hashes.len()];
+        self.pages
+            .find_all(hashes.clone(), |at, cell| cells[at as usize] = Some(CellId(cell as u16)));
+        for (cell, hash) in cells.iter_mut().zip(hashes) {
+            *cell = self.exceptions.get(&hash).copied().unwrap_or(*cell);
+        }
+        cells
+    }
+
     /// The item is in `cell`, which isn't its home. Another hint may be dropped to make room.
     pub fn insert(&mut self, hash: KeyHash, cell: CellId) {
         match self.exceptions.get_mut(&hash) {

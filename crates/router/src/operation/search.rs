@@ -108,12 +108,9 @@ impl Search {
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {
-        let hints = shared.common.hints.read();
-        hints.prefetch(self.per_key.iter().map(|key_search| key_search.hash));
-        for key_search in
-            self.per_key.iter_mut().filter(|key_search| key_search.stage == Stage::NOW)
-        {
-            if let Some(cell) = hints.get(key_search.hash) {
+        let hints = shared.common.hints.read().get_all(self.per_key.iter().map(|it| it.hash));
+        for (key_search, hint) in self.per_key.iter_mut().zip(hints) {
+            if let Some(cell) = hint.filter(|_| key_search.stage == Stage::NOW) {
                 key_search.direct_to(cell, Reason::Hint);
             }
         }

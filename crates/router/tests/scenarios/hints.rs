@@ -60,3 +60,18 @@ fn a_table_with_no_room_holds_nothing() {
     hints.overrule(hash(2), Some(CellId(1)));
     assert!(hints.get(hash(1)).is_none() && hints.get(hash(2)).is_none() && hints.has_overflowed());
 }
+
+#[test]
+fn many_keys_are_found_as_each_is_alone_after_evictions_removals_and_exceptions() {
+    for (bytes_max, count) in [(100, 40), (100_000, 30_000), (1 << 20, 2000)] {
+        let mut hints = Hints::new(bytes_max);
+        (0..count).for_each(|number| hints.insert(hash(number), cell(number)));
+        (0..count).step_by(3).for_each(|number| hints.remove(hash(number)));
+        hints.overrule(hash(count - 2), None);
+        hints.overrule(hash(count), Some(CellId(7)));
+        let hashes = (0..2 * count).map(hash);
+        let alone = Vec::from_iter(hashes.clone().map(|hash| hints.get(hash)));
+        assert!(alone.iter().any(Option::is_some));
+        assert_eq!(hints.get_all(hashes), alone);
+    }
+}

@@ -16,7 +16,7 @@ use rand::Rng;
 
 use super::Query;
 use crate::cluster::Cluster;
-use crate::operation::key_search::{Reason, Stage};
+use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::sampling::{Clues, Sampling};
 use crate::shared::Shared;
 use crate::{Reads, Want};
@@ -96,19 +96,26 @@ impl Query {
         *lacks_hints = shared.common.hints_are_lacking.load(Relaxed);
         let (table, hashes) =
             (shared.common.signs.read(), self.search.per_key.iter().map(|it| it.hash));
-        if may_borrow {
-            table.find_items(hashes.clone(), |item, seat| {
-                signs.push(SignAt { item, seat, is_set: false })
-            });
-        }
         if may_borrow || *lacks_hints {
             table.find_sets(hashes, |item, seat, kind| match kind {
                 SignKind::Owned => owned_signs.extend(lacks_hints.then_some((item, seat))),
                 _ => signs.push(SignAt { item, seat, is_set: true }),
             });
         }
-        drop(table);
-        signs.sort_by_key(|sign| sign.item);
+    }
+
+    /// Only for the keys that probes have left: a best-seller has a sign for each of its many holders.
+    fn consult_signs_of_items(&mut self, shared: &Shared) {
+        let (per_key, signs) = (&self.search.per_key, &mut self.plan.signs);
+        let is_left =
+            |it: &(u32, &KeySearch)| it.1.stage != Stage::Done && it.1.reason != Reason::Copy;
+        let mut left = Vec::with_capacity(self.unanswered);
+        left.extend((0..).zip(per_key).filter(is_left).map(|it| it.0));
+        let hashes = left.iter().map(|&position| per_key[position as usize].hash);
+        shared.common.signs.read().find_items(hashes, |at, seat| {
+            signs.push(SignAt { item: left[at as usize], seat, is_set: false })
+        });
+        signs.sort_by_key(|sign| (sign.item, sign.is_set));
     }
 
     /// Plans the next step once the last probe has ended, and sends what it can to holders.
@@ -123,6 +130,9 @@ impl Query {
             }
             if !self.choose_holders(now, Step::Probe, shared) {
                 self.plan.is_complete = true;
+                if self.plan.route.is_some() {
+                    self.consult_signs_of_items(shared);
+                }
                 if self.plan.lacks_hints {
                     self.sampling = Sampling::begin(
                         now,
@@ -148,7 +158,7 @@ impl Query {
         }
         let per_key = &mut self.search.per_key;
         let (mut positions, mut keys) =
-            (Vec::with_capacity(per_key.len()), Vec::with_capacity(per_key.len()));
+            (Vec::with_capacity(self.unanswered), Vec::with_capacity(self.unanswered));
         for (position, key_search) in (0..).zip(&*per_key).filter(|it| it.1.stage == Stage::NOW) {
             positions.push(position);
             keys.push((key_search.hash, key_search.cell));
