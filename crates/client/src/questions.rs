@@ -129,13 +129,15 @@ impl Client {
 }
 
 pub(crate) fn request_for(steps: Vec<Step>, want: Want) -> Result<QueryRequest, Error> {
-    let ask = |step: Step| match (huddle_commands::only_reads(&step), step.action) {
-        (true, Action::Call(call)) => {
-            Ok((step.key, huddle_commands::ask(call, || RandomState::new().hash_one(0))))
-        }
-        _ => Err(Error::Refused("a query can't write".into())),
-    };
-    let (keys, asks) = steps.into_iter().map(ask).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
+    let mut keys = Keys::with_capacity(steps.len(), steps.iter().map(|it| it.key.len()).sum());
+    let mut asks = Vec::with_capacity(steps.len());
+    for step in steps {
+        let (true, Action::Call(call)) = (huddle_commands::only_reads(&step), step.action) else {
+            return Err(Error::Refused("a query can't write".into()));
+        };
+        keys.push(&step.key);
+        asks.push(huddle_commands::ask(call, || RandomState::new().hash_one(0)));
+    }
     Ok(QueryRequest { asks, ..QueryRequest::new(keys, want) })
 }
 

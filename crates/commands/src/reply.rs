@@ -244,7 +244,14 @@ fn take_string(input: &mut Bytes) -> Option<Bytes> {
 }
 
 fn take_list<T>(input: &mut Bytes, each: impl Fn(&mut Bytes) -> Option<T>) -> Option<Vec<T>> {
-    (0..take::<usize>(input)?).map(|_| each(input)).collect()
+    /// A declared length gets room for only so many. Guessed.
+    const RESERVED_MAX: usize = 16;
+    let length: usize = take(input)?;
+    let mut list = Vec::with_capacity(length.min(RESERVED_MAX));
+    for _ in 0..length {
+        list.push(each(input)?);
+    }
+    Some(list)
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use huddle_base::UnixMillis;
 use huddle_commands::Countdown;
 use huddle_wire::ask::{Ask, Told};
+use huddle_wire::item::unshare;
 use smallvec::SmallVec;
 
 use super::key_search::{KeySearch, Stage};
@@ -21,6 +22,8 @@ pub(super) struct Asks {
     places: Vec<(u32, u32)>,
     /// At each key's first position, the answers to its list, once a cell has given them.
     told: Vec<Vec<Told>>,
+    /// The positions whose answers have come since [`Self::unshare`].
+    shared: Vec<u32>,
     /// The positions that ask for a time to live, with their asks as they were given.
     countdowns: Vec<(u32, Countdown, Ask)>,
 }
@@ -57,7 +60,8 @@ impl Asks {
         let is_plain =
             |list: &&mut SmallVec<[Ask; 1]>| strings_are_plain && list[..] == [Ask::String];
         lists.iter_mut().filter(is_plain).for_each(SmallVec::clear);
-        Self { told: vec![Vec::new(); lists.len()], lists, places, countdowns }
+        let shared = Vec::with_capacity(lists.len());
+        Self { told: vec![Vec::new(); lists.len()], shared, lists, places, countdowns }
     }
 
     /// What to send with the key whose first position this is.
@@ -76,6 +80,16 @@ impl Asks {
 
     pub fn keep(&mut self, position: usize, told: Vec<Told>) {
         self.told[position] = told;
+        self.shared.push(position as u32);
+    }
+
+    /// Lets go of the buffers that its answers were received in.
+    pub fn unshare(&mut self) {
+        for position in self.shared.drain(..) {
+            if let [Told::Reply(reply)] = &mut self.told[position as usize][..] {
+                unshare(reply);
+            }
+        }
     }
 
     /// Gives each position the answer to its own ask, where a cell sent any. They share their bytes.
@@ -111,7 +125,8 @@ mod tests {
     fn an_answer_that_the_query_has_dropped_is_not_given_out() {
         let (lists, told) = (vec![[Ask::Record].into()], vec![vec![Told::Reply("old".into())]]);
         let mut found = [Found::Unreachable];
-        let asks = Asks { lists, places: vec![(0, 0)], told, countdowns: Vec::new() };
+        let asks =
+            Asks { lists, places: vec![(0, 0)], told, shared: Vec::new(), countdowns: Vec::new() };
         asks.distribute(&mut found, |_| UnixMillis(0));
         assert_eq!(found, [Found::Unreachable]);
     }

@@ -38,9 +38,9 @@ const TOLD_ONCE: u8 = 12;
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
 const COUNT_MAX: usize = 1 << 16;
-/// The replies in a longer head are each copied alone. Guessed: one copy of over 1 MiB costs more in page faults than
-/// it saves (`journal/keys-and-bytes.md`).
-const SHARED_HEAD_BYTES_MAX: usize = 256 << 10;
+/// Replies to asks may be kept for long, so those of a shorter head are views of a copy of it. A longer one fills
+/// enough of the buffer that it was received in. Derived: a quarter of the most that is read ahead.
+const UNCOPIED_HEAD_BYTES_MIN: usize = 128 << 10;
 
 impl Message for Request {
     fn encode_head(&self, head: &mut BytesMut) {
@@ -105,7 +105,11 @@ impl Message for Reply {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
-        head.reserve(128 + 5 * answers.len());
+        let told_bytes = |answer: &Answer| match answer {
+            Answer::Told { told, .. } => told.iter().map(Told::size_bytes).sum(),
+            _ => 0,
+        };
+        head.reserve(128 + answers.iter().map(|it| 5 + told_bytes(it)).sum::<usize>());
         head.put_u8(READ);
         put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, word, lent));
         head.put_u32_le(answers.len() as u32);
@@ -132,7 +136,7 @@ impl Message for Reply {
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
         let mut head = Cursor(cursor.take(head_bytes)?);
         let (mut answers, mut unread) = (Vec::with_capacity(count), 0..block_bytes);
-        let (whole_head, mut head_copy) = (head.0, None);
+        let (whole_head, mut shared_head) = (head.0, None);
         for _ in 0..count {
             match head.0 {
                 &[kind @ (VALUE | VALUE_COPY_ADVISED), ref rest @ ..] => {
@@ -146,15 +150,12 @@ impl Message for Reply {
                 [TOLD_ONCE, rest @ ..] => {
                     head.0 = rest;
                     let (length, start) = (head.length()?, head_bytes - head.0.len());
-                    let reply = head.take(length)?;
-                    // They may be kept for long, so none is a view of the frame's buffer.
-                    let told = vec![Told::Reply(if head_bytes > SHARED_HEAD_BYTES_MAX {
-                        Bytes::copy_from_slice(reply)
-                    } else {
-                        let all =
-                            head_copy.get_or_insert_with(|| Bytes::copy_from_slice(whole_head));
-                        all.slice(start..start + length)
-                    })];
+                    head.take(length)?;
+                    let all = shared_head.get_or_insert_with(|| match head_bytes {
+                        UNCOPIED_HEAD_BYTES_MIN.. => frame.slice_ref(whole_head),
+                        _ => Bytes::copy_from_slice(whole_head),
+                    });
+                    let told = vec![Told::Reply(all.slice(start..start + length))];
                     answers.push(Answer::Told { exists: true, told });
                 }
                 _ => answers.push(take_other_answer(&mut head)?),

@@ -15,6 +15,7 @@ use super::rounds::Round;
 use super::{Query, asks_of};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
+use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
 use crate::{Found, Want};
@@ -184,6 +185,7 @@ impl Query {
     pub fn unshare(&mut self, now: Time) {
         if self.search.should_unshare(now) && self.loans.is_empty() {
             self.unframe(unshare);
+            self.asks.iter_mut().for_each(Asks::unshare);
         }
     }
 
