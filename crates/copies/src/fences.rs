@@ -4,8 +4,8 @@
 //! brings the rest. So any read, by any of a gateway's threads, speaks for every holder.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, OnceLock};
 
 use huddle_base::{Time, UnixMillis};
@@ -63,6 +63,8 @@ pub struct KnownFences {
     numbers: OnceLock<Box<[AtomicU32]>>,
     /// Indexed by cell.
     cells: Lock<Vec<Mutex<Told>>>,
+    /// Until some cell is retired, asking about that takes no lock. Each query asks a dozen times.
+    is_any_retired: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +82,9 @@ impl KnownFences {
         for fence in &news.fences {
             let all = self.numbers.get_or_init(|| (0..FENCE_COUNTERS).map(|_| 0.into()).collect());
             all[usize::from(fence.counter) % FENCE_COUNTERS].fetch_max(fence.number, SeqCst);
+        }
+        if news.is_retired {
+            self.is_any_retired.store(true, SeqCst);
         }
         let position = usize::from(cell.0);
         if self.cells.read().len() <= position {
@@ -116,7 +121,7 @@ impl KnownFences {
 
     /// Whether the cell has said that its panel no longer counts.
     pub fn is_retired(&self, cell: CellId) -> bool {
-        self.told(cell).is_retired
+        self.is_any_retired.load(SeqCst) && self.told(cell).is_retired
     }
 
     /// The cell's time of day, as it last said.

@@ -11,8 +11,9 @@ use bytes::BytesMut;
 const LARGE_BYTES_MIN: usize = 32 << 10;
 /// A longer buffer isn't kept. Guessed: it would leave the cache anyway.
 const BYTES_MAX: usize = 768 << 10;
-/// For each size. Guessed: as many replies as a busy thread holds while it waits for others.
-const SPARES_MAX: usize = 4;
+/// For each size. As many replies as a busy thread holds while it waits for witnesses. Measured:
+/// `journal/the-gateways-share.md`.
+const SPARES_MAX: usize = 8;
 
 thread_local! {
     /// The small and the large, each with the latest last.

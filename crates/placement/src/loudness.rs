@@ -13,6 +13,7 @@
 //! The counts are a count-min sketch that is halved now and then, as in TinyLFU. It may overstate an
 //! item, which costs a copy that doesn't pay.
 
+use huddle_base::prefetch;
 use huddle_wire::KeyHash;
 
 use crate::market::COMFORTABLE_UTILIZATION;
@@ -74,11 +75,13 @@ impl Loudness {
     /// Counts one query, and shows the items that no cell has room for to `take_loud`.
     pub fn count(
         &mut self,
-        items: impl Iterator<Item = KeyHash>,
+        items: impl Iterator<Item = KeyHash> + Clone,
         mut take_loud: impl FnMut(KeyHash),
     ) {
         let Some(window_queries) = self.window_queries else { return };
         self.counters.resize(COUNTERS, 0);
+        // Other threads have written most of them since this one did.
+        items.clone().flat_map(places).for_each(|at| prefetch(&self.counters[at]));
         for hash in items {
             self.reads += 1;
             let places = places(hash);

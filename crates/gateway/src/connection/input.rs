@@ -75,7 +75,11 @@ impl Input {
             bytes_max = bytes_max.min(self.long_end);
         }
         while !self.has_ended && self.bytes.len() < bytes_max {
-            if self.bytes.len() == self.bytes.capacity() || self.bytes.is_empty() {
+            // While commands still share the buffer, what is left of it will do.
+            if self.bytes.is_empty() {
+                _ = self.bytes.try_reclaim(INPUT_BYTES_USUAL / 2);
+            }
+            if self.bytes.len() == self.bytes.capacity() {
                 self.bytes.reserve(self.bytes.len().max(INPUT_BYTES_USUAL / 2));
                 self.allocated_bytes = self.allocated_bytes.max(self.bytes.capacity());
             }

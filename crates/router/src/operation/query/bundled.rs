@@ -33,7 +33,7 @@ impl Query {
             shared.holders.begin_trial(now, server);
             shared.counters.hedges += 1;
         }
-        let mut owners = Vec::new();
+        let mut owners = Vec::with_capacity(positions.len());
         for &position in &positions {
             let key_search = &mut self.search.per_key[position as usize];
             if key_search.cell != cell {

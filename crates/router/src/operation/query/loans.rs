@@ -13,6 +13,7 @@ use huddle_wire::CellId;
 use huddle_wire::copies::Session;
 use huddle_wire::panels::panel_cells;
 use huddle_wire::snapshot::{Age, Origin};
+use smallvec::SmallVec;
 
 use super::Query;
 use super::rounds::Round;
@@ -122,7 +123,8 @@ impl Witnesses {
 
 /// Keeps the first mention of each cell.
 fn drop_repeats(cells: &mut Vec<CellId>) {
-    let mut seen = vec![false; cells.iter().max().map_or(0, |last| usize::from(last.0) + 1)];
+    let count = cells.iter().map(|cell| cell.0).max().map_or(0, |last| usize::from(last) + 1);
+    let seen = &mut SmallVec::<[bool; 256]>::from_elem(false, count)[..];
     cells.retain(|cell| !std::mem::replace(&mut seen[usize::from(cell.0)], true));
 }
 
