@@ -131,6 +131,22 @@ fn values_of_any_form_are_decoded_as_one_block_of_their_frame_which_is_what_redi
 }
 
 #[test]
+fn only_long_replies_to_asks_keep_the_buffer_of_their_frame() {
+    for (length, is_view) in [(2000, false), (200_000, true)] {
+        let mut message = read_reply();
+        let ReplyBody::Read { answers, .. } = &mut message.body else { unreachable!() };
+        answers
+            .push(Answer::Told { exists: true, told: vec![Told::Reply(vec![7; length].into())] });
+        let frame = message.to_bytes();
+        let decoded = Reply::decode(frame.clone()).unwrap();
+        assert!(decoded == message);
+        let ReplyBody::Read { answers: _kept, framed, .. } = decoded.body else { unreachable!() };
+        drop(framed);
+        assert_eq!(!frame.is_unique(), is_view);
+    }
+}
+
+#[test]
 fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
     for step in [1, 7, 1024, 100_000] {
         let mut outbox = SendBuffer::default();
