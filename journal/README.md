@@ -15,7 +15,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md) |
 | how a transaction spans cells | [commits](commits.md), [snapshots](snapshots.md) |
 | why a bad disk loses nothing | [coming-back](coming-back.md), [rolled-back-disks](rolled-back-disks.md), [generations](generations.md) |
-| where the CPU goes | [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md) |
+| where the CPU goes | [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md) |
 | how the promises are tested | [simulation](simulation.md), [independent-audit](independent-audit.md), [the bugs](bugs/README.md) |
 
 ## When items move
@@ -180,6 +180,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [speed](speed.md) | Where did the time go? |
 | [cost-of-a-message](cost-of-a-message.md) | Where does a query's CPU go, and how cheap can one more visit be? |
 | [keys-and-bytes](keys-and-bytes.md) | What do each key and each byte of a read cost? |
+| [the-gateways-share](the-gateways-share.md) | Where does a gateway's time go, under real traffic? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [bulk](bulk.md) | How do pings and short replies get past long frames? |
