@@ -225,6 +225,8 @@ names, or else the one below.
 | the scripts *cpu_cost*, *read_path*, *router_cost* and *move_cost* | `49d9341` | `scripts/compare.py` with `--earlier`: the rows `builds` and `defaults`. `huddle status` has the measured price of a move |
 | the scripts *gateway_costs*, *contended_key*, *pipelines*, *slow_server*, *rebuild* and *growth* | `49d9341` | the system `tls` or `watched` of `scripts/compare.py` for the first; nothing times the others |
 | the script *idle* | `df4642b` | `scripts/background.py` |
+| the script *release_figures*, which compared 0.4 with 0.3 and 0.1 | `50271ebf` | `scripts/compare.py` with `--earlier` |
+| the script *loud_onset* | `50271ebf` | nothing: it showed a difference only with [a patched router](loud-onset.md#finding-it) |
 | the scripts *peak* and *peak_plot*, and the earlier forms of *machines* and *bare_network* | `50271ebf` | `scripts/machines.py` |
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
 | the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](runs/placement.md#rivals) |
