@@ -203,6 +203,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [independent-audit](independent-audit.md) | Do the promises hold in a check that was written without reading the code, and through real power cuts? |
 | [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
+| [one-harness](one-harness.md) | What do the checks on real processes share, and how do we know that sharing changed no case? |
 | [ci](ci.md) | How does CI fail for every lost write, and take a third of the time? |
 | [advisories](advisories.md) | Which known advisories apply to the dependencies, and why do they stay? |
 
