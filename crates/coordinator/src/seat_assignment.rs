@@ -19,7 +19,7 @@ use crate::liveness::Liveness;
 const REASONS_MAX: usize = 6;
 
 /// Forms as many trios as it can from `servers`, which is sorted by id. Where domains leave a
-/// choice, they are taken in order.
+/// choice, they are taken in order. A cell's first seat leads first, so the trios begin in each domain in turn.
 pub(crate) fn form_trios<'a>(
     servers: impl IntoIterator<Item = &'a ServerEntry>,
 ) -> Vec<[ServerId; 3]> {
@@ -29,11 +29,12 @@ pub(crate) fn form_trios<'a>(
     }
     let mut queues: Vec<_> = domains.into_values().collect();
     let count = queues.iter().map(VecDeque::len).sum::<usize>() / 3;
-    (0..count).map(|_| take_trio(&mut queues)).collect()
+    let mut leaders = vec![0; queues.len()];
+    (0..count).map(|_| take_trio(&mut queues, &mut leaders)).collect()
 }
 
 /// Drawing from the fullest domains first leaves the most choice for later trios.
-fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
+fn take_trio(queues: &mut [VecDeque<ServerId>], leaders: &mut [usize]) -> [ServerId; 3] {
     let mut drawn = vec![0; queues.len()];
     let mut trio = [(); 3].map(|()| {
         let stocked = (0..queues.len()).filter(|&domain| !queues[domain].is_empty());
@@ -41,10 +42,11 @@ fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
             |&domain: &usize| (drawn[domain], Reverse(queues[domain].len()), queues[domain][0]);
         let domain = stocked.min_by_key(rank).expect("three servers are left");
         drawn[domain] += 1;
-        queues[domain].pop_front().expect("the domain is stocked")
+        (queues[domain].pop_front().expect("the domain is stocked"), domain)
     });
-    trio.sort_unstable();
-    trio
+    trio.sort_unstable_by_key(|&(server, domain)| (leaders[domain], server));
+    leaders[trio[0].1] += 1;
+    trio.map(|(server, _)| server)
 }
 
 /// The servers as they are at one instant.
@@ -315,8 +317,8 @@ mod tests {
     fn servers_are_taken_in_order_unless_domains_say_otherwise() {
         assert_eq!(trios("aaaaaaa"), [[0, 1, 2], [3, 4, 5]]);
         assert_eq!(trios("fedcba"), [[0, 1, 2], [3, 4, 5]]);
-        assert_eq!(trios("abcabc"), [[0, 1, 2], [3, 4, 5]]);
-        assert_eq!(trios("aabbcc"), [[0, 2, 4], [1, 3, 5]]);
+        assert_eq!(trios("abcabcabc"), [[0, 1, 2], [4, 5, 3], [8, 6, 7]]);
+        assert_eq!(trios("aabbcc"), [[0, 2, 4], [3, 5, 1]]);
         assert_eq!(trios("abcdee"), [[0, 1, 4], [2, 3, 5]]);
     }
 }
