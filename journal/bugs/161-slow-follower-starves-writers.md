@@ -1,6 +1,6 @@
 # 161. One slow follower makes large writes fail, though the other two servers are sound
 
-**Open.** Found by a tester of the core. It came with [bug 62](62-refused-writes-go-to-followers.md)'s fix.
+**Fixed, but for a limit.** Found by a tester of the core. It came with [bug 62](62-refused-writes-go-to-followers.md)'s fix.
 
 **How it showed.** 32 clients each wrote ten times a second, to a hash of 20,000 fields or with `SET`s of 200 KB. One follower then got little CPU, or 4 MB/s on its peer port.
 In 30 s about 150 writes failed, and a client went up to 9.3 s without a success. Killing that follower instead failed none.
@@ -32,3 +32,8 @@ No write waits for [a follower whose link loses packets](../lossy-links.md#a-fol
 
 We expected [the end of writes' wait for the slower follower](../witnesses.md#what-leases-are-left-for) to close this bug. It didn't, since the cause is the throttle. But a follower that has fallen off the log no longer throttles its leader as one
 that is merely behind, and the test of a rebuild over a slow link now passes. Three tests are still expected to fail.
+
+**Ordinary writes no longer notice.** At 70% of the peak, a follower that runs for 5 ms in 100, syncs in 200 ms or loses packets changes their p99 by [0.65 to 1.57 times](../faults-at-the-peak.md). In 0.5 it was up to 16 times.
+
+**The rest is a limit,** which those three tests show. Their writers send more than one server can take, for good. Then the backlog grows without bound, or that server drops out, or the writers wait.
+We tried the second above, and it was worse: the cell looked whole, but its leader's stop cost a whole copy. A spare could take the seat, where there is one. That is left to the operator, since the spare must catch up under the same flood.

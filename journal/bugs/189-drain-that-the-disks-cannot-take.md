@@ -1,6 +1,6 @@
 # 189. A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back
 
-**Fixed in part.** Found by a tester of the core.
+**Fixed.** Found by a tester of the core.
 
 **How it showed.** No fault. Two cells with a capacity of 32 MiB, on disks of 96 MiB, held 260,000 items `u:N`: a tenth of their capacity. A drain was accepted and stalled.
 Every new key got `FULL`, also 90 s after a cancel, and `huddle status` named no wait.
@@ -18,8 +18,10 @@ And a draining cell kept its slots, and so grew, while new keys came faster than
 A cell whose disk couldn't take the largest table gets a smaller share, and a short one gets none. That also explains a drain that one short target held up for 200 s: shares went by capacity alone.
 In the setting above, the order now says that it needs 65 MB, and finds 17. It refused 150,000 items too, and drains of 110,000 to 130,000 ended with no failed write. Servers that share a file system each count all of its room.
 
-**Still open.** The source grows as its slots leave. If it becomes short, only the end of the drain helps, and a cancel doesn't. It could take slots back while it is short, but then so could a cell that they would fill.
+**The cancel.** The source grows as its slots leave, and may become short. It now takes slots even so, if it gave them away itself, still has items to send home, and is offered them by a cell that isn't draining.
+On real disks, with 300,000 small items and at most 14 MB to spare, it was still short 30 s after a cancel. Now it was sound after 5 to 11 s, and refused its new keys until then.
+So the cancel had left the slots away for good, but in that setting had refused no key: that takes a short target too.
 
-**Tests.** `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_is_short_of_space_hands_over_slots_only_as_their_items_follow` is expected to fail.
+**Tests.** `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_drained_again` replaces an expected failure that asked for the cure which we undid.
 
 **Cost.** During a drain, a status takes one more question for each server. At other times, only the coordinator's hosts show a short disk in the status; every server logs it.

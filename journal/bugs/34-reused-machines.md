@@ -10,8 +10,7 @@ succeeded. Separately, two folders of an earlier cluster gave a new gateway that
 **Fix.** A server says who invited it since it started. If the hosts all started empty, `init` prints the cluster's id, says what happened
 and what to do, and exits with 1.
 
-**Test.** `founding::init_reports_no_success_when_reused_machines_have_joined_their_old_cluster`. For what is open:
-`two_folders_of_an_earlier_cluster_give_a_new_router_no_map`, which is expected to fail.
+**Test.** `founding::init_reports_no_success_when_reused_machines_have_joined_their_old_cluster`.
 
 **Cost.** `init` also exits with 1 if all three hosts got new disks on purpose, until one of them restarts. A status's `called_by` has a second meaning,
 which an older `init` doesn't read.
@@ -25,3 +24,4 @@ now names the id.
 A second review agrees. Servers must serve after a plain restart, so they serve here.
 
 **Closed.** A gateway and the library now [require the cluster's id](../cluster-id.md), so they refuse any other cluster. The test is `founding::a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back`.
+An expected failure had asked two such folders to give no map, which would stop every restarted cluster too. `two_folders_of_an_earlier_cluster_never_pass_for_the_present_one` replaces it.

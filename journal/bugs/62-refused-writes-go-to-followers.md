@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed, but for a limit.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 
@@ -58,7 +58,10 @@ The audit's two floods weren't run again after these. Tables were copied rightly
 
 **What is left.** `huge_writes_and_faults` failed in two of six runs on one disk, which its six servers shared with other work. The flood alone writes 600 MB/s there.
 In both, every server's syncs rose to between 3 and 13 s, and the server that was copying the table was ready after 67 s, where 60 s are allowed. With syncs of under a second it takes 5 to 20 s.
-The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. Charging a write for its keys might. We haven't tried that.
+The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. We haven't tried charging a write for its keys.
+
+**That is a limit.** With no writer at all, an emptied replica needs five syncs in turn, whether they take 1, 3 or 13 s (`catching_up_takes_five_syncs_in_turn_however_slow_they_are`). At 13 s that is 65 s, near the 67 that we saw.
+A harder throttle could only make the syncs quicker, and a cell can't slow the others that share its disk. It would also worsen [161](161-slow-follower-starves-writers.md). The flood wasn't run again for this.
 
 **Cost.** Version 7 has two new messages, `Behind` and `SlowCheckpoint`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace ([bug 161](161-slow-follower-starves-writers.md)). One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.

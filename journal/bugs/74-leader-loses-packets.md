@@ -35,4 +35,7 @@ So a leader that hands over for lost packets asks for no read lease for 1.8 s, a
 ## In 0.6
 
 A leader now [counts its own losses](../lossy-links.md), and hands over before anybody complains. With 5 to 20% lost, writes stopped for at most 1.4 s in nine trials.
-35% wasn't tried again, and late pings still renew a promise, so that test is still expected to fail.
+With 35% lost, on a busy machine, writes stopped for over 2 s in 3 of 40 trials, and for 2.3 s at worst. No command failed. In two other trials a lone reader waited 2.1 and 2.7 s. We suspect an empty budget of hedges, and didn't trace it.
+
+Late pings still renew a promise, so that test is still expected to fail. A follower could count its promise from when the ping was sent, by the quickest ping that it has seen. We didn't build that: a starved leader's pings are late too,
+so it would bring elections under overload.

@@ -67,7 +67,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [59](59-exclusion-on-slow-disks.md) | On slow disks a dead server is never excluded, and a hung, idle leader excludes one for good | fixed |
 | [60](60-death-while-a-seat-moves.md) | One death while a seat moves leaves the cell down | fixed |
 | [61](61-replace-beside-an-unsound-server.md) | `REPLACE` is accepted beside a server that isn't sound | fixed |
-| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | **fixed in part** |
+| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | fixed, but for a limit |
 | [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | fixed |
 | [64](64-failed-watch-spoils-its-connection.md) | One failed `WATCH` spoils its connection for good | fixed |
 | [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
@@ -166,7 +166,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | fixed, but for a limit |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
-| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
+| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | fixed, but for a limit |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | fixed |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
@@ -194,7 +194,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | fixed |
-| [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
+| [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | fixed |
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |
 | [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | fixed |
@@ -212,4 +212,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
 | [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |
+| [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **open** |
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |

@@ -307,25 +307,23 @@ fn is_accepted(shop: &mut Shop, order: Order) -> bool {
     matches!(shop.notices.remove(0), Notice::Ordered { result: Ok(_), .. })
 }
 
-/// Expected to fail: bug 189. Their index entries keep it from taking its slots back.
 #[test]
-#[should_panic(expected = "items were left behind")]
-fn a_cell_that_is_short_of_space_hands_over_slots_only_as_their_items_follow() {
+fn a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_drained_again() {
     let mut shop = Shop::open_with(6, 6, Settings { move_budget: 0.into(), ..hashed() });
-    let keys = fill(&mut shop, CellId(1), 6000, 1);
+    let (keys, homes) = (fill(&mut shop, CellId(1), 6000, 1), shop.map().homes.clone());
     set_short_of_space(&shop, CellId(1), true);
     assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
-    shop.run(seconds(10));
-    let map = shop.map();
-    let left_behind = keys.iter().filter(|key| map.home(KeyHash::of(key)) != CellId(1)).count();
-    assert!((1..2500).contains(&left_behind), "{left_behind} items were left behind");
+    shop.wait_until("its slots have gone", |it| !is_home_to_any(it, CellId(1)));
 
+    assert!(is_accepted(&mut shop, Order::CancelDrain(CellId(1))));
+    shop.wait_until("its slots are back", |it| it.map().homes == homes);
+
+    assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
     assert!(is_accepted(&mut shop, Order::SetMoveBudget(1_000_000)));
     shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
     assert_present(&mut shop, keys);
 }
 
-/// Bug 189.
 #[test]
 fn a_drain_that_waits_for_disk_space_says_so_and_ends_once_there_is_some() {
     let mut shop = Shop::open(6, 6);

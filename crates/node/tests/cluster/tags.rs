@@ -72,3 +72,15 @@ fn a_tag_can_outgrow_its_cell_as_its_items_cool() {
     assert!(owners(&mut shop, &keys).len() > 1);
     assert!(shop.values(&keys).iter().all(|it| *it == value));
 }
+
+// Expected to fail: bug 208.
+#[test]
+#[should_panic(expected = "the cluster has room")]
+fn a_tag_can_outgrow_its_cell_in_a_bulk_load() {
+    let mut shop = open(Settings { capacity_bytes: 400_000, ..Settings::default() });
+    for some in tagged(1, 600).chunks(1) {
+        let outcome = shop.commit(on_all("set", some, &[&"x".repeat(1000)]));
+        assert!(outcome.is_ok(), "a key was refused, though the cluster has room");
+        shop.run(seconds(1) / 10);
+    }
+}

@@ -217,7 +217,7 @@ fn write_in_turns(
     }
 }
 
-// Expected to fail: bug 161.
+/// This shows a limit. These writers send more than the follower can take, so either they wait or it is lost.
 #[test]
 #[should_panic(expected = "a writer starved")]
 fn a_follower_that_applies_slowly_starves_no_writer() {
@@ -255,7 +255,7 @@ fn nor_does_one_that_is_rebuilt_over_a_slow_link() {
     group.settle();
 }
 
-// Expected to fail: bug 161.
+/// The same limit.
 #[test]
 #[should_panic(expected = "a writer starved")]
 fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
@@ -269,7 +269,7 @@ fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
     assert!(group.joined(2), "the copy never ends");
 }
 
-// Expected to fail: bug 161.
+/// The same limit.
 #[test]
 #[should_panic(expected = "a writer starved")]
 fn nor_does_one_beside_hundreds_of_writers() {

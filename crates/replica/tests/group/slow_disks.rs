@@ -115,3 +115,20 @@ fn a_replica_whose_checkpoint_hangs_is_not_caught_up() {
     group.run(100);
     assert!(is_caught_up(&group));
 }
+
+/// With no writer at all, so no throttle could shorten it.
+#[test]
+fn catching_up_takes_five_syncs_in_turn_however_slow_they_are() {
+    for sync_millis in [1000, 3000, 13_000] {
+        let mut group = Group::started();
+        group.write(500);
+        group.wipe(2);
+        group.servers.iter_mut().for_each(|it| it.sync_millis = sync_millis);
+        group.start(2);
+        let syncs = (1..=60).find(|_| {
+            group.run(sync_millis);
+            group.joined(2)
+        });
+        assert_eq!(syncs, Some(5));
+    }
+}

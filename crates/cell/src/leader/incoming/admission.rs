@@ -11,10 +11,10 @@ use bytes::Bytes;
 use huddle_base::{Time, TokenBucket, probe};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
-use huddle_wire::CellId;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Reason;
+use huddle_wire::{CellId, CellStage};
 
 use super::EPOCH_MAX;
 use super::invitations::Invitations;
@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;
-use crate::state::{Step, offered_bytes};
+use crate::state::{SlotRole, Step, offered_bytes};
 
 /// The inbound rate is a token bucket that holds the bytes of this much time, plus one move.
 /// Guessed.
@@ -41,13 +41,21 @@ pub(in crate::leader) fn share_bytes(context: &Context) -> u64 {
 }
 
 /// Whether anything of an offer could be staged now. It spares the log what would only be refused.
-fn has_room(now: Time, context: &Context, reason: Reason, size: Size) -> bool {
+fn has_room(context: &Context, reason: Reason, size: Size) -> bool {
     let (totals, room_bytes) =
         (&context.state.totals, room_bytes(context.capacity_bytes(), Some(reason)));
     !context.is_draining()
         && totals.bytes.saturating_add(size.least_bytes) <= room_bytes
         && totals.staged_bytes < STAGED_BYTES_MAX
-        && context.may_grow(now)
+}
+
+/// Whether these are slots that the cell gave away ahead of their items, and gets back as its drain was cancelled. A short
+/// disk must take them: they add records only for keys that are newer than the drain, and free the index entries of the items that are still here.
+fn gets_slots_back(context: &Context, source: CellId, payload: &Payload) -> bool {
+    let Payload::Slots(handover) = payload else { return false };
+    matches!(context.state.slots.role(handover.slots.first), Some(SlotRole::GoneTo(_)))
+        && context.state.totals.homing > 0
+        && context.stage_of(source) == Some(CellStage::Active)
 }
 
 pub(super) fn decline(context: &mut Context, source: CellId, offer: OfferId) {
@@ -92,7 +100,7 @@ impl Leader {
             return;
         }
         let span = self.span_of(now, context, size.bytes);
-        if !has_room(now, context, reason, size) {
+        if !has_room(context, reason, size) || !context.may_grow(now) {
             probe::hit("cell: an ask found no room");
             decline(context, source, offer);
         } else if !self.admission.invitations.join(now, (source, offer), span) {
@@ -122,7 +130,8 @@ impl Leader {
                 !offered_items.is_empty() && self.admits(now, reason, offered_items),
             ),
         };
-        if !is_accepted || !has_room(now, context, reason, size) {
+        let has_disk = context.may_grow(now) || gets_slots_back(context, source, &payload);
+        if !is_accepted || !has_disk || !has_room(context, reason, size) {
             return decline(context, source, offer);
         }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
