@@ -15,7 +15,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md) |
 | how a transaction spans cells | [commits](commits.md), [snapshots](snapshots.md) |
 | why a bad disk loses nothing | [coming-back](coming-back.md), [rolled-back-disks](rolled-back-disks.md), [generations](generations.md) |
-| where the CPU goes | [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md) |
+| where the CPU goes | [the-servers-share](the-servers-share.md), [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md) |
 | how the promises are tested | [simulation](simulation.md), [independent-audit](independent-audit.md), [the bugs](bugs/README.md) |
 
 ## When items move
@@ -184,6 +184,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [bulk](bulk.md) | How do pings and short replies get past long frames? |
+| [the-servers-share](the-servers-share.md) | Where does the servers' CPU go, and what do the slowest queries wait for? |
 | [the-tail-of-bazaar](the-tail-of-bazaar.md) | Why did queries wait 200 ms on a cluster that was nearly idle? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |

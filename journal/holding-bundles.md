@@ -47,6 +47,7 @@ These are the servers' CPU for one item of 2 KB, on 48 servers and 32 quiet core
 
 The last is nearest to real traffic, and **we still charge a tenth, so the budget somewhat understates the work of copies.** On a busy machine, runs of the first kind ranged from 0.11 to 0.31.
 We don't know how much of the last row's gain is noise. In a profile, the leader's logic cost more than the holder's: it finds each item in its table up to four times.
+[Eight later runs](the-servers-share.md#what-a-copy-costs) gave 0.06 to 0.13.
 
 ## What bundles gain
 

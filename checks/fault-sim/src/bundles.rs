@@ -14,8 +14,12 @@ use crate::world::{MILLISECOND, Micros, World};
 /// The mean time between two orders.
 pub(crate) const ORDER_GAP: Micros = 120 * MILLISECOND;
 const HOLDERS: usize = 3;
-/// Pages so short that a few keys make several.
-pub(crate) const CONFIG: BundleConfig = BundleConfig { memory_bytes: 1 << 20, list_page_copies: 2 };
+
+/// Pages are so short that a few keys make several. Every other server has even a lone reader wait for a new value.
+pub(crate) fn config(server: usize) -> BundleConfig {
+    let misses_max = [0, BundleConfig::default().misses_max][server % 2];
+    BundleConfig { memory_bytes: 1 << 20, list_page_copies: 2, misses_max }
+}
 
 /// In three seeds of four, the budget doesn't soon put an end to copies.
 pub(crate) fn plan(scenario: &mut Scenario, seed: u64) {

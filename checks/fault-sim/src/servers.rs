@@ -99,7 +99,7 @@ impl World {
             log_bytes_max: self.scenario.log_bytes_max,
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
-            bundles: crate::bundles::CONFIG,
+            bundles: crate::bundles::config(server),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
             ..Config::new(me, hosts, founders, self.random.random())
         };

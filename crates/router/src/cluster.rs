@@ -44,6 +44,8 @@ pub(crate) const STRAY_KEYS_MAX: usize = 4;
 /// A router with a domain sends one in this many small requests to the leader. Guessed: it then
 /// gets advice on copies a fifth as often as a router without a domain.
 const STRAY_READS_PER_ADVICE: u32 = 16;
+/// A busier leader's followers have enough reads to tell it of them in batches. Measured: `journal/the-servers-share.md`.
+const IDLE_UTILIZATION_MAX: f32 = 0.2;
 /// How often the servers' loads are added up. Guessed: they are averages over a second.
 const WORKLOAD_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -433,6 +435,11 @@ impl Cluster {
     pub fn has_slow_leader(&self, cell: CellId) -> bool {
         let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
         leader.is_some_and(|it| it.slowness.gets_only_probes())
+    }
+
+    pub fn has_idle_leader(&self, now: Time, cell: CellId) -> bool {
+        let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
+        leader.is_some_and(|it| it.utilization(now) < IDLE_UTILIZATION_MAX)
     }
 
     /// Whether to send this read to the leader even if it is in another domain. Only a leader

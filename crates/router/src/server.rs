@@ -71,6 +71,8 @@ pub(crate) enum Need {
     Follower,
     /// The one that the whole process keeps to for the moment, so that small visits share writes and wake-ups.
     Favourite,
+    /// Any, but a follower only if the leader has more reads outstanding.
+    LeaderFirst,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,7 +226,7 @@ impl Server {
             return None;
         }
         let is_avoided = match need {
-            Need::Any | Need::Follower | Need::Favourite => {
+            Need::Any | Need::Follower | Need::Favourite | Need::LeaderFirst => {
                 self.refused_within(now, backoff(AVOIDANCE_MIN, AVOIDANCE_MAX, self.failures))
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
@@ -238,7 +240,7 @@ impl Server {
         let overlooked =
             if need == Need::Favourite { self.reads_awaited % FAVOURITES_READS } else { 0 };
         Some(Rank {
-            is_spared: need == Need::Follower && in_cell.leads,
+            is_spared: need == if in_cell.leads { Need::Follower } else { Need::LeaderFirst },
             failed_at: is_avoided.then_some(self.failed_at),
             reads_awaited: self.reads_awaited - overlooked
                 + if need == Need::Leader { 0 } else { penalty },

@@ -224,6 +224,7 @@ pub enum Answer {
     Again,
     /// This follower holds a change to the key, which only the leader knows to be in force or not.
     /// Or the item's expiry has passed, and the leader has yet to delete it.
+    /// Or this holder awaits the item's new value, and means the owner's leader.
     AskLeader,
     /// The key is locked for a commit whose deciding cell is silent.
     InDoubt,

@@ -4,8 +4,8 @@
 //! the session had no fence, and that the answers held together. Any other key is the cell's to answer, so only an
 //! owner or a home ever says "absent".
 //!
-//! A read waits a moment for a copy whose new value is on its way. A key that is written a hundred times a second is
-//! revoked for much of the time, and its owner couldn't bear those reads.
+//! A write takes many times as long as a visit, so the first reads that miss a revoked copy go on to its owner.
+//! Later ones wait a moment for the new value, since the owner couldn't bear all the reads of a loud key.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -84,7 +84,7 @@ pub(super) fn look_up(
     let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
     let (session, copies) = (held.session(), Vec::with_capacity(count));
     let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
-    let (mut room_bytes, mut may_await) = (reply_bytes_max(read), false);
+    let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
     let mut wanted = Vec::with_capacity(count);
     wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
     let found = held.get_all(&wanted);
@@ -110,12 +110,15 @@ pub(super) fn look_up(
                 lent.copies.push((position as u16, copy.origin));
                 items.push(item);
             }
-            None => may_await |= held.may_be_refilling(now, item),
+            None => revoked.extend(held.may_be_refilling(now, item).then_some(position)),
         }
     }
     drop(held);
+    let may_await = !revoked.is_empty();
     if items.is_empty() {
-        return ReadResults { may_await, ..look_up(read) };
+        let mut results = look_up(read);
+        refer_to_leaders(&revoked, &mut results.answers);
+        return ReadResults { may_await, ..results };
     }
     probe::hit("bundles: answered from a copy");
     // The first key is always answered.
@@ -131,9 +134,19 @@ pub(super) fn look_up(
             other => other,
         };
     }
+    refer_to_leaders(&revoked, &mut answers);
     block.extend_from_slice(&results.framed);
     let (framed, lent) = (block.into(), Some(Box::new(lent)));
     ReadResults { answers, framed, lent, lent_items: items, may_await, ..results }
+}
+
+/// The owner's followers would only ask their leader about an item that is being written.
+fn refer_to_leaders(revoked: &[usize], answers: &mut [Answer]) {
+    for &position in revoked {
+        if matches!(answers[position], Answer::Redirect(_)) {
+            answers[position] = Answer::AskLeader;
+        }
+    }
 }
 
 /// The cell's own values are taken to be like the copies.
@@ -182,13 +195,13 @@ impl Reading<'_> {
         if let Some(fence) = read.borrow.as_ref().and_then(|it| it.fence) {
             self.bundles.handle_fence(now, fence);
         }
-        let (coming, waiting) = (self.bundles.awaited(), &mut self.borrowers.0);
+        let waiting = &mut self.borrowers.0;
         let is_small = read.keys.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
-        if coming.is_empty() || waiting.len() >= WAITING_MAX || !is_small {
+        if self.bundles.awaited().is_empty() || waiting.len() >= WAITING_MAX || !is_small {
             return Some(read);
         }
         let items = borrowed(&read).map(|(_, key)| KeyHash::of(key));
-        let awaited = Vec::from_iter(items.filter(|item| coming.contains(item)));
+        let awaited = Vec::from_iter(items.filter(|&item| self.bundles.should_await(item)));
         if awaited.is_empty() || !is_within_limits(&read) {
             return Some(read);
         }
@@ -200,7 +213,7 @@ impl Reading<'_> {
     /// Goes on with those whose values have come, or won't.
     pub fn advance_borrowers(&mut self, now: Time) {
         for mut borrower in std::mem::take(&mut self.borrowers.0) {
-            borrower.awaited.retain(|item| self.bundles.awaited().contains(item));
+            borrower.awaited.retain(|item| self.bundles.awaited().contains_key(item));
             match borrower.awaited.is_empty() || borrower.until <= now {
                 true => self.admit(now, borrower.requester, borrower.read),
                 false => self.borrowers.0.push_back(borrower),

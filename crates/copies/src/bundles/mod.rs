@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededSet, Time, probe};
+use huddle_base::{SeededMap, Time, probe};
 use huddle_placement::Shelf;
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::copies::{Fence, GrantorSays, HolderSays, ToGrantor, ToHolder};
@@ -27,6 +27,10 @@ use crate::sharing::Lock;
 
 /// The memory that a copy takes beyond what it counts toward the capacity. Derived from the sizes of its entries.
 const MEMORY_OVERHEAD_BYTES: u64 = 256;
+/// Measured: `journal/the-servers-share.md`.
+const MISSES_MAX_DEFAULT: u8 = 16;
+/// Hundreds of servers may hold a shared item. Derived: one read costs its cell about as much as the revocation did.
+const SHARED_MISSES_MAX: u8 = 1;
 
 /// How a server keeps its bundles.
 #[derive(Clone, Copy, Debug)]
@@ -35,12 +39,18 @@ pub struct BundleConfig {
     pub memory_bytes: u64,
     /// How many copies it lists in one message.
     pub list_page_copies: usize,
+    /// So many reads of a revoked copy go on to its owner, before the rest wait for the new value.
+    pub misses_max: u8,
 }
 
 impl Default for BundleConfig {
     fn default() -> Self {
         // A quarter of the default capacity.
-        Self { memory_bytes: 1 << 30, list_page_copies: LIST_PAGE_COPIES_DEFAULT }
+        Self {
+            memory_bytes: 1 << 30,
+            list_page_copies: LIST_PAGE_COPIES_DEFAULT,
+            misses_max: MISSES_MAX_DEFAULT,
+        }
     }
 }
 
@@ -50,7 +60,7 @@ pub struct Bundles {
     copies: Copies<Shelved>,
     held: Arc<Lock<Held>>,
     leaders: Leaders,
-    memory_bytes: u64,
+    config: BundleConfig,
     map_version: u64,
     counts: BundleCounts,
     /// An answer goes to whoever asked, and the rest to the leader.
@@ -60,8 +70,8 @@ pub struct Bundles {
 #[derive(Default)]
 struct Shelved {
     shelf: Shelf,
-    /// Those that keep their place on it until their new value has come.
-    awaited: SeededSet<KeyHash>,
+    /// Those that keep their place on it until their new value has come, each with the reads that have missed it.
+    awaited: SeededMap<KeyHash, u8>,
 }
 
 impl Keeper for Shelved {
@@ -80,13 +90,13 @@ impl Keeper for Shelved {
 
     fn wants_refill(&mut self, item: KeyHash, _: usize) -> bool {
         let has_credit = self.shelf.written(item);
-        self.awaited.extend(has_credit.then_some(item));
+        self.awaited.extend(has_credit.then_some((item, 0)));
         has_credit
     }
 
     fn miss_refill(&mut self, item: KeyHash) {
         // Another cell may have become its owner, and pushed it meanwhile.
-        if self.awaited.remove(&item) {
+        if self.awaited.remove(&item).is_some() {
             self.shelf.remove(item);
         }
     }
@@ -102,9 +112,9 @@ impl Bundles {
     pub fn new(holder: RouterId, config: BundleConfig) -> Self {
         let mut copies = Copies::kept_by(holder, Shelved::default());
         copies.list_page_copies = config.list_page_copies;
-        let (held, memory_bytes) = (copies.held(), config.memory_bytes);
+        let held = copies.held();
         let (leaders, map_version, counts, outbox) = Default::default();
-        Self { copies, held, leaders, memory_bytes, map_version, counts, outbox }
+        Self { copies, held, leaders, config, map_version, counts, outbox }
     }
 
     /// What reads are answered from, on any thread.
@@ -116,7 +126,8 @@ impl Bundles {
     pub fn set_room(&mut self, now: Time, free_bytes: u64) {
         let overhead_bytes = self.copies.len() as u64 * MEMORY_OVERHEAD_BYTES;
         let shelf = &mut self.copies.keeper.shelf;
-        let mut room_bytes = free_bytes.min(self.memory_bytes.saturating_sub(overhead_bytes));
+        let mut room_bytes =
+            free_bytes.min(self.config.memory_bytes.saturating_sub(overhead_bytes));
         if planted::is_on(Bug::BundleBeyondCapacity) {
             room_bytes = room_bytes.max(shelf.bytes());
         }
@@ -143,8 +154,17 @@ impl Bundles {
     }
 
     /// The copies that a write has revoked, and whose new value is on its way.
-    pub fn awaited(&self) -> &SeededSet<KeyHash> {
+    pub fn awaited(&self) -> &SeededMap<KeyHash, u8> {
         &self.copies.keeper.awaited
+    }
+
+    /// Counts a read of the item, and says whether that should wait for its new value.
+    pub fn should_await(&mut self, item: KeyHash) -> bool {
+        let Shelved { shelf, awaited } = &mut self.copies.keeper;
+        awaited.get_mut(&item).is_some_and(|misses| {
+            *misses = misses.saturating_add(1);
+            *misses > self.config.misses_max || *misses > SHARED_MISSES_MAX && shelf.is_shared(item)
+        })
     }
 
     /// Opens the next session, if the fence ends the present one.

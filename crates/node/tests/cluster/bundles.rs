@@ -117,12 +117,34 @@ fn writes_deletes_and_moves_are_seen_at_once() {
 }
 
 #[test]
-fn reads_of_an_item_that_is_being_written_wait_at_the_holder_for_its_new_value() {
+fn the_first_reads_of_an_item_that_is_being_written_go_to_its_leader_and_do_not_wait() {
+    let (mut shop, holder) = holding(SMALL, hashed());
+    let leader = shop.leader_of(home(&shop, 0)).unwrap();
+    shop.loses =
+        Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::ToGrantor(_), .. }));
+    let write = shop.begin_write(vec![Change::set(key(0), "new")]);
+    shop.run(MOMENT);
+    assert_eq!(counts(&shop, holder).revoked, 1);
+    let began = shop.now;
+    for _ in 0..5 {
+        let answered = shop.query(SET, Want::Values);
+        assert_eq!(answered.found[0], Found::Value(shop.expected(0).unwrap()));
+        assert!(answered.fanout == 2 && answered.servers.contains(&ServerId(leader)));
+    }
+    assert!(shop.now - began < MOMENT && !shop.finished.contains_key(&write));
+}
+
+#[test]
+fn further_reads_of_it_wait_at_the_holder_for_its_new_value() {
     let (mut shop, _) = holding(SMALL, hashed());
     for round in 0..20 {
         (0..20).for_each(|_| _ = shop.read(SET));
         let write = shop.begin_write(vec![Change::set(key(0), format!("{round}"))]);
         shop.wait_until("the leader has it", |cluster| cluster.network.iter().any(is_revocation));
+        let now = shop.router_clock();
+        for _ in 0..16 {
+            shop.router().read(now, Vec::from_iter(SET.map(key)), Want::Values).unwrap();
+        }
         let answered = shop.query(SET, Want::Values);
         assert_eq!(
             (&answered.found[0], answered.fanout),
@@ -130,6 +152,17 @@ fn reads_of_an_item_that_is_being_written_wait_at_the_holder_for_its_new_value()
         );
         shop.finish(write);
         shop.write(0..1);
+    }
+}
+
+#[test]
+fn a_key_that_the_bundle_lacks_is_read_at_an_idle_leader() {
+    let (mut shop, holder) = holding(LARGE, Settings::default());
+    (0..100).for_each(|_| _ = shop.read(SET));
+    for item in SET.end..SET.end + 20 {
+        let leader = shop.leader_of(home(&shop, item)).unwrap();
+        let answered = shop.query_keys(SET.chain([item]).map(key).collect(), Want::Values);
+        assert!(answered.servers.iter().all(|it| [holder, leader].contains(&it.0)), "{item}");
     }
 }
 

@@ -115,6 +115,11 @@ impl Shelf {
         self.copies.contains_key(&hash)
     }
 
+    /// Whether its copy is of an item that many sets share, and so many servers hold.
+    pub fn is_shared(&self, hash: KeyHash) -> bool {
+        self.copies.get(&hash).is_some_and(|kept| kept.is_shared)
+    }
+
     /// Tells how many bytes copies may take, which is none at first. It drops what no longer fits.
     pub fn set_room(&mut self, now: Time, room_bytes: u64) {
         self.room_bytes = room_bytes;

@@ -66,6 +66,8 @@ pub(super) struct KeySearch {
     pub proof: Option<MoveId>,
     /// Whether a follower has said that only the leader can answer.
     pub needs_leader: bool,
+    /// Whether a holder has said that it awaits the new value.
+    pub is_being_written: bool,
     pub is_in_crowd: bool,
     /// Whether it was found locked for a commit whose deciding cell is silent.
     pub is_in_doubt: bool,
@@ -84,6 +86,7 @@ impl KeySearch {
             stage: Stage::NOW,
             proof: None,
             needs_leader: false,
+            is_being_written: false,
             is_in_crowd: false,
             is_in_doubt: false,
             redirects: 0,

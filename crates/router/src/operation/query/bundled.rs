@@ -85,6 +85,12 @@ impl Query {
         {
             shared.holders.note_fenced(now, sent.server);
         }
+        let revoked =
+            sent.positions.iter().zip(&*answers).filter(|it| matches!(it.1, Answer::AskLeader));
+        for (&position, _) in revoked {
+            let key_search = &mut self.search.per_key[position as usize];
+            key_search.is_being_written |= key_search.stage == Stage::AtHolder;
+        }
         let Some(lent) = lent else { return };
         let bundles::Lent { session, expires_at, copies } = *lent;
         let (mut loan, mut positions) = (Loan::new(session), Vec::with_capacity(copies.len()));

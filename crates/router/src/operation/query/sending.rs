@@ -6,7 +6,7 @@ use huddle_copies::Copies;
 use huddle_wire::ask::Ask;
 use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
-use huddle_wire::policy::Summary;
+use huddle_wire::policy::{Bundling, Summary};
 use huddle_wire::{CellId, Placement};
 use rand::Rng;
 
@@ -86,7 +86,17 @@ impl Query {
             || self.has_key_for_leader(&positions)
             || may_seek_advice
                 && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
+        let summary = if self.should_send_summary(cell, &positions, slow.is_some(), shared) {
+            summary.get_or_insert_with(|| self.summarize(shared)).clone()
+        } else {
+            None
+        };
         let need = match shared.options.reads {
+            Reads::AnyReplica
+                if !needs_leader && self.would_wake_leader(now, keys, summary.as_ref(), shared) =>
+            {
+                Need::LeaderFirst
+            }
             Reads::AnyReplica if !needs_leader && is_wide && shared.guard.is_busy() => {
                 Need::Favourite
             }
@@ -108,12 +118,7 @@ impl Query {
         shared.counters.hedges += u64::from(slow.is_some());
         self.slow.retain(|slow| slow.0 != cell);
 
-        let summary = if self.should_send_summary(cell, &positions, slow.is_some(), shared) {
-            self.summarized_to.push(cell);
-            summary.get_or_insert_with(|| self.summarize(shared)).clone()
-        } else {
-            None
-        };
+        self.summarized_to.extend(summary.is_some().then_some(cell));
         let repeat = self.repeat((cell, server), &positions);
         let read = Read { summary, repeat, ..self.read_of(&positions) };
         let mut part = SubRequest { cell, server, positions };
@@ -121,6 +126,28 @@ impl Query {
             self.probe_if_slow(now, &mut part, &read, shared);
         }
         self.send_read(now, part, read, shared);
+    }
+
+    /// Whether a follower would turn to a leader that has time for the read itself: to ask about a write, or to
+    /// have copies bought. Unless bundles answer most keys, the second would leave followers with none.
+    fn would_wake_leader(
+        &self,
+        now: Time,
+        keys: &[(CellId, u32)],
+        summary: Option<&Summary>,
+        Shared { cluster, counters, .. }: &Shared,
+    ) -> bool {
+        let cell = keys[0].0;
+        if keys.iter().any(|&(_, at)| self.search.per_key[at as usize].is_being_written) {
+            return !cluster.is_pressed(now, cell);
+        }
+        let wants_copies = |it: &Summary| {
+            matches!(it.bundling, Bundling::Toward(to) if to.anchor.cell() != cell)
+                && !it.is_skipped
+        };
+        summary.is_some_and(wants_copies)
+            && 2 * counters.bundle_hits > counters.keys_read
+            && cluster.has_idle_leader(now, cell)
     }
 
     /// A first round's read of these keys, with no summary.
@@ -197,7 +224,9 @@ impl Query {
         // In an old cluster most owners have been asked as homes, for other keys. These would never pay rent.
         let are_redirected =
             || positions.iter().all(|&at| per_key[at as usize].is_newly_redirected());
+        // Rent for a copy that is only being replaced would buy it again.
         self.want == Want::Values
+            && !positions.iter().all(|&at| per_key[at as usize].is_being_written)
             && shared.cluster.map().settings.placement == Placement::Adaptive
             && self.rounds.latest() == 0
             && (!self.summarized_to.contains(&cell)
