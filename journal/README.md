@@ -131,6 +131,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
 | [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |
 | [failing-fast](failing-fast.md) | How do commands that need a dead cell leave room for the others, while an election costs no error? |
+| [silent-zones](silent-zones.md) | How does a router get round a hundred silent servers at once? |
 | [faults-at-the-peak](faults-at-the-peak.md) | What does each ordinary fault cost near the peak? |
 
 ## Operating and recovering

@@ -36,4 +36,4 @@ If every link loses 2%, each server hands over once in 30 s, to no purpose.
 ## A follower's link
 
 If only one link is lossy, its follower gets no read lease until 2 s after the last sign of that, and so no write waits for it. It isn't ready meanwhile, but still answers checked reads.
-With 5 to 20% lost, the writes' p99 had been 380 to 500 ms for as long as the fault lasted. It is now that high only [for the first seconds](faults-at-the-peak.md).
+With 5 to 20% lost, the writes' p99 had been 380 to 500 ms for as long as the fault lasted. It was then that high only for the first seconds, and since witnesses [not even in those](faults-at-the-peak.md).

@@ -20,7 +20,7 @@ In the setting above, the order now says that it needs 65 MB, and finds 17. It r
 
 **The cancel.** The source grows as its slots leave, and may become short. It now takes slots even so, if it gave them away itself, still has items to send home, and is offered them by a cell that isn't draining.
 On real disks, with 300,000 small items and at most 14 MB to spare, it was still short 30 s after a cancel. Now it was sound after 5 to 11 s, and refused its new keys until then.
-So the cancel had left the slots away for good, but in that setting had refused no key: that takes a short target too.
+So the cancel had left the slots away for good, but in that setting had refused no key, since the other cell took them all. We didn't try it with both cells short.
 
 **Tests.** `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_drained_again` replaces an expected failure that asked for the cure which we undid.
 
