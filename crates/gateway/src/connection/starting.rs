@@ -34,6 +34,7 @@ impl<S> Shell<'_, S> {
         let may_wait = !self.start.has_waited && !input.is_dropping();
         let next = may_wait.then(|| input.parser.peek(&input.bytes, self.socket.limits)).flatten();
         let spec = next.and_then(|(_, mut words)| Spec::find(words.next()?));
+        let spec = spec.or_else(|| inline_spec(&input.bytes).filter(|_| may_wait));
         self.start.must_wait = spec.is_some_and(Spec::needs_cluster);
         self.start.must_wait
     }
@@ -53,6 +54,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         _ = self.socket.attend(self.worker.client(Time::NEVER), &self.holding, other_bytes).await;
         self.start.has_waited = true;
     }
+}
+
+/// The row of the next command, if that is a plain line and not an array.
+fn inline_spec(input: &[u8]) -> Option<&'static Spec> {
+    /// Derived: above the longest name.
+    const NAME_BYTES_MAX: usize = 64;
+    let start = input[..input.len().min(NAME_BYTES_MAX)].trim_ascii_start();
+    Spec::find(start.split(u8::is_ascii_whitespace).next()?)
 }
 
 #[cfg(test)]
