@@ -50,6 +50,7 @@ These are medians of three alternating runs of the old code on 32 quiet cores, w
 | A thread keeps 8 spare buffers, where it kept 4: with 16 clients, three replies in four had got a new one. That may keep 3 MB more. A command no longer gets a new input buffer, and three lists get the right size at once. | the C library: 8.3% to 7.8%, together |
 
 With all of them, five closed-loop pairs gave 309 and 298 µs, 314 and 294, 335 and 312, 279 and 270, and 333 and 313.
+We measured them neither on a quiet machine nor on `bazaar`.
 
 ## Other ways to read
 
