@@ -23,8 +23,9 @@ const LAGGING_CONNECTIONS_MIN: usize = 4;
 /// A connection counts as lagging for this long after it was seen to. Guessed: one turn, at worst.
 const LAGGING_FOR: Duration = Duration::from_secs(1);
 /// After this many refusals a read is answered, however old, so that refusing can't take all the
-/// time. Derived: they have cost about as much as an answer.
-const REFUSALS_IN_A_ROW_MAX: u32 = 15;
+/// time. With fewer, slow servers also slow the refusing, and a backlog outlasts its surge. Measured
+/// (`journal/overload.md`).
+const REFUSALS_IN_A_ROW_MAX: u32 = 63;
 /// Arrivals closer together than this count as one. Guessed: a tenth of the shortest lag that matters.
 const ARRIVAL_GAP_MIN: Duration = Duration::from_millis(10);
 /// The most arrivals that a connection remembers. Later ones are joined. Derived: several times the
@@ -267,8 +268,8 @@ mod tests {
 
     #[test]
     fn some_reads_are_answered_however_many_are_old() {
-        let arrivals = [[(0, 9, false); 16].as_slice(), &[(900, 9, false)]].concat();
-        assert_eq!(refused(&arrivals)[14..], [true, false, false]);
+        let arrivals = [[(0, 9, false); 64].as_slice(), &[(900, 9, false)]].concat();
+        assert_eq!(refused(&arrivals)[62..], [true, false, false]);
     }
 
     #[test]
