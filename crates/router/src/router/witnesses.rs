@@ -85,7 +85,8 @@ impl Router {
                 at += 1;
                 continue;
             }
-            if !is_refuted {
+            // Behind a queue, writes come between an answer and its witness so often that checks are cheaper.
+            if !is_refuted || !self.admission.patience(now).is_zero() {
                 guard.prefer_checks(now, sent.cell);
             }
             probe::hit("router: no witness bore an answer out");

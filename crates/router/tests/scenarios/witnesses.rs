@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use huddle_router::{Options, Reads};
-use huddle_wire::ServerId;
 use huddle_wire::data::{ReadMode, RequestBody};
+use huddle_wire::{CellId, ServerId};
 
 use crate::fake_cluster::{FakeCluster, keys, millis};
+use crate::overload::{delay_cell, stream};
 use crate::{assert_whole, reading};
 
 /// The router reads at server 0, and takes server 2 for its witness, since server 1 leads.
@@ -57,4 +58,18 @@ fn a_router_that_hears_only_one_server_goes_back_to_checks() {
     cluster.delays.extend([1, 2].map(|it| (ServerId(it), millis(100_000))));
     assert_eq!(modes_of_a_read(&mut cluster, &key), [ReadMode::Witnessed, ReadMode::Checked]);
     assert_eq!(modes_of_a_read(&mut cluster, &key), [ReadMode::Checked]);
+}
+
+#[test]
+fn behind_a_queue_few_answers_are_fetched_twice_for_want_of_a_witness() {
+    let (mut cluster, set) = (near_a_follower().0, keys("a", 100));
+    cluster.put(&set, None);
+    cluster.ahead.extend([(ServerId(1), 1), (ServerId(2), 1)]);
+    delay_cell(&mut cluster, CellId(0), 50);
+    stream(&mut cluster, &set, 1, 500);
+    let before = cluster.router.counters();
+    stream(&mut cluster, &set, 1, 500);
+    let after = cluster.router.counters();
+    assert!(before.answers_unvouched > 0 && after.queries > before.queries + 20);
+    assert_eq!(after.answers_unvouched, before.answers_unvouched);
 }
