@@ -98,7 +98,7 @@ impl WriteWindows {
         }
     }
 
-    /// Its own waiting commites that may now send. It wakes the siblings that have any.
+    /// Its own waiting commits that may now send. It wakes the siblings that have any.
     pub fn next_in_turn(&mut self, now: Time) -> Vec<Ticket> {
         let has_changed = std::mem::take(&mut self.has_changed);
         if !has_changed && self.waiting.is_empty() {

@@ -222,6 +222,8 @@ impl Router {
             self.judge_held_answers(now, ticket);
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
             let shared = &mut self.shared;
+            // One that kept a turn which it can't use would be woken for ever.
+            shared.write_windows.leave(ticket);
             let may_send = shared.guard.may_serve(now) || matches!(operation, Operation::Query(_));
             if may_send && !operation.has_ended(now) {
                 operation.advance(now, shared);

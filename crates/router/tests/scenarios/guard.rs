@@ -279,3 +279,14 @@ fn it_never_goes_back_and_takes_no_unrelated_generation() {
         assert_eq!(cluster.router.map().generation(), cluster.map.generation());
     }
 }
+
+#[test]
+fn large_writes_that_wait_for_their_turn_end_when_the_guard_stops_them() {
+    let (mut cluster, key) = serving(3, Options { deadline: millis(20_000), ..plain() });
+    cluster.delays.insert(cluster.leader(CellId(0)), millis(400));
+    cluster.paused.extend([1, 2].into_iter().flat_map(|cell| seats(CellId(cell))));
+    let change = || vec![Change::set(key[0].clone(), vec![0; 1 << 20])];
+    let tickets = Vec::from_iter((0..200).map(|_| cluster.begin_write(change())));
+    let ends = Vec::from_iter(tickets.into_iter().flat_map(|it| cluster.end_write(it)));
+    assert_eq!((&ends[0], &ends[199]), (&Written::Unknown, &Written::NotApplied));
+}

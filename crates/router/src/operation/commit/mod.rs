@@ -116,7 +116,6 @@ impl Committing {
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
-        shared.write_windows.leave(self.search.ticket);
         if self.is_overdue || self.is_nearly_over(now, shared) {
             return match &mut self.attempt {
                 Some(attempt) if attempt.is_in_doubt() => {
