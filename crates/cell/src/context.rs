@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_base::{Time, WallClock};
+use huddle_base::{Time, UnixMillis, WallClock};
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -23,6 +23,7 @@ use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
+use crate::time_of_day::time_of_state;
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
@@ -33,6 +34,8 @@ pub(crate) struct Context {
     pub state: State,
     pub map: Arc<Map>,
     pub wall_clock: WallClock,
+    /// The latest expiry for which one of its own entries, applied or not, may delete an item.
+    dated_through: Option<UnixMillis>,
     pub outbox: Outbox,
     round: Round,
     outputs: VecDeque<Output>,
@@ -60,6 +63,7 @@ impl Context {
         Self {
             state: State::load(config.id, replica.table()),
             wall_clock: WallClock::default(),
+            dated_through: None,
             outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),
@@ -77,6 +81,20 @@ impl Context {
             replica,
             map,
         }
+    }
+
+    /// The time of day for its next entry. That is after every expiry on which an earlier entry has acted, or will.
+    pub fn entry_time(&mut self, now: Time) -> UnixMillis {
+        self.date_entry(self.wall_clock.at(now))
+    }
+
+    /// The same, if the clock shows `shown`.
+    pub fn date_entry(&mut self, shown: UnixMillis) -> UnixMillis {
+        let expired_through = self.state.changes.read().expired_through;
+        let time =
+            time_of_state(shown, expired_through).max(time_of_state(shown, self.dated_through));
+        self.dated_through = Some(time.plus(-1));
+        time
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {

@@ -152,5 +152,6 @@ fn propose(
     keys: Vec<(Bytes, Option<MoveId>)>,
     wall_time: UnixMillis,
 ) -> Option<Position> {
+    let wall_time = context.date_entry(wall_time);
     context.propose_untracked(&Command::Commit(CommitCommand::Expire { keys, wall_time })).ok()
 }

@@ -119,6 +119,7 @@ mod signs;
 mod space;
 mod starvation;
 mod state;
+mod time_of_day;
 mod writing;
 
 use std::sync::Arc;
@@ -395,7 +396,6 @@ impl Cell {
 
     fn writing(&mut self) -> Writing<'_> {
         Writing {
-            wall_clock: self.context.wall_clock,
             context: &mut self.context,
             copies: &mut self.copies,
             backlog: &mut self.backlog,

@@ -20,7 +20,6 @@ use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Reason;
 use huddle_wire::{KeyHash, Placement, keyspace};
 
-use super::answers::time_of_state;
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::state::{
@@ -113,8 +112,7 @@ impl Absences {
             return;
         }
         // A placeholder must not be dated before the expiry that made its key absent.
-        let expired_through = context.state.changes.read().expired_through;
-        let wall_time = time_of_state(context.wall_clock.at(now), expired_through);
+        let wall_time = context.entry_time(now);
         let capacity_bytes = context.capacity_bytes();
         let life = Duration::from_millis(SOUGHT_MILLIS as u64);
         keys.sort_unstable();

@@ -19,6 +19,7 @@ use crate::state::{
     Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, lend_all,
     missing_records,
 };
+use crate::time_of_day::time_of_state;
 
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
 /// routers have heard of it.
@@ -239,12 +240,6 @@ pub(super) fn look_up(
         lent_items: Vec::new(),
         may_await: false,
     }
-}
-
-/// The time of day as of which the table shows items as expired. One that is far ahead is of a clock that has been set back.
-pub(super) fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
-    let near = expired_through.filter(|&it| it < now.plus(CLOCK_SKEW_MILLIS_MAX));
-    near.map_or(now, |it| it.plus(1).max(now))
 }
 
 /// Those of the first keys, as far as a reply has room, and the block of those that are framed.

@@ -150,7 +150,7 @@ impl Writing<'_> {
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
         let setting =
-            Setting { room_bytes: self.room_bytes(now), wall_time: self.wall_clock.at(now) };
+            Setting { room_bytes: self.room_bytes(now), wall_time: self.context.entry_time(now) };
         let rank = write.rank();
         let Some(committing) = self.committing.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
@@ -228,7 +228,8 @@ impl Writing<'_> {
             }
         }
         if let Some(committing) = self.committing.as_deref_mut() {
-            committing.answer_locks(now, self.context, self.wall_clock.at(now));
+            let wall_time = self.context.entry_time(now);
+            committing.answer_locks(now, self.context, wall_time);
             committing.advance_verdicts(now, self.context);
         }
     }

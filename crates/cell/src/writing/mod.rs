@@ -8,7 +8,7 @@
 
 mod commits;
 
-use huddle_base::{Time, WallClock, probe};
+use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
@@ -29,7 +29,6 @@ pub(crate) struct Writing<'a> {
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
     pub committing: Option<&'a mut Committing>,
-    pub wall_clock: WallClock,
 }
 
 impl Writing<'_> {

@@ -1,0 +1,13 @@
+# 211. A cell's time steps back across an expiry, and a transaction sees half of its twins
+
+**Fixed.** No release made this promise. The simulation found it at `3369d9ad`, in seed 62001418 of `--workload expiries --wide`.
+
+**How it showed.** Four keys in two cells had one expiry. A transaction found three of them alive, and the fourth gone.
+
+**Cause.** A spare whose clock was 75 ms ahead of its peers' led one cell. Each new agreement on the time moved that cell's time a little, here back by over 12 ms, just after it had swept the key.
+The next share was therefore dated before the expiry, when the other cell's keys still lived. A new leader whose clock is up to 20 ms behind could do the same. [Bug 197](197-follower-dates-an-expiry-early.md) had mended this for reads only.
+
+**Fix.** Every entry gets its time from one function. That time is after each expiry for which the cell has deleted an item, and no earlier than the leader's last entry, which may not be applied yet.
+As for reads, a time that is over a second ahead is ignored, since a clock has then been set back.
+
+**Test.** `a_commit_sees_both_or_neither_though_a_cells_time_has_just_gone_back_a_little`, in `crates/node/tests/cluster/commits/expiry.rs`.
