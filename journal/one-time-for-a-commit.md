@@ -33,7 +33,7 @@ The commit's time is the latest of its cells', since a faster cell may already h
 | The slower cell adopts the time, as a hybrid logical clock does | Consistent, but one wrong cell then sets the whole cluster ahead, for good. |
 | **Keep the locks, and wait until its own cell has reached the expiry** | Chosen. The wait is at most the difference between the clocks. Beyond the attempt's patience the commit is refused, with nothing done. That takes two wrong clocks in one cell. |
 
-A clock that is set back across an expiry can still show one of two twins, even within one cell. A cell could remember the latest expiry that it has deleted, but that is the second option again.
+A clock that is set back by a second or more across an expiry can still show one of two twins, even within one cell. A cell remembers the latest expiry that it has deleted ([bug 211](bugs/211-entry-dated-before-an-expiry.md)), but doing so without that bound would be the second option again.
 
 ## Queries
 

@@ -214,3 +214,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |
 | [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **open** |
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |
+| [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
+| [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
