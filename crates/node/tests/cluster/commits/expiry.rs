@@ -66,10 +66,10 @@ fn a_commit_sees_both_or_neither_though_a_cells_time_has_just_gone_back_a_little
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     set_ahead(&mut shop, 1, 800);
-    shop.run(seconds(10));
     shop.commit(on_all("set", &keys, &["1", "px", "200"])).unwrap();
     shop.run(seconds(1) / 2);
-    set_ahead(&mut shop, 1, 0);
+    let servers = shop.map().cell(CellId(1)).unwrap().seats.servers.map(|it| it.0);
+    set_clocks(&mut shop, servers, 0);
     let replies = replies(shop.commit(on_all("incr", &keys, &[])));
     assert_eq!(replies[0], replies[1], "it saw one key without the other");
 }
