@@ -37,3 +37,5 @@ Cells that are formed together now begin in each domain in turn. Nothing moves a
 
 - A dead holder's sets are read from their owners, so the survivors have more work than the whole cluster had. [The table](faults-at-the-peak.md) shows that.
 - When a zone returns, all its holders ask for their copies again at once. We suspect that of the slow reads in those seconds, and haven't shown it.
+- That can pass for overload. With 48 servers and 35 gateways on three contended cores, a surviving gateway refused reads for 4 and 6 s after two of three returns. An earlier run, on a quieter machine and before
+  [the pacing of crowds](overload.md), refused none. We didn't trace it.

@@ -9,7 +9,7 @@ from catalogue import Catalogue
 from cluster import wait_for
 from expectations import admin, is_failure, recover, refusal
 from record import Connection, lines_of
-from scenarios.founding import id_from, start_init
+from scenarios.founding import bind, id_from, start_init
 
 
 
@@ -23,6 +23,7 @@ def zones(run):
     for name, servers, gateway in zip("abc", domains, cluster.gateways):
         for process in *servers, gateway:
             process.command += ["--domain", name]
+        bind(gateway, "any")
     faults.restart(cluster.servers + cluster.gateways, 0, lambda: [server.wipe() for server in cluster.servers])
     id_from(start_init(run, hosts, "--timeout", 40))
     run.await_everyone("founding")

@@ -15,7 +15,7 @@ from expectations import admin, recover
 from harness.disks import make_disk, mount_again, shut_down
 from record import Client
 from scenarios.commands import structures
-from scenarios.founding import id_from, start_init
+from scenarios.founding import bind, id_from, start_init
 from scenarios.losses import allow_loss
 from structures import CELLS
 
@@ -103,6 +103,8 @@ def power_founding(run):
     give_disks(run, LAZIER)
     cluster, rng, end = run.cluster, run.rng, time.monotonic() + run.options.seconds
     hosts = cluster.coordinators()
+    for gateway in cluster.gateways:
+        bind(gateway, "any")
 
     while time.monotonic() < end:
         faults.restart(cluster.servers + cluster.gateways, 0, lambda: wipe_for_good(cluster.servers))
