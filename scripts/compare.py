@@ -58,13 +58,6 @@ SCRAPE_SECONDS = 5
 WARM_CLIENTS = ["--settle", 1]
 
 
-def stolen_seconds():
-    """How long this virtual machine's cores have waited for the host's."""
-    with contextlib.suppress(OSError), open("/proc/stat") as totals:
-        return int(totals.readline().split()[8]) / 100
-    return 0
-
-
 @contextlib.contextmanager
 def watching(cluster):
     """Asks for what an open dashboard and Prometheus would, spread over each second."""
@@ -148,10 +141,10 @@ class Arena:
             learns = data in ("huddle", "baseline", "no-copies", "tls")
             target += ["--load", "read", *["--settle", self.options.settle] * learns]
         program = getattr(cluster, "program", self.options.program)
-        began, stolen = time.monotonic(), stolen_seconds()
+        began, stolen = time.monotonic(), lab.stolen_seconds()
         with watching(cluster) if system == "watched" else contextlib.nullcontext():
             result = lab.bench(program, *self.trace, *target, *options, on_line=on_line)
-        result["stolen_cores"] = (stolen_seconds() - stolen) / (time.monotonic() - began)
+        result["stolen_cores"] = (lab.stolen_seconds() - stolen) / (time.monotonic() - began)
         self.next_query[data] = result["next_query"]
         return result
 

@@ -81,6 +81,13 @@ def cpu_seconds(process):
     return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
 
 
+def stolen_seconds():
+    """How long this virtual machine's cores have waited for the host's."""
+    with contextlib.suppress(OSError), open("/proc/stat") as totals:
+        return int(totals.readline().split()[8]) / 100
+    return 0
+
+
 def capacity(items, value_bytes, servers, slack):
     """Room for a server's share of numbered items, and `slack` more."""
     return round(items * (value_bytes + ITEM_OVERHEAD_BYTES) / (servers // 3) * (1 + slack))
@@ -258,6 +265,29 @@ class RedisCluster(Redis):
     def __exit__(self, *_):
         super().__exit__()
         self.folder.cleanup()
+
+
+@contextlib.contextmanager
+def twemproxy(redis):
+    """One twemproxy in front of all of `redis`'s servers: its address and its process id."""
+    port, statistics_port = free_ports(2)
+    address = f"127.0.0.1:{port}"
+    lines = [f"listen: {address}", "redis: true", "preconnect: true", "hash: murmur", "distribution: modula"]
+    lines += ["servers:", *(f" - {shard}:1" for shard in redis.addresses.split(","))]
+
+    def answers():
+        with contextlib.suppress(OSError):
+            return call(address, "PING") and proxy.poll() is None
+
+    with tempfile.NamedTemporaryFile("w") as file:
+        print("pool:", *lines, sep="\n  ", file=file, flush=True)
+        command = ["nutcracker", "-c", file.name, "-a", "127.0.0.1", "-s", str(statistics_port), "-o", os.devnull]
+        with subprocess.Popen(command) as proxy:
+            try:
+                wait_until(answers, "twemproxy", 30)
+                yield address, proxy.pid
+            finally:
+                proxy.terminate()
 
 
 def is_served_by(address, process):

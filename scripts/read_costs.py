@@ -11,7 +11,6 @@ which is `huddle bench` with its own checks. Twemproxy has no TLS, so the rival 
 
 import argparse
 import contextlib
-import os
 import random
 import selectors
 import socket
@@ -177,16 +176,9 @@ def start_huddle(stack: contextlib.ExitStack, program: str, options: argparse.Na
 
 
 def start_rival(stack: contextlib.ExitStack) -> System:
-    redis, (port, statistics_port) = stack.enter_context(lab.Redis(1)), lab.free_ports(2)
-    file, address = Path(stack.enter_context(tempfile.TemporaryDirectory()), "pool.yml"), f"127.0.0.1:{port}"
-    file.write_text(f"pool:\n  listen: {address}\n  redis: true\n  servers:\n   - {redis.addresses}:1\n")
-    command = ["nutcracker", "-c", str(file), "-a", "127.0.0.1", "-s", str(statistics_port), "-o", os.devnull]
-    proxy = stack.enter_context(subprocess.Popen(command))
-    stack.callback(proxy.terminate)
-    time.sleep(1)
-    if proxy.poll() is not None:
-        raise RuntimeError("twemproxy didn't start")
-    return System("twemproxy", address, None, [redis.processes[0].pid], proxy.pid)
+    redis = stack.enter_context(lab.Redis(1))
+    address, proxy = stack.enter_context(lab.twemproxy(redis))
+    return System("twemproxy", address, None, [redis.processes[0].pid], proxy)
 
 
 def compare(systems: list[System], case: Case, options: argparse.Namespace) -> None:
