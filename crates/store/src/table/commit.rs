@@ -17,6 +17,7 @@ use super::deferred::{self, Deferred};
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
+use super::key_filter::KeyFilter;
 use super::layer::Change;
 use super::lmdb_format::PAGE_HEADER_BYTES;
 use super::packs::Packs;
@@ -42,6 +43,7 @@ pub(super) type HashedKeys = Vec<(u64, Box<[u8]>)>;
 #[derive(Default)]
 pub(super) struct Contents {
     pub digest: u64,
+    pub keys: KeyFilter,
     pub packs: Packs,
     pub sweep: Sweep,
 }
@@ -131,7 +133,8 @@ impl<'f> Commit<'f> {
         self.clean()?;
         self.store_filling()?;
         self.delete_empty_packs()?;
-        let key_hashes = self.entries.keys().map(|name| xxh3_64(&name[1..])).collect();
+        let key_hashes = Vec::from_iter(self.entries.keys().map(|name| xxh3_64(&name[1..])));
+        key_hashes.iter().for_each(|&key_hash| self.contents.keys.add(key_hash));
         let deferred = self.fold_and_defer()?;
         let (transaction, runs_digest) =
             (self.transaction.id() as u64, self.contents.sweep.digest());

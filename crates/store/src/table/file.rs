@@ -84,8 +84,8 @@ impl TableFile {
         let (subtrees, replaced_pages) = (found.leaves, Default::default());
         let earlier = &mut Earlier { subtrees, height: 0, pages: &pages, digest, replaced_pages };
         let tree = file.view_of(&pages, earlier, Deferred::default())?;
-        let deferred = Arc::new(replay(&runs, &tree, &mut file.contents.packs)?);
-        file.view = Some(View { deferred, ..tree });
+        let deferred = Arc::new(replay(&runs, &tree, &mut file.contents)?);
+        file.view = Some(View { deferred, keys: file.contents.keys.clone(), ..tree });
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
@@ -198,6 +198,7 @@ impl TableFile {
             pages: pages.clone(),
             root,
             deferred: Arc::new(deferred),
+            keys: self.contents.keys.clone(),
             location_cache: self.location_cache.clone(),
         })
     }

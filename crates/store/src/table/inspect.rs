@@ -104,8 +104,8 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
 impl Found {
     /// Checks what one node stores, and adds it to the totals.
     fn count(&mut self, space: Space, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
-        let (entry, Contents { digest, packs, .. }) =
-            (Entry::check(xxh3_64(key), stored)?, &mut self.contents);
+        let (key_hash, Contents { digest, keys, packs, .. }) = (xxh3_64(key), &mut self.contents);
+        let entry = Entry::check(key_hash, stored)?;
         match space {
             Space::Summary => self.summary = entry.plain()?.0.to_vec(),
             Space::Packs => {
@@ -116,6 +116,7 @@ impl Found {
                 self.runs.insert(number_in(key)?, (frames.to_vec(), checksum));
             }
             Space::Pairs => {
+                keys.add(key_hash);
                 *digest = digest.wrapping_add(entry.value_checksum());
                 if let Entry::Locator(it) = entry {
                     packs.note_frame_added(it.pack, Frame::bytes(key.len(), it.head.value_bytes));

@@ -12,6 +12,7 @@
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
 //! | `page_checksums` | what each page of that commit's tree must hold |
+//! | `key_filter` | which keys it surely lacks |
 //! | `lending`, `location_cache`, `place_table` | read a batch into one buffer, mostly without the tree |
 //! | `grouping` | learn from those batches which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
@@ -29,6 +30,7 @@ mod freeing;
 mod frozen;
 mod grouping;
 mod inspect;
+mod key_filter;
 mod layer;
 mod lending;
 mod lmdb_format;

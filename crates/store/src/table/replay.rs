@@ -2,9 +2,9 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::commit::Contents;
 use super::deferred::Deferred;
 use super::format::{Entry, Frame, Space};
-use super::packs::Packs;
 use super::view::View;
 use crate::DiskError;
 use crate::error::require;
@@ -13,7 +13,7 @@ use crate::error::require;
 pub(super) fn replay(
     runs: &[Vec<u8>],
     tree: &View,
-    packs: &mut Packs,
+    Contents { keys, packs, .. }: &mut Contents,
 ) -> Result<Deferred, DiskError> {
     let newest_first = runs.iter().rev().flat_map(|run| Frame::parse_all(run));
     let mut latest: Vec<Frame> = newest_first.collect::<Result<_, _>>()?;
@@ -35,6 +35,7 @@ pub(super) fn replay(
         if let Entry::Locator(new) = Entry::check(key_hash, frame.stored)? {
             packs.note_frame_added(new.pack, Frame::bytes(key.len(), new.head.value_bytes));
         }
+        keys.add(key_hash);
         deferred.push(frame);
     }
     packs.check()?;

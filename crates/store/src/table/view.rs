@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::{self, Deferred};
 use super::format::{Entry, Frame, Locator, Space};
+use super::key_filter::KeyFilter;
 use super::location_cache::LocationCache;
 use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
@@ -33,6 +34,7 @@ pub(super) struct View {
     pub root: ExpectedPage,
     /// They take the place of what the tree has under their keys.
     pub deferred: Arc<Deferred>,
+    pub keys: KeyFilter,
     pub location_cache: Arc<LocationCache>,
 }
 
@@ -164,6 +166,9 @@ impl View {
     }
 
     pub fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
+        if !self.keys.may_have(key_hash) {
+            return Ok(None);
+        }
         match self.deferred.get(key, key_hash) {
             Some(stored) => Ok(Some(Entry::check(key_hash, stored)?.copied())),
             None => Ok(self.find_in_tree(key, key_hash)?.map(|(_, entry)| entry)),
