@@ -8,7 +8,7 @@ use bytes::Bytes;
 use huddle_base::prefetch_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::Frame;
+use super::format::{Frame, prefix};
 
 /// A block is split at twice this size. Guessed: it is searched from its start, and copied at each change.
 const BLOCK_BYTES: usize = 2 << 10;
@@ -185,13 +185,6 @@ fn bytes_before(block: &[u8], key: &[u8]) -> usize {
 
 fn first_key(block: &[u8]) -> &[u8] {
     frames(block).next().map_or(&[], |frame| frame.key())
-}
-
-/// A lower prefix means a lower key.
-#[inline]
-fn prefix(key: &[u8]) -> u64 {
-    let padded = || std::array::from_fn(|place| key.get(place).copied().unwrap_or(0));
-    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
 
 #[cfg(test)]

@@ -52,6 +52,13 @@ impl Space {
     }
 }
 
+/// A lower prefix means a lower key.
+#[inline]
+pub(super) fn prefix(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|place| key.get(place).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
 /// What a body is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {

@@ -4,8 +4,8 @@
 use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-/// A collection with fewer changes is freed on the spot. Guessed: that takes a few milliseconds.
-pub(super) const MANY_CHANGES: usize = 8192;
+/// A collection with fewer changes is freed on the spot. Guessed: that takes about as long as a query.
+pub(super) const MANY_CHANGES: usize = 256;
 /// With this many waiting, the caller frees the next itself. Guessed.
 const WAITING_MAX: usize = 32;
 

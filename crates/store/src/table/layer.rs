@@ -1,56 +1,30 @@
 //! A set of changes that the table's file doesn't hold yet, and scans that merge such layers with
 //! the file.
 
-use std::collections::{BTreeMap, btree_map, hash_map};
+use std::collections::BTreeMap;
 use std::mem::take;
-use std::ops::Bound;
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::Entry;
+use super::format::{Entry, prefix};
 use super::freeing::{MANY_CHANGES, free_elsewhere};
 use super::view::View;
 use crate::{DiskError, Head, Visitor};
-
-/// How many changes of a retired layer are freed in one call. Guessed.
-const FREED_AT_ONCE: usize = 64;
 
 /// A key and its new value; none if it was deleted.
 pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(super) struct Layer {
-    changes: BTreeMap<Bytes, Option<Bytes>>,
+    /// Each key follows its prefix, so that a search seldom has to fetch one.
+    changes: BTreeMap<(u64, Bytes), Option<Bytes>>,
     /// The last change under each key's hash. It spares reads the tree, unless two keys collide.
     by_hash: SeededMap<u64, (Bytes, Option<Bytes>)>,
     bytes: usize,
 }
 
-/// A layer that is freed a little at a time. All at once takes milliseconds, which reads wait for.
-pub(super) struct RetiredLayer {
-    changes: btree_map::IntoIter<Bytes, Option<Bytes>>,
-    by_hash: hash_map::IntoValues<u64, (Bytes, Option<Bytes>)>,
-}
-
-impl RetiredLayer {
-    /// Says whether any may be left.
-    pub fn free_some(&mut self) -> bool {
-        self.by_hash.by_ref().chain(&mut self.changes).nth(FREED_AT_ONCE).is_some()
-    }
-}
-
-/// In a flood of writes, the next layer is retired before this one has been freed.
-impl Drop for RetiredLayer {
-    fn drop(&mut self) {
-        if self.changes.len() >= MANY_CHANGES {
-            free_elsewhere((take(&mut self.changes), take(&mut self.by_hash)));
-        }
-    }
-}
-
-/// One that a frozen table still shared is never retired.
 impl Drop for Layer {
     fn drop(&mut self) {
         if self.changes.len() >= MANY_CHANGES {
@@ -60,24 +34,19 @@ impl Drop for Layer {
 }
 
 impl Layer {
-    pub fn into_retired(mut self) -> RetiredLayer {
-        let (changes, by_hash) = (take(&mut self.changes), take(&mut self.by_hash));
-        RetiredLayer { changes: changes.into_iter(), by_hash: by_hash.into_values() }
-    }
-
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         let (key_bytes, key_hash) = (key.len(), xxh3_64(&key));
         let size = |value: &Option<Bytes>| key_bytes + value.as_ref().map_or(0, Bytes::len);
         self.bytes += size(&value);
         self.by_hash.insert(key_hash, (key.clone(), value.clone()));
-        self.bytes -= self.changes.insert(key, value).as_ref().map_or(0, size);
+        self.bytes -= self.changes.insert((prefix(&key), key), value).as_ref().map_or(0, size);
     }
 
     /// What this layer did to the key, if anything.
     pub fn get(&self, key: &[u8], key_hash: u64) -> Option<Option<&Bytes>> {
         match self.by_hash.get(&key_hash)? {
             (last_key, value) if last_key == key => Some(value.as_ref()),
-            _ => self.changes.get(key).map(Option::as_ref),
+            _ => self.changes.get(&sorted(key)).map(Option::as_ref),
         }
     }
 
@@ -86,13 +55,16 @@ impl Layer {
     }
 
     pub fn changes(&self) -> impl Iterator<Item = (&Bytes, &Option<Bytes>)> {
-        self.changes.iter()
+        self.changes.iter().map(|((_, key), value)| (key, value))
     }
 
     pub fn changes_from(&self, from: &[u8]) -> impl Iterator<Item = Change<'_>> + use<'_> {
-        let changes = self.changes.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        changes.map(|(key, value)| (&**key, value.as_deref()))
+        self.changes.range(sorted(from)..).map(|((_, key), value)| (&**key, value.as_deref()))
     }
+}
+
+fn sorted(key: &[u8]) -> (u64, Bytes) {
+    (prefix(key), Bytes::copy_from_slice(key))
 }
 
 /// Visits the pairs from `from` upward, as the layers, newest first, leave those of the view.
@@ -178,16 +150,10 @@ mod tests {
 
     #[test]
     fn a_large_layer_is_never_freed_at_once_by_the_thread_that_drops_it() {
-        for is_retired in [false, true] {
-            let (mut layer, (sender, freed_by)) = (Layer::default(), mpsc::channel());
-            (0..MANY_CHANGES).for_each(|key| layer.set(key.to_string().into(), None));
-            layer.set("last".into(), Some(Bytes::from_owner(Reporter(sender))));
-            if is_retired {
-                drop(layer.into_retired())
-            } else {
-                drop(layer)
-            }
-            assert_ne!(freed_by.recv().unwrap(), current().id());
-        }
+        let (mut layer, (sender, freed_by)) = (Layer::default(), mpsc::channel());
+        (0..MANY_CHANGES).for_each(|key| layer.set(key.to_string().into(), None));
+        layer.set("last".into(), Some(Bytes::from_owner(Reporter(sender))));
+        drop(layer);
+        assert_ne!(freed_by.recv().unwrap(), current().id());
     }
 }

@@ -61,7 +61,7 @@ use self::file::TableFile;
 use self::freeing::free_elsewhere;
 use self::frozen::{Frozen, OpenChanges};
 pub use self::inspect::check_table_file;
-use self::layer::{Layer, RetiredLayer};
+use self::layer::Layer;
 use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
 use self::space::{DiskSpace, Space};
@@ -93,10 +93,6 @@ pub(crate) struct FileTable {
     sealed_changes: Vec<OpenChanges>,
     /// The last freeze, until something changes.
     frozen: Option<FrozenTable>,
-    /// The last layer that was dropped, which a frozen table may still share.
-    dropped: Option<Arc<Layer>>,
-    /// What is left of the one before.
-    retired: Option<RetiredLayer>,
     repacking: Repacking,
     disk_space: Cell<Option<DiskSpace>>,
     /// Bytes of a replacement that the writer has yet to store.
@@ -160,8 +156,6 @@ impl FileTable {
             open_changes: None,
             sealed_changes: Vec::new(),
             frozen: None,
-            dropped: None,
-            retired: None,
             repacking: Repacking::Idle,
             disk_space: Cell::default(),
             replacement_bytes: 0,
@@ -217,13 +211,6 @@ impl FileTable {
     fn frozen_with(&self, open: OpenChanges) -> Frozen {
         let sealed = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
         Frozen { shared: self.shared.clone(), view: self.view.clone(), sealed, open }
-    }
-
-    fn free_some(&mut self) {
-        if let Some(layer) = self.dropped.take() {
-            self.retired = Arc::into_inner(layer).map(Layer::into_retired);
-        }
-        self.retired.take_if(|retired| !retired.free_some());
     }
 
     fn repack_if_due(&mut self) {
@@ -304,7 +291,6 @@ impl Table for FileTable {
     }
 
     fn synced(&mut self) -> Ticket {
-        self.free_some();
         for done in self.done.try_iter() {
             self.frozen = None;
             match done {
@@ -319,8 +305,7 @@ impl Table for FileTable {
                 }
             }
         }
-        while let Some((_, layer)) = self.sealed.pop_front_if(|(due, _)| *due <= self.synced) {
-            self.dropped = Some(layer);
+        while self.sealed.pop_front_if(|(due, _)| *due <= self.synced).is_some() {
             if !self.sealed_changes.is_empty() {
                 free_elsewhere(std::mem::take(&mut self.sealed_changes));
             }

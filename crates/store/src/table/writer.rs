@@ -76,9 +76,6 @@ impl Writer {
                         layers.extend(more);
                     }
                     self.commit(&layers)?;
-                    // The table's own thread then holds the last reference to each layer, and frees
-                    // it a little at a time.
-                    drop(layers);
                     self.reach(ticket);
                 }
                 Job::Repack => {
