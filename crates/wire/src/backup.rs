@@ -63,7 +63,11 @@ pub enum BackupReply {
     /// can hold items.
     Cut { index: u64, targets: Vec<CellId> },
     /// Qualified keys with their stored values, and the key to go on after unless the range has ended.
-    Page { items: Vec<(Bytes, Bytes)>, last: Option<Bytes> },
+    Page {
+        #[serde(deserialize_with = "crate::codec::sharing::pairs")]
+        items: Vec<(Bytes, Bytes)>,
+        last: Option<Bytes>,
+    },
     /// The cell doesn't have this backup.
     Refused(Lapse),
 }

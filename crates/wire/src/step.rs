@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::sharing;
 use crate::limits::{
     COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, KEY_BYTES_MAX,
     SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
@@ -36,6 +37,7 @@ pub enum Action {
     /// Replaces the whole item.
     Put {
         /// Its type, expiry and contents, as a cell stores them.
+        #[serde(deserialize_with = "sharing::one")]
         stored: Bytes,
         /// Replaces that expiry with one this long after the cell's leader takes the commit.
         lifetime_millis: Option<i64>,
@@ -50,6 +52,7 @@ pub struct Call {
     /// Which command it is.
     pub command: CommandNumber,
     /// Its words, without its name and its key.
+    #[serde(deserialize_with = "sharing::each")]
     pub words: Vec<Bytes>,
 }
 

@@ -129,10 +129,11 @@ impl Command {
     }
 
     /// None for a leader's empty first entry.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &Bytes) -> Option<Self> {
         // Skipping an entry that other replicas understand would make this one's state diverge from
         // theirs.
-        (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("a log entry is a command"))
+        let decode = |bytes: &[u8]| postcard::from_bytes(bytes).expect("a log entry is a command");
+        (!bytes.is_empty()).then(|| huddle_wire::codec::sharing(bytes, decode))
     }
 
     /// The keys whose records applying it will read, as far as the entry itself names them.

@@ -10,6 +10,7 @@
 
 mod reads;
 mod send_buffer;
+pub(crate) mod sharing;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
@@ -20,6 +21,7 @@ use crate::control::{Control, Notice};
 use crate::founding::Sender;
 use crate::peer::PeerMessage;
 pub use send_buffer::SendBuffer;
+pub use sharing::sharing;
 
 /// The size of the length that opens each frame.
 pub const LENGTH_BYTES: usize = 4;
@@ -89,7 +91,7 @@ macro_rules! postcard_messages {
             }
 
             fn decode(frame: Bytes) -> Result<Self, Malformed> {
-                from_postcard(&frame)
+                sharing(&frame, from_postcard)
             }
         }
     )*};
