@@ -8,7 +8,7 @@ use bytes::Bytes;
 use huddle_commands::dump::item_of;
 use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::dump::Entry;
+use huddle_wire::dump::{Entry, STRING_OVERHEAD_BYTES};
 use huddle_wire::keyspace::{Cursor, Database, unqualified};
 use huddle_wire::{CellId, CellStage, Group};
 use tokio::task::JoinSet;
@@ -73,7 +73,7 @@ impl Client {
         self.ask_cells(id, resumes.into_iter()).await.map(drop)
     }
 
-    /// About 1 MiB of the items that `cell` owned at the backup's instant, from the start of `range`
+    /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`
     /// or else beyond `after`. It gives what to pass as that next, unless the range has ended.
     pub async fn backup_page(
         &self,
@@ -81,14 +81,21 @@ impl Client {
         cell: CellId,
         Range { start: from, end: to }: Range<Cursor>,
         after: Option<Bytes>,
-    ) -> Result<(impl Iterator<Item = Entry> + use<>, Option<Bytes>), BackupError> {
+    ) -> Result<(Bytes, Option<Bytes>), BackupError> {
         let entry = |(key, stored): (Bytes, Bytes)| Entry {
             database: Database::of(&key),
             key: unqualified(&key),
             item: item_of(&stored),
         };
         match self.ask_cell(id, cell, BackupRequest::Page { from, to, after }).await? {
-            BackupReply::Page { items, last } => Ok((items.into_iter().map(entry), last)),
+            BackupReply::Page { items, last } => {
+                let bytes = items
+                    .iter()
+                    .map(|(key, stored)| key.len() + stored.len() + STRING_OVERHEAD_BYTES);
+                let mut encoded = Vec::with_capacity(bytes.sum());
+                items.into_iter().for_each(|item| entry(item).encode(&mut encoded));
+                Ok((encoded.into(), last))
+            }
             _ => Err(BackupError::Unavailable(cell)),
         }
     }

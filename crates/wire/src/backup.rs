@@ -25,6 +25,9 @@ pub const PAUSE_MAX: Duration = Duration::from_millis(750);
 pub const SILENCE_MAX: Duration = Duration::from_secs(12);
 /// The longest silence that a backup may ask to outlast. Guessed.
 pub const GRACE_MAX: Duration = Duration::from_secs(3600);
+/// A page ends with the item that takes it to this. Derived: a frame above 512 KiB is copied once more, and a gateway
+/// maps new memory for each one of 1 MiB. Measured in journal/backups.md.
+pub const PAGE_BYTES: usize = 448 << 10;
 
 /// Names one attempt at a backup. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

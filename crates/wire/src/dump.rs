@@ -27,6 +27,8 @@ use huddle_base::UnixMillis;
 pub const LOAD_ENTRIES_MAX: usize = 2048;
 /// The most bytes of entries in one `HUDDLE.LOAD`, unless it has only one. Guessed.
 pub const LOAD_BYTES_MAX: usize = 4 << 20;
+/// What a string's entry takes beside its key, its expiry and its value.
+pub const STRING_OVERHEAD_BYTES: usize = 10;
 
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;

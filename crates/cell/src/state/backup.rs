@@ -16,7 +16,7 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
 use huddle_store::Table;
-use huddle_wire::backup::{BackupId, Lapse};
+use huddle_wire::backup::{BackupId, Lapse, PAGE_BYTES};
 use huddle_wire::keyspace::Cursor;
 use huddle_wire::{CellId, KeyHash};
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,6 @@ const EXTRA_BYTES_MAX: u64 = 64 << 20;
 /// One page looks at this many records of each section, and one entry drops as many old values.
 /// Guessed: it takes as long as a few large queries.
 const RECORDS_AT_ONCE: usize = 1024;
-/// A page ends with the item that takes it to this. Guessed, likewise.
-const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -121,7 +119,7 @@ impl Cut {
     ) -> PagePlan {
         let (mut found, mut borders) = (BTreeMap::new(), Vec::new());
         for section in [Section::Records, Section::Kept] {
-            let mut records = 0;
+            let (mut records, mut bytes) = (0, 0);
             scan_keys_after(table, section, from, after, |key, head| {
                 if Cursor::of(key.hash) >= to {
                     return false;
@@ -132,20 +130,23 @@ impl Cut {
                 if let Some(item) = Header::decode(head).owned().filter(is_alive)
                     && self.covers(item)
                 {
-                    found.insert(place(), (section, item.value_bytes.unwrap_or(0)));
+                    let item_bytes = key.bytes.len() + item.value_bytes.unwrap_or(0);
+                    found.insert(place(), (section, item_bytes));
+                    bytes += item_bytes;
                 }
                 records += 1;
-                borders.extend((records == RECORDS_AT_ONCE).then(place));
-                records < RECORDS_AT_ONCE
+                let is_last = records == RECORDS_AT_ONCE || bytes >= PAGE_BYTES;
+                borders.extend(is_last.then(place));
+                !is_last
             });
         }
         // Beyond the first border, one of the two sections hasn't been looked at.
         let (border, mut items, mut bytes) = (borders.into_iter().min(), Vec::new(), 0);
-        for (place, (section, value_bytes)) in found {
+        for (place, (section, item_bytes)) in found {
             if border.as_ref().is_some_and(|border| *border < place) {
                 break;
             }
-            bytes += place.1.len() + value_bytes;
+            bytes += item_bytes;
             items.push((section, place.1.clone()));
             if bytes >= PAGE_BYTES {
                 return PagePlan { items, last: Some(place.1) };

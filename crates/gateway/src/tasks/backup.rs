@@ -38,10 +38,9 @@ pub async fn run(words: &[Bytes], client: &Client) -> Replied {
                 );
             }
             let page = client.backup_page(id, cell, range, after.first().cloned()).await;
-            let ((entries, last), mut encoded) = (page.map_err(describe)?, Vec::new());
-            entries.for_each(|entry| entry.encode(&mut encoded));
+            let (entries, last) = page.map_err(describe)?;
             let last = last.map_or(Reply::Null, Reply::Bulk);
-            return Ok(Reply::Array(vec![Reply::Bulk(encoded.into()), last]));
+            return Ok(Reply::Array(vec![Reply::Bulk(entries), last]));
         }
         [] if is(step, "keep") => client.keep_backup(id, 0).await,
         [seconds] if is(step, "keep") => client.keep_backup(id, number(seconds)?).await,
