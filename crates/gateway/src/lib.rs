@@ -14,7 +14,6 @@
 //! `known` and `service` follow the cluster's users, and `channels` has the subscribers.
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
-mod allocator;
 mod args;
 mod backlog;
 mod budget;

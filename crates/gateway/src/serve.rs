@@ -24,7 +24,7 @@ use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login, Probing};
 use crate::gateway::{Gateway, Worker};
 use crate::passwords::Passwords;
 use crate::records::Record;
-use crate::{allocator, channels, connection, observe, standbys};
+use crate::{channels, connection, observe, standbys};
 
 /// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -34,7 +34,7 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Runs a gateway until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.check()?;
-    allocator::return_large_buffers();
+    huddle_net::allocator::keep_usual_buffers();
     let passwords =
         Passwords::load(args.password_file.as_deref(), args.operator_password_file.as_deref())?;
     check_exposure(&args)?;

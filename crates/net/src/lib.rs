@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod allocator;
 mod assembly;
 pub mod clock;
 mod frames;

@@ -64,6 +64,7 @@ impl<'a> Cluster<'a> {
     /// It fails at once if the password is wrong, or something else than a gateway answers. If nothing
     /// does, it says so and waits a little, since the gateway may be restarting.
     pub fn find(options: &'a Options) -> anyhow::Result<Self> {
+        huddle_net::allocator::keep_usual_buffers();
         let wait = FIRST_CONTACT_WAIT.min(Duration::from_secs(options.retry_for.into()));
         let (deadline, mut has_warned) = (Instant::now() + wait, false);
         let turn = AtomicUsize::new(0);

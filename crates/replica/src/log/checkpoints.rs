@@ -113,7 +113,7 @@ impl Checkpoints {
     }
 
     pub fn note_synced(&mut self, table: &mut dyn Table) {
-        // Asked even when none is running, because the table frees a little memory at each call.
+        // Asked even when none is running, because the table starts its repacking from this call.
         let synced = table.synced();
         if let Some(running) = self.running.take_if(|running| synced >= running.ticket) {
             self.durable_index = running.index;

@@ -1,12 +1,13 @@
-//! Makes the allocator give large buffers back to the system.
+//! Makes the allocator keep a few usual buffers, and give large ones back to the system.
 //!
 //! Once glibc has freed one large buffer, it keeps all those of up to 32 MiB for the thread that freed
-//! them. Each thread would then hold as much as it ever had, which no budget could bound.
+//! them. Each thread would then hold as much as it ever had, which no budget could bound. Yet it keeps only twice the
+//! largest, so a thread that uses three at a time would ask the kernel for them again and again.
 
 #![allow(unsafe_code, reason = "the allocator's options have no safe interface")]
 
 /// Call it before any thread is started.
-pub fn return_large_buffers() {
+pub fn keep_usual_buffers() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
         /// A buffer of this size is mapped, and unmapped when it is freed. Guessed: above the usual
