@@ -8,6 +8,7 @@
   slow-follower  16 MiB/s of writes, while one follower's syncs take 200 ms longer
   slow-disks     the same, with all three disks
   flood          as many writes as redis-benchmark can send, of 100 KB each
+  rates          six cells: SETs a second from one client, alone and in pipelines of 1,000
   pauses         four cells serve --workload: packets a second, and in how many of 20 pauses of a leader
                  a read waits for the election, because one of its keys had a write in flight
 
@@ -162,6 +163,16 @@ def pauses(program, workload):
     return f"a leader sends {builds.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
 
 
+def rates(program: str) -> str:
+    def rate(count: int, pipeline: int) -> str:
+        command = f"redis-benchmark -p {cluster.addresses.split(':')[1]} -t set -d 100 -r 1000000 -c 1 -n {count} -P {pipeline} --csv"
+        return subprocess.check_output(command.split(), text=True).splitlines()[-1].split('"')[3]
+
+    with lab.Huddle(program, 18) as cluster:
+        rate(500, 1)
+        return f"{rate(3000, 1)} alone, and {rate(300_000, 1000)} in pipelines"
+
+
 def switch_on(cluster, fault, servers):
     for server in servers:
         Path(cluster.folder, f"{fault}.{server}").touch()
@@ -193,7 +204,10 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         library, source = os.path.join(folder, "disk_faults.so"), Path(__file__).with_name("disk_faults.c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-        for name in options.cases or [*cases, "pauses"]:
+        for name in options.cases or [*cases, "rates", "pauses"]:
+            if name == "rates":
+                print(f"{name}: {rates(options.program)}", flush=True)
+                continue
             if name == "pauses":
                 print(f"{name}: {pauses(options.program, options.workload)}", flush=True)
                 continue

@@ -1,0 +1,1 @@
+# Writes, loads and backups in 0.6
