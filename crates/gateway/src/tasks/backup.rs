@@ -4,7 +4,7 @@
 //! | command | reply |
 //! |---|---|
 //! | `HUDDLE.BACKUP BEGIN id` | the cells to read. It fixes the instant of a backup, whose `id` is a new random number below 2^63. An error that begins with `LAPSED`, here or from `PAGE`, means that the backup must begin again |
-//! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 1 MiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
+//! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 450 KiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
 //!
 //! [`huddle_wire::dump`] has the format of entries.
