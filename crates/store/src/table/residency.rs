@@ -167,7 +167,7 @@ fn locate_if_cached<'k>(
     };
     if bytes_max == HEADS_ONLY {
         for (key, &key_hash) in keys.iter().zip(&key_hashes) {
-            view.is_search_cached(key, key_hash, &mut is_cached)?;
+            view.locate_if_cached(key, key_hash, &mut is_cached)?;
         }
         return Ok((frames, pages));
     }
@@ -175,8 +175,8 @@ fn locate_if_cached<'k>(
         keys.iter().zip(&key_hashes).zip(view.cached_locations(&key_hashes))
     {
         if place.is_none()
-            && view.is_search_cached(key, key_hash, &mut is_cached)?
-            && let Some(found) = view.locate(key, key_hash)?.and_then(Location::in_file)
+            && let Some(Location::InFile(found)) =
+                view.locate_if_cached(key, key_hash, &mut is_cached)?
         {
             searched.push((key_hash, found));
             place = Some(found);
@@ -188,6 +188,9 @@ fn locate_if_cached<'k>(
         bytes_max = left;
     }
     view.remember(&searched);
+    // A small value lies in the leaf that has just been asked about.
+    let page_bytes = view.pages.meta.page_bytes as u64;
+    frames.retain(|frame| !known.contains_key(&(frame.start / page_bytes * page_bytes)));
     Ok((frames, pages))
 }
 

@@ -167,42 +167,22 @@ fn child_place(branch: &Page, sought: &Sought) -> Result<usize, DiskError> {
     Ok(branch.search(1, sought, Ordering::is_le)? - 1)
 }
 
-/// Where the leaf is in which a pair's search ends.
-pub(super) fn leaf_of(pages: &Pages, root: &ExpectedPage, key: &[u8]) -> Result<Span, DiskError> {
-    let (sought, mut page) = (Sought::new(Space::Pairs, key), root);
+/// The leaf in which a search ends, and the place taken in each branch on the way.
+fn descend<'a>(
+    root: &'a ExpectedPage,
+    sought: &Sought,
+) -> Result<(&'a ExpectedPage, [u16; DEPTH_MAX]), DiskError> {
+    let (mut path, mut page, mut level) = ([0; DEPTH_MAX], root, 0);
     while let Some(branch) = page.branch() {
-        page = &page.children()[child_place(branch, &sought)?];
+        let place = child_place(branch, sought)?;
+        (path[level], page, level) = (place as u16, &page.children()[place], level + 1);
     }
-    Ok(Page::span(pages, page.number))
+    Ok((page, path))
 }
 
-/// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
-/// last if the search ends at its edge. No page is touched before `is_cached` has accepted it.
-pub(super) fn is_search_cached(
-    pages: &Pages,
-    root: &ExpectedPage,
-    space: Space,
-    key: &[u8],
-    is_cached: &mut impl FnMut(Span) -> bool,
-) -> Result<bool, DiskError> {
-    let sought = Sought::new(space, key);
-    let mut is_cached =
-        |page: &ExpectedPage| page.is_kept() || is_cached(Page::span(pages, page.number));
-    let (mut page, mut siblings, mut place) = (root, &[][..], 0);
-    while let Some(branch) = page.branch() {
-        (siblings, place) = (page.children(), child_place(branch, &sought)?);
-        page = &siblings[place];
-    }
-    if !is_cached(page) {
-        return Ok(false);
-    }
-    let leaf = page.read_checked(pages)?;
-    let beside = match leaf.search(0, &sought, Ordering::is_lt)? {
-        0 if sought.order_of(leaf.parts(0)?.1).is_ne() => place.checked_sub(1),
-        end if end == leaf.node_count() => Some(place + 1),
-        _ => None,
-    };
-    Ok(beside.and_then(|place| siblings.get(place)).is_none_or(is_cached))
+/// Where the leaf is in which a pair's search ends.
+pub(super) fn leaf_of(pages: &Pages, root: &ExpectedPage, key: &[u8]) -> Result<Span, DiskError> {
+    Ok(Page::span(pages, descend(root, &Sought::new(Space::Pairs, key))?.0.number))
 }
 
 impl<'a> Cursor<'a> {
@@ -214,14 +194,42 @@ impl<'a> Cursor<'a> {
         key: &[u8],
     ) -> Result<Self, DiskError> {
         let sought = Sought::new(space, key);
-        let (mut path, mut page, mut level) = ([0; DEPTH_MAX], root, 0);
-        while let Some(branch) = page.branch() {
-            let place = child_place(branch, &sought)?;
-            (path[level], page, level) = (place as u16, &page.children()[place], level + 1);
+        let (leaf, path) = descend(root, &sought)?;
+        Self { pages, leaf: leaf.read_checked(pages)?, root, path }.search_leaf(&sought)
+    }
+
+    /// The same, if `is_cached` holds for the leaf, and for the one beside it if the name is absent from its
+    /// edge. No page is touched before `is_cached` has accepted it.
+    pub fn seek_if_cached(
+        pages: &'a Pages,
+        root: &'a ExpectedPage,
+        space: Space,
+        key: &[u8],
+        is_cached: &mut impl FnMut(Span) -> bool,
+    ) -> Result<Option<Self>, DiskError> {
+        let sought = Sought::new(space, key);
+        let mut is_cached =
+            |page: &ExpectedPage| page.is_kept() || is_cached(Page::span(pages, page.number));
+        let (leaf, path) = descend(root, &sought)?;
+        if !is_cached(leaf) {
+            return Ok(None);
         }
-        let leaf = page.read_checked(pages)?;
-        path[level] = leaf.search(0, &sought, Ordering::is_lt)? as u16;
-        Ok(Self { pages, leaf, root, path })
+        let found =
+            Self { pages, leaf: leaf.read_checked(pages)?, root, path }.search_leaf(&sought)?;
+        let step = match found.place() {
+            0 if sought.order_of(found.leaf.parts(0)?.1).is_ne() => -1,
+            end if end == found.leaf.node_count() => 1,
+            _ => return Ok(Some(found)),
+        };
+        let beside = found.leaf_level().checked_sub(1).and_then(|level| {
+            found.page_at(level).children().get(usize::from(path[level]).checked_add_signed(step)?)
+        });
+        Ok(beside.is_none_or(is_cached).then_some(found))
+    }
+
+    fn search_leaf(mut self, sought: &Sought) -> Result<Self, DiskError> {
+        self.path[self.leaf_level()] = self.leaf.search(0, sought, Ordering::is_lt)? as u16;
+        Ok(self)
     }
 
     /// The node at this place, after moving on to the next leaf if this one has ended.

@@ -20,7 +20,7 @@ use super::key_filter::KeyFilter;
 use super::location_cache::LocationCache;
 use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
-use super::tree::{self, Cursor, Node};
+use super::tree::{Cursor, Node};
 use crate::error::{damaged, require};
 use crate::{DiskError, Head};
 
@@ -86,6 +86,30 @@ impl View {
 
     /// Searches the tree, and doesn't touch a packed value.
     pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Location>, DiskError> {
+        let seek = |space, key: &[u8]| Cursor::seek(&self.pages, &self.root, space, key).map(Some);
+        self.locate_by(key, key_hash, seek)
+    }
+
+    /// The same, but it finds nothing unless `is_cached` holds for each page that it would read.
+    pub fn locate_if_cached(
+        &self,
+        key: &[u8],
+        key_hash: u64,
+        is_cached: &mut impl FnMut(Span) -> bool,
+    ) -> Result<Option<Location>, DiskError> {
+        self.locate_by(key, key_hash, |space, key| {
+            Cursor::seek_if_cached(&self.pages, &self.root, space, key, is_cached)
+        })
+    }
+
+    fn locate_by<'a>(
+        &'a self,
+        key: &[u8],
+        key_hash: u64,
+        mut seek: impl FnMut(Space, &[u8]) -> Result<Option<Cursor<'a>>, DiskError>,
+    ) -> Result<Option<Location>, DiskError> {
+        let mut find_in_tree =
+            || seek(Space::Pairs, key)?.map_or(Ok(None), |mut it| entry_at(&mut it, key, key_hash));
         let locator = match self
             .deferred
             .get(key, key_hash)
@@ -96,7 +120,7 @@ impl View {
             Some(Entry::Plain { value, .. }) => {
                 return Ok(Some(Location::AtHand(Bytes::copy_from_slice(value))));
             }
-            None => match self.find_in_tree(key, key_hash)? {
+            None => match find_in_tree()? {
                 Some((_, Entry::Locator(locator))) => locator,
                 Some((node, Entry::Plain { checksum, .. })) => {
                     let frame = Span { start: node.start, end: node.stored.end };
@@ -105,7 +129,8 @@ impl View {
                 None => return Ok(None),
             },
         };
-        Ok(Some(Location::InFile(self.place_in_pack(key, &locator)?)))
+        let pack = seek(Space::Packs, &locator.pack.to_be_bytes())?;
+        pack.map(|pack| place_at(pack, key, &locator).map(Location::InFile)).transpose()
     }
 
     /// The place that the location cache has under each hash. It may be that of another key.
@@ -119,28 +144,6 @@ impl View {
     /// Tells the location cache what [`View::locate`] has found for keys with these hashes.
     pub fn remember(&self, found: &[(u64, Place)]) {
         self.location_cache.insert(self.pages.meta.transaction, found);
-    }
-
-    /// Whether `is_cached` holds for the pages that [`View::locate`] would read.
-    pub fn is_search_cached(
-        &self,
-        key: &[u8],
-        key_hash: u64,
-        is_cached: &mut impl FnMut(Span) -> bool,
-    ) -> Result<bool, DiskError> {
-        if self.deferred.get(key, key_hash).is_none()
-            && !tree::is_search_cached(&self.pages, &self.root, Space::Pairs, key, is_cached)?
-        {
-            return Ok(false);
-        }
-        let Some(Entry::Locator(locator)) = self.find(key, key_hash)? else { return Ok(true) };
-        tree::is_search_cached(
-            &self.pages,
-            &self.root,
-            Space::Packs,
-            &locator.pack.to_be_bytes(),
-            is_cached,
-        )
     }
 
     /// The value that an entry holds or locates.
@@ -189,14 +192,20 @@ impl View {
     }
 
     fn place_in_pack(&self, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
-        let number = locator.pack.to_be_bytes();
-        let pack = Cursor::seek(&self.pages, &self.root, Space::Packs, &number)?.node()?;
-        let start = pack.stored.start.saturating_add(locator.offset.into());
-        let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
-        let is_found = Space::split(&pack.name)? == (Space::Packs, &number[..]);
-        require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
-        Ok(Place { frame, checksum: locator.checksum, stays: pack.in_leaf.is_none() })
+        let pack =
+            Cursor::seek(&self.pages, &self.root, Space::Packs, &locator.pack.to_be_bytes())?;
+        place_at(pack, key, locator)
     }
+}
+
+/// Where a packed frame is, if the search for its pack ended at `cursor`.
+fn place_at(mut cursor: Cursor, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
+    let (number, pack) = (locator.pack.to_be_bytes(), cursor.node()?);
+    let start = pack.stored.start.saturating_add(locator.offset.into());
+    let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
+    let is_found = Space::split(&pack.name)? == (Space::Packs, &number[..]);
+    require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
+    Ok(Place { frame, checksum: locator.checksum, stays: pack.in_leaf.is_none() })
 }
 
 /// What a search for `key` has found, if it ended at `cursor`.
