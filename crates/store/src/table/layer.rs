@@ -9,7 +9,7 @@ use huddle_base::SeededMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, prefix};
-use super::freeing::{MANY_CHANGES, free_elsewhere};
+use super::freeing::{Freeing, MANY_CHANGES};
 use super::view::View;
 use crate::{DiskError, Head, Visitor};
 
@@ -23,17 +23,25 @@ pub(super) struct Layer {
     /// The last change under each key's hash. It spares reads the tree, unless two keys collide.
     by_hash: SeededMap<u64, (Bytes, Option<Bytes>)>,
     bytes: usize,
+    pub freeing: Freeing,
 }
 
 impl Drop for Layer {
     fn drop(&mut self) {
         if self.changes.len() >= MANY_CHANGES {
-            free_elsewhere((take(&mut self.changes), take(&mut self.by_hash)));
+            self.freeing.free((take(&mut self.changes), take(&mut self.by_hash)));
         }
     }
 }
 
 impl Layer {
+    /// Leaves an empty layer of the same table.
+    pub fn take(&mut self) -> Self {
+        let taken = take(self);
+        self.freeing = taken.freeing.clone();
+        taken
+    }
+
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         let (key_bytes, key_hash) = (key.len(), xxh3_64(&key));
         let size = |value: &Option<Bytes>| key_bytes + value.as_ref().map_or(0, Bytes::len);

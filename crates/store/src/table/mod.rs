@@ -58,7 +58,6 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
-use self::freeing::free_elsewhere;
 use self::frozen::{Frozen, OpenChanges};
 pub use self::inspect::check_table_file;
 use self::layer::Layer;
@@ -193,7 +192,7 @@ impl FileTable {
 
     fn seal(&mut self) {
         if self.open.bytes() > 0 {
-            let layer = Arc::new(std::mem::take(&mut self.open));
+            let layer = Arc::new(self.open.take());
             self.sealed.push_back((Ticket(self.issued.0 + 1), layer));
             self.frozen = None;
             if let Some(changes) = &mut self.open_changes {
@@ -307,7 +306,7 @@ impl Table for FileTable {
         }
         while self.sealed.pop_front_if(|(due, _)| *due <= self.synced).is_some() {
             if !self.sealed_changes.is_empty() {
-                free_elsewhere(std::mem::take(&mut self.sealed_changes));
+                self.open.freeing.free(std::mem::take(&mut self.sealed_changes));
             }
         }
         self.repack_if_due();
