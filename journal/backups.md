@@ -62,6 +62,22 @@ Cells wait for a silent backup about as long as it has run, which is what starti
 Afterwards we made the tool read replies 128 KiB at a time, and not 8, and keep its compressors. Together they cut its CPU for 100,000 items from 0.49 and 0.68 s to 0.34 and 0.47 s, on a busy machine. They weren't timed apart, or on the quiet one.
 Shards are what should make the time fall with more machines. They are tested as processes of one machine, and were never timed on several.
 
+### What it waited for: new memory
+
+A profile of each process showed it. A page was *just over* 1 MiB, the size from which a gateway maps every buffer afresh, and its reply grew by doubling.
+These are µs of CPU for an item of 2 KB, in three alternating runs on 12 servers of a crowded machine.
+
+| | the gateway | the leaders | the tool |
+|---|---|---|---|
+| before | 3.2; 3.3; 3.6 | 4.7; 4.8; 4.9 | 3.9; 4.0; 4.5 |
+| pages of 448 KiB, listed only that far, decoded in place, and encoded into one allocation | 1.4; 1.5; 1.7 | 3.5; 3.9; 4.3 | **6.2; 6.5; 6.6** |
+
+**The tool got worse.** glibc keeps twice the largest buffer that it has seen, and a page takes about three. So each thread gave its memory back after each page, and faulted it in again: 34% of the tool's profile.
+It now sets the allocator as the gateway does. We didn't time that apart.
+
+With both, a backup takes 0.65 s where it took 1.2, and is [three times as fast as 0.5's](runs/0.6-writes.md). It takes 6.6 s of CPU, of which compression is the largest part.
+A restore's profile is that of a load, plus a placeholder that is written and replaced for each key. It gained only what loads did.
+
 ## What is dangerous is a backup that succeeds
 
 A nightly job goes on running after a disaster. While a cell is down it fails, which is harmless. But a

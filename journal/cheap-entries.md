@@ -66,3 +66,15 @@ have cost a wake-up for each entry. The server now replaces its timer.
 ## What is left
 
 A follower wakes seven times for an entry: five are its sync. Only waiting for more entries to share it would help, and a write would wait as long.
+
+### Looked at again for 0.6
+
+Lone writes were then about half of the servers' CPU on `tallow` and `bazaar`. **We found nothing large that is safe to remove.** Of one write's CPU, in three servers and a gateway,
+syncs took 27%, other sleeping and waking 18%, sends 10% and applying 6%.
+
+- **Each sync sleeps three times** on our ext4 without a journal: for the data, for the inode, whose time has changed, and for the flush. We overwrote one sector every 11 ms in four ways,
+  three times each. `fdatasync` took 133 to 171 µs of CPU, `O_DSYNC` 146 to 156, direct I/O 147 to 165, and a memory map 150 to 161. None slept less.
+- **The second sync** is 13% of a write. A second copy of each record in the log's own file could replace it. But one fault could then take both copies, and the test of
+  [bug 11](bugs/11-flipped-bit-in-the-log.md) would have to change. Not built.
+- **A wrong guess: that the guard's pings delay a lone `SET`.** A trace shows the commit leaving first, and the four pings answered long before the syncs end. They cost CPU, and no time.
+- Asking for the disk's free space didn't show in a profile of `bazaar`, and comparing the saved state took 0.2%. We left both.

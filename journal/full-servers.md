@@ -146,8 +146,42 @@ the log missed their deadline. A fresh table hides most of this, since nothing i
 
 With deferred leaves too, one more run gave 31 and 278 ms, and 2,354 writes a second with no `UNKNOWN`. A rebuild from that cold peer ran at only 58 MB a second.
 
+## Less work for the leader's thread
+
+We made four more changes, and built them together. So each one's own gain is read from two profiles of a load of 2 KB items, in µs of each replica's CPU for an item.
+That is rough: the machine was crowded, and the second table was three times as large.
+
+| change | the work | before | after |
+|---|---|---|---|
+| A Bloom filter of the file's keys | searches for a new key, on the node's thread; at the checkpoint | 1.0; 1.6 | 0.3; 0.2 |
+| One thread frees every large layer | freeing, on the node's thread | 0.4 | 0, and 0.5 more on that thread |
+| A decoded value is a slice of its entry | decoding an entry | 0.2 | 0.2, and one allocation less |
+| The layer's tree holds each key's prefix | an insertion | 0.2 | 0.3 |
+
+So the first two gain, and **the last two show no gain of their own here.** We had chosen them from a profile of small values, where comparing keys took 7% of the nodes' threads, and decoding 3%.
+We didn't repeat that profile. Together, in three alternating runs of `redis-benchmark` against one cell on four cores, without link-time optimization:
+
+| µs of CPU for a `SET` | the leader's thread, before | after | all servers and the gateway, before | after |
+|---|---|---|---|---|
+| 8 pipelines of 100 new items of 2 KB | 11.0; 12.0; 13.3 | 8.1; 8.2; 8.3 | 63; 68; 74 | 54; 56; 56 |
+| one pipeline of 1,000 items of 100 bytes | 9.4; 10.2; 10.5 | 6.4; 6.9; 7.4 | 44; 49; 49 | 35; 36; 39 |
+| 64 writers of 2 KB | 32; 38; 42 | 33; 35; 35 | 192; 206; 219 | 181; 191; 197 |
+
+The filter takes 37 MiB with 15 million keys. An overwrite pays for a look at each of its parts, and queries don't use it. It never forgets a key, so after 35 million different ones it stops helping until a restart.
+[The runs](runs/0.6-writes.md) have the result beside 0.5 and Redis.
+
+**The crash test hung** once ordinary layers went to the freeing thread, since it waits for a store's threads and that one belonged to the process. Each table now has its own.
+
+We didn't build a cache of each thread's last leaf, since only the sweep and backups search neighbouring keys. Nor did we prefetch a batch's leaves, which takes a second walk through the branches.
+
+## A table that is a little cold
+
+With 8% of a table of 15 million small items out of the cache, every key of every read was checked first. That took 60% of the servers' CPU, and the reads themselves 4%.
+The check searched for each key three times: for its leaf, for its pack's number, and for its place. It then asked the kernel about the same leaf again.
+It now searches once, and asks once. By that profile this saves about a fifth of those servers' CPU. **We didn't measure it afterwards.**
+
 ## What is left
 
 - **The largest table that we ran** was the store alone, loaded with 15 million items of 256 bytes (`overwrites FOLDER 15000000 256 0 4`). It wrote 2,949 bytes for each, since
-  values of that size lie in the leaves, and 128 MiB defers too few of them. It took 384 MiB of memory, and 790 at its peak. A whole cell of that size is still to be run.
+  values of that size lie in the leaves, and 128 MiB defers too few of them. It took 384 MiB of memory, and 790 at its peak. [A whole cell](runs/0.6-writes.md#a-cell-of-15-million-items) of that size has run only on a crowded machine.
 - Kept branches take more memory if keys are long. We didn't measure that.

@@ -41,3 +41,4 @@ What is left needs the tool to lose its gateway, or a cell to stay down past the
 
 Three ways to close that were thought through, and none was built. To carry the version adds ten bytes to every moved item's record, which every read decodes.
 A receipt, written under another key by the same commit, makes every batch span two cells and need room. To raise the epoch's high bits at each write needs no space, but recoveries use those bits.
+A commit's id doesn't help either. It belongs to a lane of the gateway that was lost, and a batch may be several commits, which that gateway cut and repeated by itself.
