@@ -67,7 +67,7 @@ pub enum BackupReply {
     Cut { index: u64, targets: Vec<CellId> },
     /// Qualified keys with their stored values, and the key to go on after unless the range has ended.
     Page {
-        #[serde(deserialize_with = "crate::codec::sharing::pairs")]
+        #[serde(deserialize_with = "crate::sharing::pairs")]
         items: Vec<(Bytes, Bytes)>,
         last: Option<Bytes>,
     },

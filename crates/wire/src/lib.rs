@@ -46,6 +46,7 @@ pub mod replica;
 pub mod seating;
 pub mod seeding;
 pub mod service;
+mod sharing;
 pub mod signs;
 pub mod snapshot;
 pub mod step;

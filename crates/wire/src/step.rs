@@ -6,11 +6,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::sharing;
 use crate::limits::{
     COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, KEY_BYTES_MAX,
     SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
 };
+use crate::sharing;
 
 /// What each step or word counts toward a limit on bytes, beside its own bytes. Derived: no less
 /// than the tag and the length that encode it.

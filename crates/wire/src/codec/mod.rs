@@ -10,7 +10,6 @@
 
 mod reads;
 mod send_buffer;
-pub(crate) mod sharing;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
@@ -20,8 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::control::{Control, Notice};
 use crate::founding::Sender;
 use crate::peer::PeerMessage;
+pub use crate::sharing::sharing;
 pub use send_buffer::SendBuffer;
-pub use sharing::sharing;
 
 /// The size of the length that opens each frame.
 pub const LENGTH_BYTES: usize = 4;
@@ -113,5 +112,27 @@ impl Message for PeerMessage {
             Some((body, &sum)) if u64::from_le_bytes(sum) == xxh3_64(body) => from_postcard(body),
             _ => Err(Malformed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::step::{Call, CommandNumber};
+
+    #[test]
+    fn words_are_slices_of_their_frame_only_while_that_is_asked_for() {
+        let call = Call { command: CommandNumber(1), words: vec!["word".into(), "".into()] };
+        let frame = Bytes::from(postcard::to_stdvec(&call).unwrap());
+        for (decoded, is_shared) in
+            [(sharing(&frame, from_postcard::<Call>), true), (from_postcard(&frame), false)]
+        {
+            assert_eq!(decoded.as_ref(), Ok(&call));
+            assert_eq!(
+                frame.as_ptr_range().contains(&decoded.unwrap().words[0].as_ptr()),
+                is_shared
+            );
+        }
+        assert!(frame.is_unique());
     }
 }

@@ -47,26 +47,3 @@ pub(crate) fn pairs<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(Bytes, B
         .map(|(Shared(key), Shared(value))| (key, value))
         .collect())
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::codec::from_postcard;
-    use crate::step::{Call, CommandNumber};
-
-    #[test]
-    fn words_are_slices_of_their_frame_only_while_that_is_asked_for() {
-        let call = Call { command: CommandNumber(1), words: vec!["word".into(), "".into()] };
-        let frame = Bytes::from(postcard::to_stdvec(&call).unwrap());
-        for (decoded, is_shared) in
-            [(sharing(&frame, from_postcard::<Call>), true), (from_postcard(&frame), false)]
-        {
-            assert_eq!(decoded.as_ref(), Ok(&call));
-            assert_eq!(
-                frame.as_ptr_range().contains(&decoded.unwrap().words[0].as_ptr()),
-                is_shared
-            );
-        }
-        assert!(frame.is_unique());
-    }
-}
