@@ -3,8 +3,9 @@
 
     scripts/target_cell.py [--items 15000000] [--value-bytes 2048] [--seconds 1200]
 
-Moves need somewhere to go, so there is a second cell, which starts empty: the trace has only keys whose home is the first.
-Each item is in one set of 110. Half of the queries go round all sets, and the others favour a few. TMPDIR says where the data goes.
+Moves need somewhere to go, so there is a second cell. It starts empty: the trace has only keys whose home is the first.
+Each item is in one set of 110. Half of the queries go round all sets, and the others favour a few.
+TMPDIR says where the data goes.
 """
 
 import argparse
@@ -45,18 +46,24 @@ def main() -> None:
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
     lab.prepare()
-    with lab.Huddle(options.program, 6, "--capacity", lab.capacity(options.items, options.value_bytes, 3, 0.25)) as cluster:
+    with lab.Huddle(
+        options.program, 6, "--capacity", lab.capacity(options.items, options.value_bytes, 3, 0.25)
+    ) as cluster:
         trace = Path(cluster.folder, "trace")
         with trace.open("w") as file:
             file.writelines(trace_lines(keys_of_first_cell(cluster), options.items))
-        load = f"--direct --clients 8 --rate {QUERY_RATE} --force-moves {QUERY_RATE // QUERIES_PER_MOVE} --warmup 30 --read-back"
+        load = f"--direct --clients 8 --rate {QUERY_RATE} --force-moves {QUERY_RATE // QUERIES_PER_MOVE}"
+        load += " --warmup 30 --read-back"
         sizes = "--value-bytes", options.value_bytes, "--seconds", options.seconds
         run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load.split(), *sizes)
         memory = max(map(own_megabytes, cluster.servers.values()))
-        disk = max(sum(512 * path.stat().st_blocks for path in Path(it["dir"]).rglob("*")) for it in cluster.servers.values())
+        disk = max(
+            sum(512 * path.stat().st_blocks for path in Path(it["dir"]).rglob("*")) for it in cluster.servers.values()
+        )
     p99s = [second["p99_ms"] for second in run.pop("timeline")]
     print(*(f"{name}: {figure}" for name, figure in run.items()), sep="\n")
-    print(f"a second's p99: {statistics.median(p99s):.1f} ms at the median, and over 10 ms in {sum(it > 10 for it in p99s)} of {len(p99s)}")
+    slow = sum(p99 > 10 for p99 in p99s)
+    print(f"a second's p99: {statistics.median(p99s):.1f} ms at the median, and over 10 ms in {slow} of {len(p99s)}")
     print(f"the largest server: {memory:.0f} MB of its own memory, and {disk / 1e9:.1f} GB of disk")
     sys.exit(run["wrong_answers"] > 0)
 
