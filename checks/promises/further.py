@@ -1,4 +1,4 @@
-"""Scenarios for the six promises that LIST.md leaves to the audit, or to nothing. `COVERS` says which checks stand for each.
+"""Scenarios for the library, zones, new certificates and addresses, imports and hot read groups.
 
 LIBRARY names the program of `checks/library-front`, which puts the client library behind a socket. Without it, `library` is left out.
 These also need `redis-server` and `redis-benchmark`.
@@ -11,15 +11,6 @@ from record import Connection, failed, named, now
 from scenarios import MANY_MOVES, nothing_failed
 
 LIBRARY = os.environ.get("LIBRARY") and os.path.abspath(os.environ["LIBRARY"])
-COVERS = {
-    "R1": "`library/latest` `library/durable` `library/whole` `library/once` `library/multi` `library/not_applied` `library/expiry` `library/scan` "
-          "`library/flush` `library/deadline` `library/unsaved` `library/unreachable` `library/+unknown` `library/+full` `library/+moved`",
-    "G25": "`zones/near` `zones/slow_is_avoided` `zones/latest`",
-    "O18": "`new_certificates/nothing_fails` `new_certificates/changed` `new_certificates/latest` `new_certificates/durable`",
-    "O19": "`new_addresses/asks_seeds` `new_addresses/latest` `new_addresses/durable`",
-    "K4": "`imports/copied` `imports/counted`",
-    "C3": "`loud_sets/at_once` `loud_sets/latest`",
-}
 
 
 def library(c):
