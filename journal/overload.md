@@ -137,3 +137,100 @@ its capacity meanwhile, hold no election, and answer every query two seconds lat
     cargo run --profile checked -p huddle-fault-sim -- --surges --seeds 900
 
 It has no gateway, no loss of packets, and no moves or writes during the surge.
+
+## In 0.6: what made a busy cluster's queries dearer
+
+We offered too much to small clusters, and read each second's CPU time and counters, for one query. The machine was shared, and its load
+average ran from 30 to 340. **Each figure is of one run, unless several are given,** so trust only large differences. No answer was wrong.
+
+### One gateway
+
+Capacity is that of a closed loop. The load was 0.6 of it, with two surges of 6 s. Each row has the changes above it too.
+
+| the limit | change | reads answered at 2 times, % | at 5 times | seconds until reads stop failing, after each |
+|---|---|---|---|---|
+| one gateway thread; 12 servers, `tallow`, 2 KB | none | 49 | 38 | 1; 5 |
+| | 1 to 3 | 59 | 48 | 1; 2 |
+| | 4, and turns a quarter as long, which weren't kept | 61 | 43 | 1; 1 |
+| | 5 | 74 | 59 | 1; 1 |
+| 48 servers and a gateway on two cores; `bazaar`, 512 B | none | 16 | 1 | 3; 5 |
+| | 1 to 3 | 26 | 7 | 0; 5 |
+| | 4 and 5 | 57 | 27 | 1; 1 |
+
+1. **A backlog was read more than once:** on separate machines, up to four times. A connection runs several queries side by side. If one meets a write, the later ones go again, to keep their order.
+   That is likelier the longer they take. A connection now reads ahead only as far as has lately paid (`crates/redis/src/connection/sizes.rs`). Routers' queries fell here from up to 1.5 for each answer to about 1.
+2. **`HUDDLE.FETCH` didn't count toward a turn.** So 150 were parsed at once, and could then no longer be refused. Queries waiting in the router fell from about 1,000 to 140.
+3. **A holder that was three times slower than the median was passed over,** for up to 16 owners. While a queue holds queries back, it must now take 100 ms. Fan-out at twice the capacity fell from 8.3 to 4.4, together with 1 and 2.
+4. **One old read in 16 was answered,** so slow servers also slowed the refusing. It is one in 64.
+5. **Witnesses failed behind a queue.** A write came between an answer and its witness in 9 to 30% of queries, which were then fetched again. Such a router now asks for checks, and 1% are.
+
+**The aim of 85% is missed, for reads.** Every write was applied, and with those the last rows answered 86 and 99% of the capacity in commands, and 81 and 105%.
+On `bazaar`, a lone write cost the servers 1.5 ms and a query 0.8 ms, so five times the writes more than fill them. Only refusing writes could reach the aim. We didn't: a refused `DEL` leaves a cache stale.
+Two costs still grow with the load. A sixth to a third of queries ask again to be a snapshot. And a short backlog of writes becomes one commit across cells, with up to twice the log entries, and locks that readers wait for.
+
+**Making backlogs of writes take turns failed.** While reads were being refused, each waited up to 0.75 s, so that commits would be larger. But with 16 cells, 20 writes still take more entries than one by one.
+It answered 17% of reads at twice the capacity, against 23%, and 14 and 2% at five times, against 1%. Writes took 1 to 2 s, against 0.3.
+
+| `checks/faults/overload.py`, % at twice the capacity | before | after |
+|---|---|---|
+| `gateway_surge` | 37, and not recovered after 14 s; another run was void | **68,** recovered after 1 s |
+| `server_surge` | 35 and 81 | 102, recovered at once, though it stumbled again 12 s later |
+
+### Hundreds of gateways
+
+48 servers and 200 cold gateways of two threads shared five cores, and were offered 2,000 queries a second of `tallow`. That about fills those cores once the sets have gathered.
+
+Gateways used to back off once most cells took 250 ms. That took seconds to notice, and elections had begun by then. Waiting was dear too: gateways used four cores on sweeps, hedges, pings and connections, while they answered nothing.
+
+| rule (`crates/router/src/overload/starvation.rs`) | answered in the first 24 s, of 48,000 | first 2 s with 90% answered begin at, s |
+|---|---|---|
+| before | 2,500; and 1 in the first 12 s of another run | never |
+| sample every answer and handshake; pace all requests once the median queues for 50 ms | 31,000 | 4 |
+| and nothing is late before 0.5 s meanwhile | 36,000 | 4 |
+| begin only at a median of 250 ms, lest distance pass for a queue | **7,900** | never |
+| **begin at 50 ms, if two servers also took 250 ms** | 36,000 and 22,000 | 6 and 6 |
+
+The median misleads on shared cores: most servers answer within 100 ms while a few take a second. Judging samples that include requests from before the last cut was worse too, in one run of two.
+
+After the sets had gathered, any stumble could still halve the rate for many seconds, since slow holders' reads went to all their owners. On separate machines, one loud set did that to a whole cluster.
+So such *detours* now have a budget (`crates/router/src/holders.rs`), a server's refusal counts as a jam, and a starved cluster is paced by its slowest quarter. We measured those three only together, and against that worse way of sampling.
+Offered 5,000 a second for 6 s, it answered 670 a second, against 240. In the next 16 s it answered 1,660, against 960. **That is still a third of its capacity,** and a few reads were refused until the end.
+
+### 354 cold servers on four cores
+
+With 141 gateways, they were offered 900 queries a second for 36 s, and then 150 for 15 s. Idle, such servers take about a fifth of those cores.
+
+| | answered in all | seconds with next to none | a second, at the end |
+|---|---|---|---|
+| before | 870 | 15 | 30 |
+| now | 1,980 and 1,450 | 15 and 15 | 55 and 73 |
+| now, with `--bundle-memory 0` | 2,080 | the first 3 | 77 |
+
+**With bundles it still collapses once.** At some moment 15,000 connections a second are opened, the servers' links to each other double, and elections follow. Gateways have stopped asking by then, and it ends by itself.
+Every leader may come to have a link to every holder, and nothing paces their opening. We didn't trace what sets it off.
+
+### A thousand servers, and 400 gateways
+
+    TMPDIR=/dev/shm taskset -c 0-15 scripts/thousand.py --rows tenth --scale 0.2 --seconds 120 [--no-bundles]
+
+They start cold, with 40 gateways and 1,500 queries a second. After 60 s, 100 servers of different cells are killed. No answer was wrong.
+
+| | queries answered a second, in steps of 10 s | failed writes; reads back that failed |
+|---|---|---|
+| `46fed098` | 281, 841, 1,498, 1,500, 1,500, 1,500; **44, 0, 0, 0, 0, 0** | **8,754; 64** |
+| a slightly earlier build, on a busier machine | **40, 30, 0, 0, 0, 0; 0, 0, 175, 950, 31, 0** | **9,863; 35** |
+| `46fed098`, without bundles | 329, 547, 899, 1,259, 1,309, 1,440; 1,494, 1,500, 1,500, 1,500, 1,500, 1,500 | 0; 0 |
+
+With bundles, the first run had a fan-out of 2.2 and a p99 of 8 to 32 ms before the deaths. Without, the run ended at about 3.1 and 7 ms. But its reads took up to 23 s on the way, since a gateway with one busy connection refuses none for their age.
+
+**With bundles, it doesn't survive.** We suspect fences, from the code alone (`ask_panels` in `crates/copies/src/grantor/fencing.rs`). Every owner asks every panel to save each dead holder's fence: up to 333 × 83 × 100 messages.
+It then asks all four cells of each silent panel four times a second, and holders that this makes late are fenced in turn. One needless fence may likewise start the collapse of 354 servers. Not tried: a bound on each owner's repeats, or letting the heralds ask for all.
+
+    TMPDIR=/dev/shm taskset -c 0-15 scripts/many_gateways.py --rate 4000
+
+| gateways, at `46fed098` | answered a second | fan-out | servers' CPU for an answer, µs | gateways' | p99, ms |
+|---|---|---|---|---|---|
+| 12 | 3,999 | 1.39 | 1,600 | 720 | 18 |
+| 400 | **711** | 5.75 | 6,100 | 6,000 | most failed |
+
+Twelve gateways took nine of the 16 cores. The 400 were overloaded, so this doesn't show what they cost a sound cluster.

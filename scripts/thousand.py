@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A large cluster on one machine, while parts of it die.
 
+  tenth        `tallow` from a cold start. Halfway, one server in each of three cells in ten is killed for good.
+               Run it alone.
   churn        `tallow` through many gateways, while 1% of the servers are killed and restarted
                every minute. Compares the fan-out with the simulator's, and then runs the audit.
   headless     reads and writes while all three of the coordinator's hosts are dead.
@@ -17,7 +19,9 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import lab
 
@@ -86,6 +90,26 @@ def headless(options, cluster, bench):
     return summary(run) | {"coordinator_back_seconds": round(time.monotonic() - started, 1)}
 
 
+def tenth(options: argparse.Namespace, cluster: lab.Huddle, bench: Callable[..., Any]) -> dict[str, Any]:
+    cells: dict[int, list[int]] = {}
+    for server in cluster.servers.values():
+        if server["cell"] is not None:
+            cells.setdefault(server["cell"], []).append(server["id"])
+    victims = [random.choice(it) for it in random.sample(list(cells.values()), options.servers // 10)]
+
+    def kill() -> None:
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
+
+    times = "--warmup", 0, "--seconds", options.seconds
+    run = bench("--rate", options.rate, *times, "--read-back", on_line=lab.at_second(options.seconds // 2, kill))
+    spans = [run["timeline"][at : at + 10] for at in range(0, options.seconds, 10)]
+    return summary(run) | {
+        f"{name}_every_10_seconds": [round(sum(second[name] for second in span) / len(span), 1) for span in spans]
+        for name in ("queries", "p99_ms", "write_errors")
+    }
+
+
 def summary(run):
     names = ["queries", "writes", "fanout", "moves_per_query", "p50_ms", "p99_ms", "wrong_answers", "read_back_errors"]
     failed = {name: sum(second[name] for second in run["timeline"]) for name in ("read_errors", "write_errors")}
@@ -94,14 +118,16 @@ def summary(run):
 
 
 def main():
-    rows = {row.__name__: row for row in (churn, headless)}
+    rows = {row.__name__: row for row in (tenth, churn, headless)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--rows", default=",".join(rows))
+    parser.add_argument("--rows", default="churn,headless")
+    parser.add_argument("--seconds", type=int, default=180, help="of the row tenth")
     parser.add_argument("--servers", type=int, default=1000)
     parser.add_argument("--gateways", type=int, default=40)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--rate", type=int, default=1500, help="queries a second")
     parser.add_argument("--value-bytes", type=int, default=256)
+    parser.add_argument("--no-bundles", action="store_true")
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
     options.trace = f"builtin:tallow,scale={options.scale},hours=1"
@@ -110,14 +136,15 @@ def main():
 
     capacity = lab.capacity(ITEMS * options.scale, options.value_bytes, options.servers, SLACK)
     settings = ["--move-budget", options.budget, "--capacity", capacity, "--copies", 0]
+    settings += ["--server-arg=--bundle-memory=0"] * options.no_bundles
     gateways = ["--gateways", options.gateways, "--gateway-arg=--threads=1"]
     with lab.Huddle(options.program, options.servers, *settings, *gateways) as cluster:
         lab.note("ready")
 
-        def bench(*more, load="none"):
+        def bench(*more, load="none", on_line=None):
             clients = ["--gateway", cluster.addresses, "--clients", options.gateways]
             values = ["--load", load, "--value-bytes", options.value_bytes]
-            return lab.bench(options.program, options.trace, *clients, *values, *more)
+            return lab.bench(options.program, options.trace, *clients, *values, *more, on_line=on_line)
 
         bench("--load-only", load="all")
         for row in options.rows.split(","):

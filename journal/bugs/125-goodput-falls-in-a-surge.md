@@ -12,3 +12,5 @@
 ## In 0.6
 
 Another load gets [87% or more](../faults-at-the-peak.md) at twice and five times the capacity. But neither of these two cases passed in three runs each, beside other work. We didn't keep whether they failed or were void.
+
+[Five causes](../overload.md#one-gateway) were then traced and cured. In one run each, `server_surge` passed, and `gateway_surge` rose from 37% to 68%, which still fails. Writes are never refused, and take much of the rest.

@@ -52,3 +52,7 @@ On a busy machine without the change, such a load got 24 and 51 a second. Not tr
 **Crowds now begin at 12 cells,** and a sample is no larger than the cluster. With 16 cells and 400 gateways on 32 contended cores, a cold start toward 8,000 queries a second ended with none answered, in three runs of three.
 We then offered 2,000 a second to 240 gateways on six busy cores, for 37 s, once each way. Without the change, 3 queries were answered in all. With it, 164 to 848 were in each second from the seventh on,
 and the sets still hadn't gathered at the end.
+
+**Crowds are now [paced by the latency of their answers](../overload.md#hundreds-of-gateways),** which replaces the rule of 250 ms above. With that, 200 cold gateways on five cores got nearly all of their 2,000 queries a second within 4 to 10 s.
+What is left is on the servers' side, and comes with bundles: [354 servers collapse once](../overload.md#354-cold-servers-on-four-cores), and [1,000 don't survive the death of a tenth](../overload.md#a-thousand-servers-and-400-gateways).
+400 gateways on 16 cores also answered under a fifth of 4,000 a second. `starved_gateways_never_recover` wasn't run again.
