@@ -11,3 +11,6 @@ The next share was therefore dated before the expiry, when the other cell's keys
 As for reads, a time that is over a second ahead is ignored, since a clock has then been set back.
 
 **Test.** `a_commit_sees_both_or_neither_though_a_cells_time_has_just_gone_back_a_little`, in `crates/node/tests/cluster/commits/expiry.rs`.
+
+**The first fix was wrong too,** as an independent tester showed within half an hour. It ignored a far expiry, but kept it. Three seconds after a cell's clocks were set back by four, that expiry was near again, and entries leapt a second ahead of every clock.
+48 locks were taken early in three trials. A far expiry is now forgotten. The test is `no_life_is_cut_short_when_clocks_that_were_set_back_near_an_old_expiry_again`.

@@ -216,3 +216,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
+| [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |

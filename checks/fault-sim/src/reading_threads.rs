@@ -80,7 +80,11 @@ impl World {
         let (Some(reader), RequestBody::Read(read)) = (&threads.published, &request.body) else {
             return false;
         };
-        if !is_running || is_cut || !open.is_accepted || !reader.is_for(request) {
+        if !is_running
+            || is_cut
+            || !open.is_accepted
+            || !reader.is_for(request, self.wall_clock_of(server).unwrap_or_default())
+        {
             return false;
         }
         let name = (link, request.id);

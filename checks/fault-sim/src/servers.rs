@@ -160,18 +160,25 @@ impl World {
         }
     }
 
+    /// Its own time of day, in the modes that have one.
+    pub fn wall_clock_of(&self, server: usize) -> Option<WallClock> {
+        let now = self.servers[server].clock.read(self.now);
+        if let Some(commands) = &self.commands {
+            Some(commands.wall_clocks.of(server, self.now, now))
+        } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
+            Some(crate::transactions::wall_clock(all.seed, server, self.now, now))
+        } else {
+            let offset_micros = self.now as i64 - now.micros as i64;
+            self.wide.is_some().then_some(WallClock { offset_micros })
+        }
+    }
+
     /// Gives a running server an input, lets it work, and checks what it did.
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
+        let wall_clock = self.wall_clock_of(server);
         let host = &mut self.servers[server];
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
-        if let Some(commands) = &self.commands {
-            node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
-        } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
-            node.set_wall_clock(crate::transactions::wall_clock(all.seed, server, self.now, now));
-        } else if self.wide.is_some() {
-            let offset_micros = self.now as i64 - now.micros as i64;
-            node.set_wall_clock(WallClock { offset_micros });
-        }
+        wall_clock.into_iter().for_each(|it| node.set_wall_clock(it));
         let affiliation_before = node.affiliation();
         input(node, now);
         // A real shell takes in several inputs before it lets the node work.

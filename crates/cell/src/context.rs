@@ -23,7 +23,7 @@ use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
-use crate::time_of_day::time_of_state;
+use crate::time_of_day::{is_near, time_of_state};
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
@@ -90,11 +90,17 @@ impl Context {
 
     /// The same, if the clock shows `shown`.
     pub fn date_entry(&mut self, shown: UnixMillis) -> UnixMillis {
+        self.forget_far_expiries(shown);
         let expired_through = self.state.changes.read().expired_through;
-        let time =
-            time_of_state(shown, expired_through).max(time_of_state(shown, self.dated_through));
+        let time = time_of_state(shown, expired_through.max(self.dated_through));
         self.dated_through = Some(time.plus(-1));
         time
+    }
+
+    /// After its clocks were set far back, its time would otherwise leap ahead when they near those expiries again.
+    pub fn forget_far_expiries(&mut self, shown: UnixMillis) {
+        self.dated_through.take_if(|it| !is_near(shown, *it));
+        self.state.changes.forget_expiry_unless(|it| is_near(shown, it));
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {

@@ -265,6 +265,7 @@ impl Cell {
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
         let wall_clock = self.context.wall_clock;
+        self.context.forget_far_expiries(wall_clock.at(now));
         if let Some(backing_up) = &mut self.backing_up {
             backing_up.advance(now, &mut self.context, wall_clock.at(now));
         }

@@ -5,8 +5,13 @@
 use huddle_base::UnixMillis;
 use huddle_wire::snapshot::CLOCK_SKEW_MILLIS_MAX;
 
-/// The time of day as of which the table shows items as expired. One that is far ahead is of a clock that has been set back.
+/// The time of day as of which the table shows items as expired.
 pub(crate) fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
-    let near = expired_through.filter(|&it| it < now.plus(CLOCK_SKEW_MILLIS_MAX));
+    let near = expired_through.filter(|&it| is_near(now, it));
     near.map_or(now, |it| it.plus(1).max(now))
+}
+
+/// An expiry that has passed, and yet is far ahead, is of a clock that has since been set back.
+pub(crate) fn is_near(now: UnixMillis, expiry: UnixMillis) -> bool {
+    expiry < now.plus(CLOCK_SKEW_MILLIS_MAX)
 }

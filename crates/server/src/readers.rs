@@ -368,5 +368,5 @@ fn read_for<'a>(
     request: &'a Request,
 ) -> Option<(&'a Reader, &'a Read)> {
     let RequestBody::Read(read) = &request.body else { return None };
-    Some((reader.filter(|reader| reader.is_for(request))?, read))
+    Some((reader.filter(|reader| reader.is_for(request, clock::wall_clock()))?, read))
 }

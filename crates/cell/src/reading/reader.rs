@@ -27,6 +27,7 @@ use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
 use huddle_wire::keys::Keys;
 use huddle_wire::policy::Summary;
+use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
@@ -69,6 +70,8 @@ pub struct Reader {
     copies: Arc<Lock<Held>>,
     advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
+    /// The server's own time of day, as it was when the cell's was agreed on.
+    own_clock: WallClock,
     term: u64,
     leader: Option<ServerId>,
     load: u32,
@@ -116,7 +119,7 @@ impl Cell {
     }
 
     /// Freezes what answering a read needs. See [`Reader`] for how to use it safely.
-    pub fn reader(&mut self) -> Reader {
+    pub fn reader(&mut self, own_clock: WallClock) -> Reader {
         let (replica, state) = (&mut self.context.replica, &self.context.state);
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
@@ -141,6 +144,7 @@ impl Cell {
             copies: Arc::clone(self.bundles.held()),
             advised: self.traffic.advised.items.clone(),
             wall_clock: self.context.wall_clock,
+            own_clock,
             term: replica.term(),
             leader: replica.leader(),
             load: self.context.load,
@@ -169,9 +173,12 @@ impl Cell {
 }
 
 impl Reader {
-    /// Whether the request is for its cell, and from a router of its history.
-    pub fn is_for(&self, request: &Request) -> bool {
+    /// Whether the request is for its cell, and from a router of its history, and the server's own time of day hasn't
+    /// been set since, as after a freeze.
+    pub fn is_for(&self, request: &Request, own_clock: WallClock) -> bool {
+        let step_micros = own_clock.offset_micros.abs_diff(self.own_clock.offset_micros);
         (request.cell, request.history) == (self.cell, self.history)
+            && step_micros <= CLOCK_TOLERANCE_MILLIS as u64 * 1000
     }
 
     /// What to fetch first, if answering the read would wait for the disk.

@@ -75,6 +75,13 @@ impl Changes {
         *latest = expires_at.max(*latest);
     }
 
+    pub fn forget_expiry_unless(&self, holds: impl Fn(UnixMillis) -> bool) {
+        let latest = self.read().expired_through;
+        if !latest.is_none_or(holds) {
+            self.write().expired_through = None;
+        }
+    }
+
     pub(super) fn note_staged(&self, index: u64, item: KeyHash) {
         let Kinds { unrecorded, joint, .. } = &mut *self.write();
         unrecorded.note(index, item);

@@ -75,7 +75,8 @@ impl Node {
     /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
     /// the lack of one, before sending any output.
     pub fn reader(&mut self) -> Option<Reader> {
-        self.serving_seat().map(|seat| seat.cell.reader())
+        let own_clock = self.time_of_day.own();
+        self.serving_seat().map(|seat| seat.cell.reader(own_clock))
     }
 
     /// Work for a thread that may wait for the disk. Advance the node when it has been done.

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use huddle_base::WallClock;
+use huddle_commands::Reply;
+use huddle_router::{Output, Want};
 use huddle_wire::CellId;
 
+use crate::commits::{on_all, replies};
 use crate::items::{CARTS, HOUR_MILLIS, count_present, run_all, set_clocks, set_for};
 use crate::shop::{Shop, key};
 
@@ -52,4 +56,38 @@ fn with_the_third_server_dead_the_clock_that_has_stepped_is_the_wrong_one() {
         assert!(lives_are_right(&mut shop, |shop| set_clocks(shop, [wrong], error)));
         assert!(lives_are_right(&mut shop, |_| {}));
     }
+}
+
+#[test]
+fn no_life_is_cut_short_when_clocks_that_were_set_back_near_an_old_expiry_again() {
+    let mut shop = Shop::open(3, 3);
+    set_clocks(&mut shop, 0..3, 4000);
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 1)).collect());
+    shop.run(Duration::from_millis(200));
+    assert_eq!(count_present(&mut shop, CARTS), 0);
+    set_clocks(&mut shop, 0..3, 0);
+    shop.run(Duration::from_millis(2400));
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 1200)).collect());
+    shop.run(Duration::from_millis(700));
+    let taken = shop.commit(on_all("set", &[key(CARTS.start)], &["milk", "nx"]));
+    assert_eq!(replies(taken), [Reply::Null]);
+}
+
+#[test]
+fn a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_been_set() {
+    let mut shop = Shop::open(3, 3);
+    set_clocks(&mut shop, 0..3, 0);
+    shop.run(Duration::from_secs(1));
+    let (now, keys) = (shop.now, vec![key(0)]);
+    shop.router().read(now, keys, Want::Values).unwrap();
+    shop.router().advance(now);
+    let mut outputs = std::iter::from_fn(|| shop.router().poll_output());
+    let Some(Output::Request(server, request)) =
+        outputs.find(|it| matches!(it, Output::Request(..)))
+    else {
+        panic!("nothing was sent")
+    };
+    let reader = shop.node(server.0).reader().unwrap();
+    assert!(reader.is_for(&request, WallClock { offset_micros: 1000 }));
+    assert!(!reader.is_for(&request, WallClock { offset_micros: 500_000 }));
 }

@@ -1,0 +1,12 @@
+# 212. After a freeze, a reading thread returns a key that has expired
+
+**Fixed.** The simulation found it at `46fed098`, in seeds 64008104 of `--workload commands` and 64008401 of `--workload scripts`, both with `--bundles --reading-threads --siblings --freezes`.
+
+**How it showed.** A server that had just been thawed answered for a hash 400 ms after its expiry. Another gave a `PTTL` that was 160 ms too long.
+
+**Cause.** When a server's own time of day is set, its node serves nobody until a peer has told it the time. But reading threads never looked at the time of day. Until the node's next turn they went on from the old agreement, on a monotonic clock that had stood still.
+
+**Fix.** A reading thread reads the server's own time of day for each request, and leaves the request to the node if that has been set since the state was published.
+The test is `a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_been_set`.
+
+**Limit.** If the time of day stood still too, and nothing sets it, the server learns that only from its next question to its peers, within 2 s. Keys can expire late until then.
