@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-case=known-bugs/1-old_disk_beside_a_successor
+case=known-bugs/1-old_disk_beside_a_server_that_is_behind
 export CARGO_MANIFEST_DIR=xtask HUDDLE_PLANTED_BUG=VoteFromOldDisk
 status=0
 output=$("$1" ci "$case" --program target/debug/huddle --logs target/ci/planted-loss 2>&1) || status=$?
