@@ -53,7 +53,8 @@ def check(port, scratch, part):
         raise unittest.SkipTest(f"NOT RUN: can't get Debian's source package of Redis: {error}") from error
     with tarfile.open(source) as archive:
         archive.extractall(scratch, filter="data")
-    units = [word for unit in PARTS[part] for word in ("--single", unit)] + ["--baseport", str(21111 + 100 * part)]
+    # Its port is below those that clusters pick, since it binds that only some time after finding it free.
+    units = [word for unit in PARTS[part] for word in ("--single", unit)] + ["--baseport", str(5111 + 100 * part)]
     command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *units]
     output = subprocess.run(command, cwd=next(scratch.glob("redis-*")), env={"PATH": "/usr/bin:/bin"}, timeout=1200,
                             capture_output=True, text=True, errors="replace", check=False).stdout
