@@ -14,3 +14,7 @@
 Another load gets [87% or more](../faults-at-the-peak.md) at twice and five times the capacity. But neither of these two cases passed in three runs each, beside other work. We didn't keep whether they failed or were void.
 
 [Five causes](../overload.md#one-gateway) were then traced and cured. In one run each, `server_surge` passed, and `gateway_surge` rose from 37% to 68%, which still fails. Writes are never refused, and take much of the rest.
+
+**A light load can be taken for a surge.** At `46fed098`, seeds 64009616 (`--workload strings`) and 64009973 (`commands`) of `--bundles --freezes --ambushes --panels` refuse a query under a light load.
+In the first, a router had been frozen and then deaf for 400 ms. It seems to have taken the late replies for a jam, and cut its limit to two queries. We didn't trace the second.
+The 1,050 seeds of that mode at `12574592` had no such refusal, so the pacing of crowds may be to blame. This is open.
