@@ -16,7 +16,7 @@ and so which size of value and how few machines the large run can have.
 
 ## The rehearsals
 
-There were two, each with 144 cores, on builds from before this round's [changes for overload](../overload.md). Unless a row says otherwise, they had 36 servers,
+The first two had 144 cores each, and builds from before this round's [changes for overload](../overload.md). Unless a row says otherwise, they had 36 servers,
 36 gateways, and `tallow` with 2 million items. Tallow's share for them is 27,000 queries a second. Every figure is of one short run.
 
 | machines for servers; for clients | what differed | queries a second | p50; p99, ms |
@@ -47,3 +47,6 @@ In the second rehearsal, gateways were made to act as hundreds would: they kept 
 - **A loud set that is written took the whole cluster down to 12% of its rate.** Its holder turned slow, its keys went on to their owners, and fan-out rose from 1.6 to 9, of 12 cells.
 - **One run reported 25,691 stale answers, by our own mistake.** A second `huddle bench` wrote the best-sellers. Versions count up from a process's start, and it had started 0.6 s before the others, so its newer values looked older.
   With the two started in the right order, there were none.
+
+A third had most of those changes, and a real crowd: 108 servers and 70 gateways on 148 cores, at 10,000 queries a second. A doubling failed 427 reads and a loud set 246, and the p99 was back within 3 s of each.
+We then tried bearing with slow holders: `SLOW_MIN` at 500 ms, and 32 times the price for a hedge of a bundle. No read failed, but the hosts were quieter too, and the loud set's fan-out hardly fell: 3.0 against 3.4. So that was left out.
