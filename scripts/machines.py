@@ -138,7 +138,7 @@ class Machine:
             file = self.folder / f"proxy-{proxy}.yml"
             file.write_text("pool:\n" + "".join(f"  {line}\n" for line in lines))
             words = ["-c", file, "-a", "127.0.0.1", "-s", self.port("proxy-statistics", proxy)]
-            self.spawn(f"proxy-{proxy}", "nutcracker", *words)
+            self.spawn(f"proxy-{proxy}", "nutcracker", "-o", "/dev/stderr", *words)
         time.sleep(1)
 
     def start_bare(self) -> None:
