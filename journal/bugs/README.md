@@ -217,3 +217,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
+| [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
