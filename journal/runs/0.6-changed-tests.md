@@ -179,3 +179,45 @@ Verdicts rest on reading, unless a row says that we ran something. Nobody else h
 | the simulation's record of a dead router's commit | `86b216ca` | As strict. The recorder was wrong, and the judge is the same. |
 | `small_writes_to_a_large_set_…` | `8d104ef3` | **Its workload changed after a failure.** The old set keeps its limit on other keys' waits, and loses that of 16 entries, since its changes are now light. A set of long members has both. |
 | sizes, unknown commands, readers of backups, signs, and twice the `--evidence-bytes` | several | They follow the product. |
+
+## From `50271ebf` to `aa54f6e9`
+
+Another model, which wrote none of these, read the diffs of existing tests, harnesses and judges, and three earlier commits. It ran no test.
+No judge of answers or of lost writes became weaker. Of the ten new scenarios in the check of the promises, it read only the four in `bounds.py`.
+
+### Weaker, or not shown
+
+| tests | commit | how |
+|---|---|---|
+| bug 189's expected failure | `e7ee1147` | **Nothing bounds a draining cell's growth any more.** The old test asked for a cure that was undone. Its successor has the same set-up, and requires that a cancel brings the slots back. But only the source is short in it, where the bug had both cells short, and it writes no new key after the cancel. A draining cell may still answer `FULL`. That had left the manual, and we put it back. |
+| bug 62, now a limit | `e7ee1147` | **That is inferred.** The new test shows five syncs in a model. They explain the 67 s only if each took 13 s, where 3 to 13 were seen, and the flood wasn't run again. Its cases are unchanged, and `bugs.txt` still has one as open. The limits say "over a minute" again. |
+| bug 161, now a limit | `e7ee1147` | **It is a chosen trade-off.** Its three tests are unchanged, and must still fail. Giving the seat to a spare wasn't tried. The limits say again how long it lasts. |
+| promise N6 | `10ded3f9` | **The manual was narrowed after its new check failed.** The check and the list keep the 2%, so `placeholders` can fail, and no known issue says so. |
+| `some_reads_are_answered_however_many_are_old` | `faf762c5` | **It requires one old read in 64, for one in 16.** The product changed on purpose, and the test is as exact. |
+| the node's `fuzzing::` | `bd867275` | Its workload changed. Moves are 5 of 16 orders, where they were half, to make room for backups, channels and copies. Its judge is the same. |
+| `fuzz_connections` | `bd867275` | It excuses missing replies after eight wrong passwords, or a `CLIENT KILL` with a word `no`. Both rightly close a connection, but the second doesn't require that the kill matched its sender. |
+| the users of `Gateway::without_cluster` | `12574592` | They keep their assertions, but their gateway now knows its users. So nothing fuzzes one that has just started. Four new tests play that, and bug 207's still does. |
+
+Every known issue has its file, and the journal's index agrees. Bugs 74, 155, 184 and 208 have a test that must fail. Those of 75, 78 and 125 may pass, and CI doesn't run that of 75.
+They play only a part of their rows: not the thousand servers, the floods of scripts, or the refusals under a light load. Bug 213 has no test, as the page says.
+
+### As strict
+
+| tests | commit | why |
+|---|---|---|
+| the shared harness | `363c6910`, `5e8323e1`, `ceba5a97`, `90526915` | Cases, limits, draws and judges are the same. Each check keeps its sync's lag, whether that comes before or after the sync, and its clients' timeouts. Three broken set-ups of `known.py` and `admitted.py` no longer say that they are such, but match no symptom, and so still fail. |
+| the list of promises | `26828f4a` | Stricter. By a script's comparison, its 125 rows have all 317 patterns of the former 180. A limit fell from 0.6 s to 0.5. |
+| bug 34's expected failure | `e7ee1147` | The old one was wrong, since a restarted cluster looks the same. Its successor has the same fault and timing, and a test on real processes requires the gateway's refusal. |
+| the audit's `zones` and `power_founding` | `fb098e55` | Their gateways take any id, since these found clusters anew. The second still compares the founders' ids. |
+| reads of a revoked copy | `4ea735e4` | The old assertions hold after 16 more reads, as the product now intends, and a new test has the first reads. Half of the simulation's servers keep the old wait, so both paths meet faults. |
+| the router's scenarios | those on overload and silent zones | No existing test changed. |
+| `check_planted_loss.sh` | `d0f3ead6` | **Its case changed after a failure,** and we accept it. It plants the same bug and requires the same symptom, and the old case still runs. But that one missed the planted bug in two of its author's four loaded runs, so it guards bug 1 only in part. |
+| the simulation's reading threads | `343a9505` | They call the product's new condition with the server's own clock, as real threads do. No judge changed. |
+| expected messages, first leaders, passwords' files, and the port of Redis's suite | `d25b2ddc`, `54135492`, `6e276f85` | They follow the product, or only its set-up. Two messages must now name the id. |
+| the move model | `ca315754` | Its code only moved. |
+| `a_large_layer_is_never_freed_…` | `97834789` | Its other half went with retired layers. A layer is now large from 256 changes, for 8,192. |
+| the test of the manual's table of commands | | Stricter. Its successor in `redis` covers every command. |
+| `cargo xtask sim` | `cb8152d3` | Stricter. Its three modes with recoveries can now start. |
+| `bundling::` | `757f4a20` | Stricter. It adds a kind of router, and one test. |
+| the simulation's log for collections | `ddccae1e` | Stricter: 8 KB, 16 KB and 1 MB, for 32 KB, 512 KB and 32 MB. |
+| the promises' sampler of disks | `d4ad5791` | Its lock can delay a remount or a client's start by one walk of a folder, but not the power cut. Its cause was inferred. |
