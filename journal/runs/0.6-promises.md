@@ -3,6 +3,36 @@
 [The check](../../checks/promises/check.py) records what clients send and get back while real processes fail, and judges [each promise](../../checks/promises/LIST.md) by that record.
 A model that wrote none of the product made these runs, on 2027-01-08, with release builds. Every run is listed, and none was repeated to make it pass.
 
+## The result: `343a9505`, seed 62332
+
+This is the release's program. All 94 scenarios ran once, eight at a time on 24 cores, at first beside [the audit](0.6-audit.md), and were scheduled up to 2.3 s late.
+**Of 125 promises, 119 were kept, 4 were called broken, and 2 had no case. No write was lost, and no answer was wrong,** in 8.5 million reads of keys, 824,000 saved writes and 238,000 transactions and queries on lists.
+
+| promise | what happened | whose fault |
+|---|---|---|
+| K4 | An import whose gateway was killed while its keys moved wrote 1,348 of 1,440 items, and failed saying so. The next import copied all. | The product's. It fits [bug 155](../bugs/155-restore-writes-a-key-twice.md), which is open. |
+| N6 | Placeholders took 3.15% of the capacity, where 2% was promised. On `50271ebf` they took 2.84% with four kills, and 1.81% with none. | The product's: each new leader starts the count again. The manual now says so, and the code is unchanged. The check still asks for 2%, so it still fails. |
+| P33 | Twice, two servers restarted together, and served without the dead third. | The check's. It waits longer on a late machine, and the logs show that a spare had taken the seat first. One more run of `death`, on a quieter machine, kept it. |
+| G21 | A connection that never logged in seemed to last 18 s, and not 10. | The check's. It looked only after its other steps, which wait longer since bug 204's fix. A thread now notes the close, with the same limit. It saw 10.0 s. |
+
+G25 had no case, since the near zone's servers were short of CPU. X17 had none of cached copies beside panels, though its other checks passed.
+That scenario of G21 also looked for passwords in the wrong gateway's slow log, configuration and clients. It now asks the one that was given them.
+
+A run on `ad2d1ab2`, with seed 62322, was stopped after 21 scenarios to make room for this one. Its only breach was the same false alarm of P33.
+
+### The list, and ten new scenarios
+
+The list now follows the rewritten manual. O7, a rolling upgrade, was withdrawn. Rows that said the same were joined, with all their checks, so the earlier runs below count more promises:
+B5 (P5, G3), B10 (P8, T1), B11 (G2), P1 (P4, G14, L1), P6 (O3, N9), P9 (P41), P10 (P14), P11 (O1), P16 (U4), P19 (G8, G9, G11, G19, X15), P21 (G10, X6), P23 (P24, C2), P25 (P27), P29 (U5), P31 (G15, N8), P33 (O8), X1 (X2, P18, P20), X5 (X18, G5), X7 (P22, P35, P36), X8 (U1), X12 (K1), X17 (P37, N10), G1 (E1), G20 (S1), S2 (S3), O2 (V9), O15 (O16, G22, G23), O18 (E12, D4), V1 (P42, O9, O11), V2 (O12), V3 (O10), K4 (D5).
+
+Ten scenarios are new, for N4, N6, N7, N11, E8, E12, E13, E14, P14 and D6. None has been shown a planted bug. Three changed after their first trial:
+
+- `other_formats` hadn't allowed for the checksum of a folder's identity.
+- `tool_defaults` expected lines like `a,b c,d` to be refused as ambiguous. They are read as a trace on purpose, and the tool says so. It now gives another log.
+- `bundle_limits` made only 1,097 copies on a budget of 400, when each order spanned the cells. With one owner for each order, it made exactly 4,000.
+
+The rest of this page has the earlier runs, oldest first.
+
 ## `a50734e`, seed 1: the promises of 0.5
 
 The check had been ported to 0.6, and never run whole. Two or three scenarios at a time shared three cores, and were scheduled up to 1.04 s late.

@@ -11,7 +11,8 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 | 2027-01-08 | on the way to 0.6 (`2dec5e39`) | [a new user](0.6-new-user.md) | the manual followed from installing to recovering and upgrading, with common mistakes |
 | 2027-01-08 | 0.3 to 0.5 | [the figures behind the sizing guide](sizing.md) | where each constant was measured, and three worked sizes |
 | 2027-01-08 | mostly 0.4 | [the figures behind the limits](limits.md) | each known loss, with its release and a link to its runs |
-| 2027-01-08 | on the way to 0.6 | [the check of the promises](0.6-promises.md) | the same check as for 0.5, with transactions, recoveries and zones |
+| 2027-01-08 | 0.6 | [the check of the promises](0.6-promises.md) | the same check as for 0.5, with transactions, recoveries and zones |
+| 2027-01-08 | 0.6 | [the audit](0.6-audit.md) | all 177 scenarios, and each that failed |
 | 2027-01-08 | on the way to 0.6 | [the changed tests](0.6-changed-tests.md) | a model's review of the fault tests that were deleted, replaced or changed since 0.5 |
 | 2027-01-05 | 0.4 (`6001281`), and on the way to 0.5 | [the check of the promises](0.5-promises.md) | each promise against what clients saw while real processes failed |
 | 2027-01-05 | on the way to 0.5 (`c2a76fd`) | [the audit](0.5-audit.md) | nearly the whole audit, upgrades from 0.3 and 0.4 beside faults, and the cases of earlier releases |
