@@ -218,3 +218,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
+| [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | **open** |

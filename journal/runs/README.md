@@ -5,6 +5,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-08 | 0.6, and just before | [the fault simulation](0.6-simulation.md) | new seeds in every mode, and the five bugs that they found |
 | 2027-01-08 | 0.5, and on the way to 0.6 | [writes](0.6-writes.md) | writes, loads, rebuilds and backups beside 0.5 and Redis; a cell of 15 million items |
 | 2027-01-08 | 0.6 | [Tallow's size](0.6-scale.md) | 399 servers and 400 gateways on separate machines, with faults, beside bare sockets and Redis behind twemproxy |
 | 2027-01-08 | on the way to 0.6 (`69648383` and earlier) | [beside twemproxy](0.6-rival.md) | `tallow` and `bazaar` on 12 to 399 servers on one machine, with default options, against Redis behind twemproxy |
