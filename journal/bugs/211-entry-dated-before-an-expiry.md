@@ -14,3 +14,5 @@ As for reads, a time that is over a second ahead is ignored, since a clock has t
 
 **The first fix was wrong too,** as an independent tester showed within half an hour. It ignored a far expiry, but kept it. Three seconds after a cell's clocks were set back by four, that expiry was near again, and entries leapt a second ahead of every clock.
 48 locks were taken early in three trials. A far expiry is now forgotten. The test is `no_life_is_cut_short_when_clocks_that_were_set_back_near_an_old_expiry_again`.
+
+**Its price.** After all of a cell's clocks are set back by 0.9 s, its entries keep the later time for that long. A `PXAT` within that span expires at once, and a `PX` lives up to 0.9 s longer.
