@@ -89,7 +89,7 @@ This release only fixes bugs. The numbers are [the journal's](bugs/README.md), w
 - A late reply from the coordinator's former leader no longer makes a server seem dead (108).
 - Small writes to a wide item hold up no other key, large writes wait their turn, and writers are slowed until a server has caught up (56, 62, 63). A flood of them no longer starves the pings that renew leases (62).
 
-**What it costs in speed.** [The benchmarks](../BENCHMARKS.md) are 0.4's.
+**What it costs in speed.** [The benchmarks](runs/0.4-machines-120.md) are 0.4's.
 - Each read waits for a round trip inside its cell, and each copy for two. A server answers them on one thread.
   **With all of 0.5's fixes, 32 clients that wait for each reply got 3,200 queries a second, where 0.4 gave 21,700.** At 2,000 a second, the p99 went from 1.8 to 19 ms, the CPU for a query from 1.1 to 3.9 ms, and the fan-out after 15 s from 1.7 to 1.3.
   That last is no gain: servers read a tenth as many items, so the gateway's copies answered most of them.
@@ -180,7 +180,7 @@ These are narrower for other reasons: to prevent a crash or an outage, or becaus
 
 ## 0.4.0 (2027-01-05)
 
-[The benchmarks](../BENCHMARKS.md) say what it gains, and [the limits](../docs/limits.md) what it doesn't. 0.3 was never released; it is `a543db7`.
+[The benchmarks](runs/0.4-machines-120.md) say what it gains, and [the limits](../docs/limits.md) what it doesn't. 0.3 was never released; it is `a543db7`.
 
 **Wrong answers and faults**
 - A server that was paused for 30 s just as it began to copy a peer's table could keep old values for good, and serve them.

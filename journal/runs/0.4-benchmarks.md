@@ -1,6 +1,6 @@
 # The benchmarks of 0.4, on one machine
 
-**This is a log of 2027-01-05, at `d998f6b`,** against 0.3 (`a543db7`), 0.1 (`0c09b54`) and 0.4 with `--placement hash`. [BENCHMARKS.md](../../BENCHMARKS.md) has the runs on
+**This is a log of 2027-01-05, at `d998f6b`,** against 0.3 (`a543db7`), 0.1 (`0c09b54`) and 0.4 with `--placement hash`. [Another log](0.4-machines-120.md) has the runs on
 separate machines, and describes the traffic. Later commits of 0.4 changed how a router copies a set that turns loud, and weren't measured here.
 A figure is the median of three runs, with the worst in brackets. **No answer was wrong, and no request failed.**
 

@@ -1,8 +1,8 @@
 # Rising rates on 48 machines
 
-**This is a log of 2027-01-05,** from shortly before 0.4's last changes. [BENCHMARKS.md](../../BENCHMARKS.md) has the same comparison on 120 machines, and describes the traffic.
+**This is a log of 2027-01-05,** from shortly before 0.4's last changes. [Another log](0.4-machines-120.md) has the same comparison on 120 machines, and describes the traffic.
 
-![The p99 against the offered rate, for Huddle and for Redis behind twemproxy, on three kinds of traffic](../../docs/plots/peak-48.png)
+![The p99 against the offered rate, for Huddle and for Redis behind twemproxy, on three kinds of traffic](peak-48.png)
 
 A line is the median of three runs, and its band is their range. The *p99* is the time within which 99% of reads were answered, and the *p50* half of them.
 A *set* is a group of keys that are read together, not Redis's type. A *loud* set takes a large share of all queries.
@@ -55,4 +55,4 @@ Install `redis-server` and `nutcracker`, build Huddle, and run this on each of t
 
 [Its output](peak-48.txt) has the words of every run, with fan-out, writes and CPU for each step. This makes the chart and the table from it:
 
-    scripts/peak_plot.py journal/runs/peak-48.txt docs/plots/peak-48.png
+    scripts/peak_plot.py journal/runs/peak-48.txt journal/runs/peak-48.png

@@ -57,7 +57,7 @@ Probably a client that has loaded its eighth reads keys that the others haven't 
 The seeds were new: 8103 for A, 8104 for B and C, 8101 for D and E, 8105 for F and G, and 8102 for H and I.
 The machines were virtual, with 32 AMD EPYC cores, Linux 6.18, Redis 7.0.15 and twemproxy 0.5.0. Servers, proxies and clients share those cores, over loopback.
 
-`rival.py` is not in this repository. A wrapper printed each of its runs, and changed none. It does this:
+`rival.py` was an earlier form of [scripts/rival.py](../../scripts/rival.py). A wrapper printed each of its runs, and changed none. It does this:
 
 - It starts `huddle up`, with a gateway of 8 threads, and two sets of Redis without persistence, each behind 8 twemproxies.
   One set has a shard for every server, and the other a third as many. **The rival is the faster set:** the larger on 12 servers, and the smaller on 48 and 399. The other had 0.51 to 0.66 of its rate.

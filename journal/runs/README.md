@@ -6,6 +6,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 | date | release | log | what it has |
 |---|---|---|---|
 | 2027-01-08 | 0.6, and just before | [the fault simulation](0.6-simulation.md) | new seeds in every mode, and the five bugs that they found |
+| 2027-01-08 | 0.6, 0.5 and 0.1 | [the release's figures](0.6-release.md) | every run behind BENCHMARKS.md's reads on one machine |
 | 2027-01-08 | 0.5, and on the way to 0.6 | [writes](0.6-writes.md) | writes, loads, rebuilds and backups beside 0.5 and Redis; a cell of 15 million items |
 | 2027-01-08 | 0.6 | [Tallow's size](0.6-scale.md) | 399 servers and 400 gateways on separate machines, with faults, beside bare sockets and Redis behind twemproxy |
 | 2027-01-08 | on the way to 0.6 (`69648383` and earlier) | [beside twemproxy](0.6-rival.md) | `tallow` and `bazaar` on 12 to 399 servers on one machine, with default options, against Redis behind twemproxy |
@@ -18,7 +19,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 | 2027-01-05 | 0.4 (`6001281`), and on the way to 0.5 | [the check of the promises](0.5-promises.md) | each promise against what clients saw while real processes failed |
 | 2027-01-05 | on the way to 0.5 (`c2a76fd`) | [the audit](0.5-audit.md) | nearly the whole audit, upgrades from 0.3 and 0.4 beside faults, and the cases of earlier releases |
 | 2027-01-05 | 0.4, and on the way to 0.5 | [the fault simulation](0.5-simulation.md) | bad disks beside replacements, upgrades and stand-ins, before and after the fixes |
-| 2027-01-05 | 0.4 (`29d4e57`), and 0.3 | [curve-120.txt](curve-120.txt) | the runs of BENCHMARKS.md: rising rates on 120 separate machines, against hash placement and Redis behind twemproxy |
+| 2027-01-05 | 0.4 (`29d4e57`), and 0.3 | [120 machines](0.4-machines-120.md), [curve-120.txt](curve-120.txt) | rising rates on 120 separate machines, against hash placement and Redis behind twemproxy |
 | 2027-01-05 | 0.4 (`d998f6b`) | [five minutes](0.4-five-minutes.md) | 90,000 queries a second on 120 separate machines, through a loud set, a surge and lost machines |
 | 2027-01-05 | 0.4 (`d998f6b`), 0.3 and 0.1 | [benchmarks](0.4-benchmarks.md) | 12 and 399 servers on one machine, with default options, against hashing and the earlier releases; two real traces; TLS. [0.4.csv](0.4.csv) has every run but those of TLS |
 | 2027-01-05 | 0.4 (`d998f6b`) | [large clusters on one machine](0.4-scale.md) | background work with up to 1,000 servers and 400 gateways; a thousand servers while some die; cold caches, a restart and a rebuild |

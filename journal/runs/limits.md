@@ -10,7 +10,7 @@ Each loss that was known on the way to 0.6, with a link to its runs. A figure is
 | You don't start gateways with `--trust-clocks` | Each read waits for a round trip between two servers. [That costs speed](../cheap-checks.md), and 0.4's figures were all measured without it. |
 | You have few servers | With three there is nothing to gather. With 12, eleven workloads ran at [0.89 to 1.15](../small-clusters.md#live) of hashing's rate, in single noisy runs, and one run of `tallow` at [0.71](0.4-benchmarks.md#12-servers). With 48, traffic that can't be gathered ran at as little as 0.82. `--placement hash` turns moves off. |
 | Queries read one key, or don't repeat | Items stay at home, and you have a durable store that is slower than Redis. |
-| Sets overlap, or soon end | An item has one owner. On `bazaar` and 120 servers the p99 is [worse than Redis's](../../BENCHMARKS.md), four times or more from 10,000 queries a second. From 13,500 or 16,500 it refused reads that 0.3 answered, and hash placement kept a p99 of 100 ms to a higher rate. On 48 it was no better, and in one run was [lower with hashing](../loud-copies.md#what-was-chosen). On a real shop's invoices, simulated fan-out fell only from 16 to 7.9 ([0.4](placement.md#real-traces)). |
+| Sets overlap, or soon end | An item has one owner. On `bazaar` and 120 servers the p99 is [worse than Redis's](0.4-machines-120.md), four times or more from 10,000 queries a second. From 13,500 or 16,500 it refused reads that 0.3 answered, and hash placement kept a p99 of 100 ms to a higher rate. On 48 it was no better, and in one run was [lower with hashing](../loud-copies.md#what-was-chosen). On a real shop's invoices, simulated fan-out fell only from 16 to 7.9 ([0.4](placement.md#real-traces)). |
 | Queries have stray keys | Each costs a visit. With a quarter of the keys stray, simulated fan-out fell only from 36 to 20 ([0.4](placement.md#workloads-written-to-hurt)). |
 | A client merges many users' pages into one pipeline | The pages aren't each gathered: simulated fan-out was [7.1 to 9.8, of 10](../shared-connections.md). A gateway also cuts ioredis's pipelines, into [1.3 queries each](../verdicts.md#which-reads-were-sent-together). |
 | You can place keys by hand | Redis with each set on one server had twice the peak of Huddle's gateways, and 1.2 times its library's ([0.3](0.3-benchmarks.md#where-it-falls-short)). |
