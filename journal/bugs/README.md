@@ -219,3 +219,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
 | [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | **open** |
+| [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | **open** |
