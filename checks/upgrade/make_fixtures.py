@@ -8,7 +8,9 @@ import argparse
 import contextlib
 import itertools
 import json
+import select
 import signal
+import socket
 import sys
 import tarfile
 import tempfile
@@ -20,6 +22,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
+from harness.recovering import recover
 from local_cluster import FAILURES, NAME, SILENCE_SECONDS, Cluster, release, wait_until
 from sample import Sample
 
@@ -43,6 +46,9 @@ class Maker:
         self.cluster.found(program)
         self.sample = Sample(self.cluster, release(program))
         self.admin("move-budget", "4321", program=program)
+        if float(release(program)) >= 0.6:
+            self.cluster.call("ACL", "SETUSER", "shop", "on", ">secret", "~item:*", "+get")
+            self.cluster.call("CONFIG", "SET", "cache-databases", "9", "maxmemory-policy", "allkeys-lru")
         self.sample.set_up("saved")
         self.sample.change("saved")
         self.sample.set_up("changed")
@@ -100,7 +106,8 @@ def killed(maker: Maker) -> None:
     before, backup = maker.tables(), maker.cluster.folder / "early"
     maker.sample.write(0, "MSET", ["restored", "restored-if-missing"], "backed up")
     maker.cluster.command(maker.program, "backup", f"--to={backup}").check_returncode()
-    maker.cluster.command(maker.program, "restore", f"--from={backup}").check_returncode()
+    replace = ["--replace"] if float(release(maker.program)) >= 0.6 else []
+    maker.cluster.command(maker.program, "restore", f"--from={backup}", *replace).check_returncode()
     maker.cluster.call("DEL", "restored-if-missing")
     maker.cluster.command(maker.program, "restore", f"--from={backup}", "--only-missing").check_returncode()
     maker.move(0, ITEMS[30:60])
@@ -182,6 +189,51 @@ def open_move(maker: Maker) -> None:
     assert all(it["open_moves"] for it in servers[:3]) and all(it["staged_bytes"] for it in servers[3:6])
 
 
+def open_commit(maker: Maker) -> None:
+    """Some commits wait for the frozen cell 2, and must be undone. Others were confirmed just before the kill."""
+    maker.found(maker.program)
+    waiting, confirmed = [ITEMS[0:8], ITEMS[8:16]], ITEMS[16:20]
+    for cell, keys in [(0, waiting[0] + confirmed[:2]), (1, confirmed[2:]), (2, waiting[1])]:
+        maker.move(cell, keys)
+    maker.write_to_logs()
+    maker.cluster.send([6, 7, 8], signal.SIGSTOP)
+    gateway = ("127.0.0.1", maker.cluster.gateway_port(0))
+    with contextlib.ExitStack() as sockets:
+
+        def send(commands: str) -> socket.socket:
+            connection = sockets.enter_context(socket.create_connection(gateway))
+            connection.sendall(commands.encode())
+            return connection
+
+        for number, pair in enumerate(zip(*waiting, strict=True)):
+            first, second = pair[:: 1 if number % 2 else -1]
+            send(f"MSET {first} undone {second} undone\r\n" * 3)
+        time.sleep(0.1)
+        readers = [send(f"GET {key}\r\n") for key in waiting[0]]
+        time.sleep(0.1)
+        locked = len(readers) - len(select.select(readers, [], [], 0)[0])
+        values = [f"value-{number}" for number in range(20)]
+        writer = send("".join(f"MSET {' '.join(f'{key} {value}' for key in confirmed)}\r\n" for value in values))
+        replies = writer.recv(len(values) * len(b"+OK\r\n"), socket.MSG_WAITALL)
+        maker.cluster.stop_all()
+    print("  keys that a prepared share has locked:", locked)
+    assert locked and replies == b"+OK\r\n" * len(values)
+    for key in maker.keys:
+        if key["key"] in confirmed:
+            key["contents"] = values[-1:]
+
+
+def recovered(maker: Maker) -> None:
+    """A recovery has given up cell 2, whose folders are kept."""
+    maker.found(maker.program)
+    maker.cluster.stop([6, 7, 8])
+    recover(str(maker.program), maker.cluster.peer_address(0), range(6))
+    maker.cluster.wait_healthy()
+    maker.sample.set_up("changed")
+    maker.sample.write(0, "MSET", ITEMS, "an item")
+    maker.write_to_logs()
+
+
 def draining(maker: Maker) -> None:
     """The drain can't end, since a cell that is to take a share is down."""
     maker.found(maker.program)
@@ -240,6 +292,8 @@ STATES: dict[str, tuple[Callable[[Maker], None], int]] = {
     "mid-upgrade": (mid_upgrade, 7),
     "mixed-formats": (mixed_formats, 6),
     "open-move": (open_move, 9),
+    "open-commit": (open_commit, 9),
+    "recovered": (recovered, 9),
     "draining": (draining, 9),
     "exclusion": (exclusion, 6),
     "repaired": (repaired, 9),

@@ -16,11 +16,23 @@ EXPIRY_WAIT_SECONDS = 0.45
 ODD_KEYS = ["{tag}:a", "{tag}:b", "a{}b", "{{x}}", "}{", "\xff\x01a", '\0 \r\n"', "k" * 400]
 DATABASES = [0, 3, 15]
 FLUSHED_DATABASE = 7
+READS = {
+    "string": "MGET",
+    "hash": "HGETALL",
+    "set": "SMEMBERS",
+    "list": "LRANGE 0 -1",
+    "zset": "ZRANGE 0 -1 WITHSCORES",
+}
+# Enough elements for a collection to be stored in several pieces.
+MANY = " ".join(map(str, range(720)))
 
 
 @dataclass(frozen=True)
 class Case:
-    """Commands on the key `@`, with "; " between them. `wait` lets short lives end, and `other` is a second client."""
+    """Commands on the keys `@` and `@2`, with "; " between them.
+
+    `wait` lets short lives end, and `other` is a second client.
+    """
 
     name: str
     setup: str
@@ -84,6 +96,25 @@ CASES = [
     Case("script-lifetime", "", script(f"redis.call('SET', KEYS[1], 'v', 'EX', {CENTURY_SECONDS})"), "0.4"),
     Case("script-time", "SET @ 0", script("redis.call('SET', KEYS[1], redis.call('TIME')[1])"), "0.4"),
     Case("script-only-time", "SET @ 0", script("return {redis.call('GET', KEYS[1]), redis.call('TIME')}"), "0.4"),
+    Case("list", "RPUSH @ a b c d e", "LPUSH @ z; RPOP @; LSET @ 1 y; LINSERT @ AFTER b x; LREM @ 1 c", "0.6"),
+    Case("list-trimmed", "RPUSH @ a b c d", "LTRIM @ 1 2; RPUSHX @ e; LPUSHX @2 e; LMPOP 1 @ LEFT", "0.6"),
+    Case("list-moved", "RPUSH @ a b c", "LMOVE @ @2 LEFT RIGHT; RPOPLPUSH @ @", "0.6"),
+    Case("list-long", f"RPUSH @ {MANY}", "LSET @ 700 x; LPOP @ 3; RPUSH @ z", "0.6"),
+    Case("sorted", "ZADD @ 1 a 2 b 3 c -inf d", "ZADD @ GT 0 a 5 b; ZINCRBY @ 0.1 c; ZREM @ d", "0.6"),
+    Case("sorted-popped", "ZADD @ 1 a 2 b 3 c 4 d", "ZPOPMIN @; ZPOPMAX @; ZMPOP 1 @ MIN", "0.6"),
+    Case("sorted-long", f"ZADD @ {MANY}", "ZREMRANGEBYRANK @ 0 9; ZREMRANGEBYSCORE @ 500 600", "0.6"),
+    Case("sorted-stored", "ZADD @ 1 a 2 b", "ZRANGESTORE @2 @ 0 0; ZUNIONSTORE @ 2 @ @2", "0.6"),
+    Case("members-long", f"SADD @ {MANY}", "SREM @ 7; SMOVE @ @2 8", "0.6"),
+    Case("members-stored", "SADD @ a b; SADD @2 b c", "SINTERSTORE @2 @ @2; SDIFFSTORE @ @ @2", "0.6"),
+    Case("hash-long", f"HSET @ {MANY}", "HDEL @ 0; HINCRBY @ 2 1", "0.6"),
+    Case("bits", "SETBIT @ 9 1", "SETBIT @ 100 1; BITFIELD @ INCRBY u8 0 7; BITOP NOT @2 @", "0.6"),
+    Case("counted", "PFADD @ a b c", "PFADD @2 c d; PFMERGE @ @2", "0.6"),
+    Case("renamed", f"SET @ v PXAT {FAR_MILLIS}", "RENAME @ @2", "0.6"),
+    Case("copied", "HSET @ f v", "COPY @ @2; RENAMENX @ @2", "0.6"),
+    Case("set-ifeq", "SET @ old", "SET @ new IFEQ old; SET @ newer IFEQ old", "0.6"),
+    Case("msetnx", "SET @ old", "MSETNX @ new @2 new", "0.6"),
+    Case("setex-refused", "SET @ old", "MULTI; SETEX @ 0 new; SET @2 new; EXEC", "0.6"),
+    Case("transfer", "MSET @ 10 @2 0", "MULTI; DECRBY @ 3; INCRBY @2 3; EXEC", "0.6"),
 ]
 
 
@@ -123,8 +154,10 @@ class Sample:
                 self.named.add((0, key))
                 for words in filter(None, map(shlex.split, text.split("; "))):
                     sender, words = (other, words[1:]) if words[0] == "other" else (client, words)
+                    keys = {word: key + word[1:] for word in words if word in ("@", "@2")}
+                    self.named.update((0, name) for name in keys.values())
                     try:
-                        sender(*(key if word == "@" else word for word in words))
+                        sender(*(keys.get(word, word) for word in words))
                     except GatewayError:
                         # A write that fails is in the log too.
                         if not key.endswith(("refused", "hash-counters", "too-large")):
@@ -142,5 +175,6 @@ def read_key(client: TextClient, key: str) -> dict[str, Any]:
     kind = client("TYPE", key)
     if kind == "none":
         return {"type": kind}
-    reply = client({"string": "MGET", "hash": "HGETALL", "set": "SMEMBERS"}[kind], key)
+    command, *options = READS[kind].split()
+    reply = client(command, key, *options)
     return {"type": kind, "contents": reply, "expiry": client("PEXPIRETIME", key)}
