@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs cases of bugs.txt one after another, and compares each outcome with what is expected there. It needs root.
+"""Runs the cases of bugs.txt and ../finds/bugs.txt in turn, and compares each outcome with what is expected there.
 
-It exits with 1 unless every case ends as expected, and with 77 if this machine lacks what they need.
+It needs root. It exits with 1 unless every case ends as expected, and with 77 if this machine lacks what they need.
 `cargo xtask ci known-bugs` runs the cases side by side.
 """
 
@@ -21,6 +21,12 @@ HERE = Path(__file__).resolve().parent
 CHECKS = HERE.parent
 COULD_NOT_RUN = 77
 TOOLS = ["cc", "ip", "mkfs.ext4", "nft", "nsenter", "redis-server", "tc", "tcpdump", "unshare"]
+FINDS_TOOLS = ["mkfs.xfs", "node", "php", "ruby"]
+# Where the cases find their rigs, and the clients that .ci/stock/install downloads.
+SEARCH_PATHS = {
+    "PYTHONPATH": ["checks", "checks/faults", "checks/finds", "target/stock/python"],
+    "NODE_PATH": [".ci/stock/node_modules"],
+}
 OVERLOAD_CORES = 6
 SECONDS_MAX = 700
 STATES = ("fixed", "open", "rare", "timed", "release")
@@ -35,12 +41,19 @@ class Row(NamedTuple):
     symptom: str
 
     @property
+    def is_find(self) -> bool:
+        return self.test.startswith("find:")
+
+    @property
     def name(self) -> str:
+        if self.is_find:
+            return f"{self.bug}-{self.test.split('/')[1].replace(' ', '')}"
         return f"{self.bug}-{self.test.split(': ')[-1].split()[0]}"
 
 
 def read_rows() -> list[Row]:
-    lines = [line for line in (HERE / "bugs.txt").read_text().splitlines() if line and line[0] != "#"]
+    lists = [HERE / "bugs.txt", CHECKS / "finds/bugs.txt"]
+    lines = [line for path in lists for line in path.read_text().splitlines() if line and line[0] != "#"]
     rows = [Row(int(bug), *rest) for bug, *rest in (re.split(r"\s{2,}", line, maxsplit=3) for line in lines)]
     assert all(row.state in STATES for row in rows), "bugs.txt has an unknown state"
     return rows
@@ -48,6 +61,8 @@ def read_rows() -> list[Row]:
 
 def command(test: str, program: Path, folder: str) -> list[str | Path]:
     kind, *words = test.split()
+    if kind == "find:":
+        return [CHECKS / f"finds/{words[0]}.py", *words[1:]]
     if kind == "check:":
         return [CHECKS / "promises/check.py", "--dir", folder, "--only", *words]
     if kind == "audit:":
@@ -66,13 +81,24 @@ def complaints(output: str) -> list[str]:
     return found + re.findall(r"s late: .*(DIDN'T FINISH.*)", output)
 
 
+def verdict_of_find(exit_code: int, output: str) -> list[str]:
+    """A find that shows its bug exits with 1, as Python does after an exception, and says last what it saw."""
+    has_shown = exit_code == 1 and "Traceback" not in output
+    return output.strip().splitlines()[-1:] if has_shown else []
+
+
+def environment(row: Row, program: Path, folder: str) -> dict[str, str]:
+    paths = {name: ":".join(str(CHECKS.parent / it) for it in folders) for name, folders in SEARCH_PATHS.items()}
+    return {**os.environ, **(paths if row.is_find else {}), "HUDDLE": str(program), "TMPDIR": folder}
+
+
 def objection(row: Row, exit_code: int | None, output: str, is_release: bool = False) -> str | None:
     """What is wrong with this outcome, if anything. A case that hung has no exit code."""
     if exit_code is None:
         return f"it didn't end in {SECONDS_MAX} s"
     if exit_code == 0:
         return "it passes, so change its state in bugs.txt" if row.state == "open" else None
-    found = complaints(output)
+    found = verdict_of_find(exit_code, output) if row.is_find else complaints(output)
     if not found:
         return "it fails without a verdict"
     if others := [it for it in found if not re.search(row.symptom, it, re.DOTALL)]:
@@ -90,7 +116,8 @@ def run(row: Row, program: Path, is_release: bool) -> bool:
         with log.open("w") as file:
             process = subprocess.Popen(
                 [sys.executable, "-B", *command(row.test, program, folder)],
-                env={**os.environ, "HUDDLE": str(program), "TMPDIR": folder},
+                cwd=CHECKS.parent,
+                env=environment(row, program, folder),
                 stdout=file,
                 stderr=file,
                 start_new_session=True,
@@ -115,7 +142,8 @@ def lacking_for(rows: list[Row]) -> str | None:
         return "root"
     if len(os.sched_getaffinity(0)) < OVERLOAD_CORES and any(row.test.startswith("overload:") for row in rows):
         return f"{OVERLOAD_CORES} cores"
-    return next((tool for tool in TOOLS if not shutil.which(tool)), None)
+    tools = TOOLS + FINDS_TOOLS if any(row.is_find for row in rows) else TOOLS
+    return next((tool for tool in tools if not shutil.which(tool)), None)
 
 
 def print_case(row: Row, program: Path) -> None:

@@ -97,7 +97,8 @@ fn language_of_script(first_line: &str) -> Option<Language> {
 }
 
 fn is_python_test(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("test_"))
+    path.starts_with("checks/finds")
+        || path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("test_"))
 }
 
 #[cfg(test)]
