@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use huddle_admin::Recoverer;
 use huddle_net::Security;
 use huddle_recover::{CellPlan, Obstacle, Options, Outcome, Plan, Verdict};
-use huddle_wire::ServerId;
 use huddle_wire::control::survey::PlanHash;
+use huddle_wire::{CellId, ServerId};
 use serde_json::{Value, json};
 
 const EXAMPLES: &str = "\
@@ -137,8 +137,7 @@ fn how_to_apply(plan: &Plan) -> String {
 }
 
 fn describe(plan: &Plan, report: &mut Value) {
-    let set_aside =
-        plan.set_aside.iter().map(|(server, cell)| json!({"server": server, "cell": cell}));
+    let disk = |&(server, cell): &(ServerId, CellId)| json!({"server": server, "cell": cell});
     *report = json!({
         "applied": false,
         "hash": plan.hash.to_string(),
@@ -148,7 +147,8 @@ fn describe(plan: &Plan, report: &mut Value) {
         "answering": plan.answering,
         "silent": plan.silent,
         "given_up": plan.given_up,
-        "set_aside": Vec::from_iter(set_aside),
+        "set_aside": Vec::from_iter(plan.set_aside.iter().map(disk)),
+        "damaged": Vec::from_iter(plan.damaged.iter().map(disk)),
         "passed_over": plan.passed_over,
         "needs_others_off": plan.needs_others_off,
         "needless": plan.is_needless,

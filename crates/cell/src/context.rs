@@ -16,6 +16,7 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId};
 
 use crate::CellConfig;
+use crate::adopting::Adopting;
 use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub read_holds: ReadHolds,
+    pub adopting: Adopting,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -70,6 +72,7 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             read_holds: ReadHolds::default(),
+            adopting: Adopting::default(),
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,

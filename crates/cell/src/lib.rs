@@ -46,8 +46,8 @@
 //! | 1 | A's leader | The ledger expects `x` to save more visits at B than a move costs. The coordinator has granted A a *permit*. A offers B the value, with version 40. |
 //! | 2 | B's log | **Stage.** There is room, so B stores the value as its move 7. It doesn't serve it, and asks A for a decision until it has one. |
 //! | 3 | A's log | **Release.** `x` is still at version 40, so A spends the permit, and replaces `x` by a pointer to B with epoch 2. *B is now the owner,* although it doesn't know yet. |
-//! | 4 | a router | It asks A for `x`, and is sent to B with a *proof*: "move 7". On that proof B serves the staged value. |
-//! | 5 | B's log | **Settle.** `x` becomes an ordinary item, and B's feed tells the routers. |
+//! | 4 | a router | It asks A for `x`, and is sent to B with a *proof*: "move 7". On that proof B logs that it **adopts** `x`, and serves it. |
+//! | 5 | B's log | **Settle.** B adopts all that was released, and B's feed tells the routers. |
 //! | 6 | A's log | **Close.** B has confirmed, so A forgets the move. Had A not been the home, it would first have told the home (**Repoint**), and now dropped its pointer. |
 //!
 //! Had a client written `x` between steps 1 and 3, the Release would have released nothing, and B
@@ -88,6 +88,7 @@
 //! The journal has the reasons: `moving.md`, `commits.md`, `cheap-moves.md`, `follower-reads-and-copies.md` and
 //! `expiry.md`.
 
+mod adopting;
 mod applying;
 mod backing_up;
 mod backlog;

@@ -7,7 +7,7 @@ use huddle_wire::control::survey::{Attempt, Charter, Survey};
 use huddle_wire::generation::{Ancestry, Generation};
 use huddle_wire::recovery::first_version_above;
 use huddle_wire::replica::Position;
-use huddle_wire::seeding::Seed;
+use huddle_wire::seeding::{DiskSurvey, SEED_TERM_GAP, Seed};
 use huddle_wire::version::WIRE_VERSION;
 use huddle_wire::{CellEntry, CellStage, Group, Map, Seats};
 
@@ -55,9 +55,15 @@ fn seeds(drawn: &Drawn, surveys: &[Survey], version: u64) -> BTreeMap<Group, See
     let seed = |judged: &Judged| {
         let group = Group::Cell(judged.cell);
         let seating = drawn.groups.get(&group)?;
-        let disks = surveys.iter().flat_map(|it| &it.disks).filter(|it| it.cell == judged.cell);
+        let logs = surveys.iter().flat_map(|survey| {
+            // No disk may be left that has the terms of the generations since its own.
+            let missed = drawn.plan.map.generation().count.saturating_sub(survey.generation.count);
+            let gap = u64::from(missed) * SEED_TERM_GAP;
+            let disks = survey.disks.iter().filter(|it| it.cell == judged.cell);
+            disks.map(move |it| DiskSurvey { term: it.log.term.saturating_add(gap), ..it.log })
+        });
         let seats = Seats::new(judged.seats.generation, seating.servers);
-        Some((group, Seed::new(seats, seating.absent, judged.floor, disks.map(|it| &it.log))))
+        Some((group, Seed::new(seats, seating.absent, judged.floor, &Vec::from_iter(logs))))
     };
     drawn.cells.iter().filter_map(seed).chain([(Group::Coordinator, coordinator)]).collect()
 }

@@ -1,13 +1,14 @@
 //! Picks the one history of the cluster that the new generation goes on from.
 //!
 //! That is the newest map, if it has all that the others have. Otherwise the operator must choose.
-//! Only the disks of servers in that history are used.
+//! Only the disks of servers in that history are used, or in a generation that it went on from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_wire::control::survey::{Enrolment, Survey};
 use huddle_wire::generation::Generation;
+use huddle_wire::recovery::Losses;
 use huddle_wire::{Map, ServerId};
 
 use crate::obstacle::Obstacle;
@@ -47,6 +48,42 @@ impl History {
     pub fn includes(&self, survey: &Survey) -> bool {
         survey.generation == self.map.generation()
             && survey.map.as_ref().is_none_or(|its| self.map.continues(its))
+    }
+
+    /// The servers of earlier generations from whose disks a cell may be salvaged.
+    pub fn earlier<'a>(&self, surveys: &'a [Survey]) -> BTreeMap<Generation, Vec<&'a Survey>> {
+        let mut earlier = BTreeMap::<_, Vec<_>>::new();
+        for survey in surveys {
+            let is_safe = |its| self.went_on_from(its) && !self.may_outdo_others(survey, its);
+            if survey.map.as_deref().is_some_and(is_safe) {
+                earlier.entry(survey.generation).or_default().push(survey);
+            }
+        }
+        earlier
+    }
+
+    /// A generation also descends from histories that it has passed over. None was, if each one since has
+    /// added its own mend to the losses, and no other ancestor has the same count.
+    fn went_on_from(&self, earlier: &Map) -> bool {
+        let (ancestry, generation) = (&self.map.ancestry, earlier.generation());
+        let since = self.map.losses.cells.strip_prefix(&earlier.losses.cells[..]);
+        let mends = since.into_iter().flatten().filter(|&&it| it == Losses::SALVAGE).count();
+        let mut alike = ancestry.ancestors.iter().filter(|it| it.count == generation.count);
+        let is_unbroken = generation.count as usize + mends == ancestry.generation.count as usize
+            && alike.all(|&it| it == generation);
+        ancestry.descends_from(generation) && (is_unbroken || generation == Generation::FIRST)
+    }
+
+    /// A cell that has served from a salvaged disk since then may own items that it had given to one of
+    /// these disks. Their older values would have the higher epochs.
+    fn may_outdo_others(&self, survey: &Survey, earlier: &Map) -> bool {
+        let losses = &self.map.losses;
+        self.map.ancestry.salvaged.iter().any(|(&cell, &serial)| {
+            let has_served = losses.step.is_none() || serial < losses.serial();
+            serial > earlier.losses.serial()
+                && has_served
+                && survey.disks.iter().any(|disk| disk.cell != cell)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Survey};
+use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Source, Survey};
 use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,6 +36,8 @@ pub struct Plan {
     pub given_up: Vec<ServerId>,
     /// Disks with entries that aren't used. Each is set aside on its server.
     pub set_aside: Vec<(ServerId, CellId)>,
+    /// Disks that their servers have found damaged, and whose replacements haven't caught up.
+    pub damaged: Vec<(ServerId, CellId)>,
     /// The servers whose disks are of another history than the one that goes on.
     pub passed_over: Vec<ServerId>,
     /// Whether the missing servers could serve by themselves, so that the operator must vouch for them.
@@ -75,8 +77,8 @@ pub(crate) struct Drawn {
 pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obstacle> {
     let history = History::choose(surveys, keep)?;
     let (own, others): (Vec<_>, Vec<_>) = surveys.iter().partition(|it| history.includes(it));
+    let cells = judge_cells(&history.map, &own, &history.earlier(surveys), keep)?;
     let History { map, met } = history;
-    let cells = judge_cells(&map, &own, keep)?;
     let can_inherit = |it: &Judged| {
         let is_draining = map.cell(it.cell).is_some_and(|it| it.stage == CellStage::Draining);
         it.verdict != Verdict::Lost && (!is_draining || it.table.items > 0)
@@ -97,8 +99,9 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
             .iter()
             .any(|it| it.table.is_unmended || it.table.mend_serial > map.losses.serial());
     let is_paused = surveys.iter().any(|it| matches!(it.enrolment, Enrolment::Locked(_)));
-    let has_disks = |survey: &&&Survey| survey.disks.iter().any(|it| it.log.last.index > 0);
-    let passed_over = Vec::from_iter(others.iter().filter(has_disks).map(|it| it.server.id));
+    let set_aside = unused_disks(surveys, &cells);
+    let has_unused_disk = |server: &ServerId| set_aside.iter().any(|it| it.0 == *server);
+    let passed_over = Vec::from_iter(others.iter().map(|it| it.server.id).filter(has_unused_disk));
     let plan = Plan {
         hash: hash(surveys, &map, &cells, &groups, keep),
         cells: cells.iter().map(|it| plan_cell(it, &groups, counts)).collect(),
@@ -106,7 +109,8 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         answering: running.keys().copied().collect(),
         silent: map.servers.iter().map(|it| it.id).filter(is_silent).collect(),
         given_up: BTreeSet::from_iter(given_up).into_iter().collect(),
-        set_aside: unused_disks(surveys, &cells),
+        set_aside,
+        damaged: damaged_disks(surveys),
         needs_others_off: may_serve_alone(&map, &cells, surveys)
             && !planted::is_on(Bug::NeverAskForOthersOff),
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
@@ -145,6 +149,12 @@ fn unused_disks(surveys: &[Survey], cells: &[Judged]) -> Vec<(ServerId, CellId)>
     BTreeSet::from_iter(disks.filter(|it| !is_kept(it))).into_iter().collect()
 }
 
+fn damaged_disks(surveys: &[Survey]) -> Vec<(ServerId, CellId)> {
+    let disks = surveys.iter().flat_map(|it| it.disks.iter().map(|disk| (it.server.id, disk)));
+    let damaged = disks.filter(|(_, disk)| disk.source == Source::Damaged);
+    damaged.map(|(server, disk)| (server, disk.cell)).collect()
+}
+
 /// Whether most servers are silent, or as many cells as any router needs could go on without the rest.
 /// A holder that answers without its disk may be a second machine, while the first still runs.
 fn may_serve_alone(map: &Map, cells: &[Judged], surveys: &[Survey]) -> bool {
@@ -168,7 +178,9 @@ fn hash(
     keep: &[ServerId],
 ) -> PlanHash {
     let processes = Vec::from_iter(surveys.iter().map(|it| (it.server.id, it.incarnation)));
-    let verdicts = Vec::from_iter(cells.iter().map(|it| (it.cell, it.verdict.word())));
+    let is_damaged = |it: &Judged| it.kept.values().any(|&it| it == Source::Damaged);
+    let verdicts =
+        Vec::from_iter(cells.iter().map(|it| (it.cell, it.verdict.word(), is_damaged(it))));
     let seats = Vec::from_iter(groups.values().map(|it| (it.servers, it.absent)));
     let keep = BTreeSet::from_iter(keep);
     let decided = (map.generation(), &map.settings, processes, verdicts, seats, keep);

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
-use huddle_replica::judge;
+use huddle_replica::{follows, judge};
 use huddle_wire::control::survey::{CellDisk, Source, Survey, TableSurvey};
+use huddle_wire::generation::Generation;
 use huddle_wire::replica::Position;
 use huddle_wire::seeding::{Condition, DiskSurvey};
 use huddle_wire::{CellId, Map, Seats, ServerId};
@@ -17,7 +18,7 @@ use crate::obstacle::Obstacle;
 pub enum Verdict {
     /// Every write that it confirmed.
     Whole,
-    /// What one disk has. Nobody can know what only the silent ones had.
+    /// What its latest disk has. Nobody can know what only the silent ones had.
     Salvaged {
         /// The server with that disk.
         from: ServerId,
@@ -57,10 +58,12 @@ pub(crate) struct Judged {
 
 type Disks = Vec<(ServerId, CellDisk)>;
 
-/// Judges each cell of `map`, by the `surveys` of its history. No server's disks are kept for two.
+/// Judges each cell of `map`, by the `surveys` of its history. A cell that has no disk among those goes on
+/// from the last of the `earlier` generations that has one. No server's disks are kept for two cells.
 pub(crate) fn judge_cells(
     map: &Map,
     surveys: &[&Survey],
+    earlier: &BTreeMap<Generation, Vec<&Survey>>,
     keep: &[ServerId],
 ) -> Result<Vec<Judged>, Obstacle> {
     let cells = Vec::from_iter(map.live_cells().map(|(cell, entry)| {
@@ -77,8 +80,12 @@ pub(crate) fn judge_cells(
     }
     let answering = BTreeSet::from_iter(surveys.iter().map(|it| it.server.id));
     let mut judged = Vec::new();
-    for (cell, seats, mut disks) in cells {
-        disks.retain(|(server, _)| claims.get(server).is_none_or(|&it| it == cell));
+    for (cell, seats, disks) in cells {
+        let unclaimed = |mut disks: Disks| {
+            disks.retain(|(server, _)| claims.get(server).is_none_or(|&it| it == cell));
+            disks
+        };
+        let mut disks = unclaimed(disks);
         // No rule shows that a former holder's disk is the better one, but the operator may know.
         let is_wanted =
             |server: &ServerId| keep.contains(server) && !seats.servers.contains(server);
@@ -87,7 +94,11 @@ pub(crate) fn judge_cells(
         }
         let verdict = match keep_whole(cell, seats, &disks, &answering) {
             Some(whole) => whole,
-            None => salvage(cell, seats, &disks, keep)?,
+            None => {
+                let older = earlier.values().rev().map(|it| unclaimed(disks_of(cell, map, it)));
+                let latest = [disks].into_iter().chain(older).find(|it| !it.is_empty());
+                salvage(cell, seats, &latest.unwrap_or_default(), keep)?
+            }
         };
         claims.extend(verdict.kept.keys().map(|&server| (server, cell)));
         judged.push(verdict);
@@ -159,10 +170,22 @@ fn salvage(
         return Ok(Judged { cell, verdict: Verdict::Lost, seats, kept, floor, table });
     };
     let is_sound = |&holder: &ServerId| {
-        all.iter().any(|(server, it)| *server == holder && it.log.condition == Condition::Sound)
+        all.iter().any(|&(server, CellDisk { source, log, .. })| {
+            (server, source, log.condition) == (holder, Source::Current, Condition::Sound)
+                && log.seats == Some(seats)
+                && log.floor <= disk.log.last
+        })
     };
     let sound_disks = seats.servers.into_iter().filter(is_sound).count();
     let verdict = Verdict::Salvaged { from, complete_at: disk.log.complete_at, sound_disks };
-    let kept = BTreeMap::from([(from, disk.source)]);
+    // They are all that the cell has left, should the chosen disk fail before it has been copied.
+    let behind = disks.iter().filter(|&&(server, it)| {
+        it.source == Source::Current
+            && seats.servers.contains(&server)
+            && server != from
+            && follows(&(server, it.log), &(from, disk.log))
+    });
+    let behind = behind.take(2).map(|&(server, it)| (server, it.source));
+    let kept = behind.chain([(from, disk.source)]).collect();
     Ok(Judged { cell, verdict, seats, kept, floor: disk.log.last, table: disk.table })
 }

@@ -48,6 +48,12 @@ impl Plan {
                 write_loss(formatter, cell)?;
             }
         }
+        for (server, cell) in &self.damaged {
+            writeln!(
+                formatter,
+                "DAMAGED   the disk of cell {cell} on server {server}: it may lack writes of any age."
+            )?;
+        }
         if !damaged.is_empty() {
             writeln!(
                 formatter,
@@ -155,8 +161,8 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
         let count = items.map_or(String::new(), |it| format!(", {it} at the last count"));
         return writeln!(
             formatter,
-            "LOST      cell {cell}: no disk with its data answers. All its items are lost{count}. \
-             Their keys become absent."
+            "LOST      cell {cell}: no disk with its data answers. All its items are lost{count}, \
+             with any that it was moving and that their target hasn't taken yet. Their keys become absent."
         );
     };
     let since = complete_at.map_or("that it lacks".into(), |it| format!("after {}", time(it)));
@@ -164,7 +170,7 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
         formatter,
         "SALVAGED  cell {cell}: it goes on from the disk of server {from}. Writes and deletes {since} \
          may be lost, and so may items that moved into the cell later. The disk had {} items at its last \
-         checkpoint; those in its log are kept too.",
+         checkpoint; those in its log are kept too, as far as that can be read.",
         items.unwrap_or(0)
     )?;
     if sound_disks >= 2 {

@@ -18,7 +18,9 @@ pub fn survey(disk: &mut Disk) -> DiskSurvey {
     let last = stored.log.last();
     match stored.state {
         Some(mut state) => {
-            state.hard.trusted &= !stored.has_gap;
+            if stored.has_gap {
+                state.hard.note_gap();
+            }
             state.survey(last)
         }
         None if last == Position::default() => DiskSurvey::default(),
@@ -62,8 +64,20 @@ pub fn judge(disks: &[(ServerId, DiskSurvey)]) -> Judgement {
             && (has_strayed(index) || disk(chosen).condition == Condition::Disputed)
     };
     let rivals = Vec::from_iter(filled().filter(is_rival));
-    let is_covered = have_quorum(disks) || have_all_seats(disks, disk(chosen));
+    // A seeded disk is called sound before it has copied the one that was chosen.
+    let is_covered = (have_quorum(disks) || have_all_seats(disks, disk(chosen)))
+        && filled().all(|it| disk(it).floor <= disk(chosen).last);
     Judgement { latest, is_whole: is_covered && rivals.is_empty() && !has_strayed(chosen), rivals }
+}
+
+/// Whether `disk` could catch up from `chosen` in a running group: it is sound, and of that history.
+pub fn follows(disk: &(ServerId, DiskSurvey), chosen: &(ServerId, DiskSurvey)) -> bool {
+    disk.1.condition == Condition::Sound
+        && matches!(chosen.1.condition, Condition::Sound | Condition::Partial)
+        && disk.1.seats == chosen.1.seats
+        && disk.1.last <= chosen.1.last
+        && !has_forked(disk, &chosen.1)
+        && !has_forked(chosen, &disk.1)
 }
 
 /// Whether `disk` took entries in a history that `other` shows not to be the group's.

@@ -22,6 +22,8 @@ pub struct DiskSurvey {
     pub term: u64,
     /// The end of its log.
     pub last: Position,
+    /// Its seed's [floor](Seed::floor), until it has first joined.
+    pub floor: Position,
     /// How far it can be relied on.
     pub condition: Condition,
     /// Whether its replica has rejoined since it started, or had when it was halted.

@@ -213,3 +213,24 @@ fn each_of_the_three_former_commands_names_its_successor() {
         fails_saying(huddle(words), "huddle recover");
     }
 }
+
+#[test]
+fn a_salvage_from_a_damaged_disk_names_the_damage_and_promises_no_time() {
+    let mut cluster = TestCluster::start(3);
+    let mut redis = cluster.redis();
+    // A disk saves its time beside new entries, once a second.
+    for key in keys("item", 20) {
+        fill(&mut redis, &[key]);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    (0..3).for_each(|server| cluster.kill(Process::Server(server)));
+    cluster.manifest.servers[1..].iter().for_each(|it| std::fs::remove_dir_all(&it.dir).unwrap());
+    let note = cluster.manifest.servers[0].dir.join("cell-0/current/damage");
+    std::fs::write(note, "a test says so").unwrap();
+    (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+
+    let plan = cluster.recover(0..3);
+    assert_eq!(verdicts(&plan), ["salvaged"]);
+    assert_eq!(plan["cells"][0]["complete_at_unix_millis"], Value::Null);
+    assert_eq!(plan["damaged"], serde_json::json!([{"server": 0, "cell": 0}]));
+}

@@ -72,6 +72,8 @@ impl Committing {
         self.hold(now, requester, &lock, HOLD_MAX);
         let keys = lock.keys.iter().map(|(key, _)| &key[..]);
         let fetch = context.fetching.fetch(context.replica.table(), keys);
+        let adoption = context.adopt_released(lock.keys.iter().map(|it| (&it.0[..], it.1)));
+        let index = adoption.map_or(index, |entry| entry.index.max(index));
         self.snapshots.waiting.push_back(Waiting { requester, lock, index, fetch });
     }
 
@@ -132,8 +134,10 @@ fn see(
     let (index, stored) = match owned {
         Some(item) => (item.version, item.value.map(|value| record.slice_ref(value))),
         None => match state.find_unowned(table, key, proof) {
-            // No commit finds this version. The first one adopts the item, and the next try sees that.
-            Location::Released(_, item) => (0, item.value.map(Bytes::copy_from_slice)),
+            // The log had no room for its adoption.
+            Location::Released(id, _) => {
+                return Err(Redirect::Moved { cell: state.id, proof: Some(id) });
+            }
             Location::Absent => (0, None),
             Location::Elsewhere(redirect) => return Err(redirect),
         },

@@ -9,7 +9,7 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Redirect, Refusal};
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, CLOCK_SKEW_MILLIS_MAX, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
@@ -169,7 +169,6 @@ pub(super) fn look_up(
         if !leads && asks.iter().any(Ask::needs_leader) {
             return Answer::AskLeader;
         }
-        // An item that is only staged has no version here yet. No commit finds it at index zero.
         let version = record.as_deref().and_then(Record::version);
         let index = version.unwrap_or(0);
         let date = || version.unwrap_or_else(|| remembered.unrecorded.date_of(key.hash, applied));
@@ -183,7 +182,7 @@ pub(super) fn look_up(
         };
         let mut stored = match stored {
             Ok(stored) => stored,
-            Err(redirect) => return Answer::Redirect(redirect),
+            Err(answer) => return answer,
         };
         if stored.take_if(|it| commands::is_placeholder(it)).is_some() && read.wants_values {
             served.push(key.hash);
@@ -264,15 +263,12 @@ fn is_served(answer: &Answer) -> bool {
     matches!(answer, Answer::Value { .. } | Answer::Told { exists: true, .. })
 }
 
-/// The bytes of an item that is only staged here, if the key exists, or else where to ask.
-fn not_owned(location: Location) -> Result<Option<Bytes>, Redirect> {
+/// Nothing if the key is absent, or else where to ask. The leader adopts an item that is only staged here.
+fn not_owned(location: Location) -> Result<Option<Bytes>, Answer> {
     match location {
-        Location::Released(_, item) => {
-            probe::hit("cell: served on a reader's proof");
-            Ok(item.value.map(Bytes::copy_from_slice))
-        }
+        Location::Released(..) => Err(Answer::AskLeader),
         Location::Absent => Ok(None),
-        Location::Elsewhere(redirect) => Err(redirect),
+        Location::Elsewhere(redirect) => Err(Answer::Redirect(redirect)),
     }
 }
 

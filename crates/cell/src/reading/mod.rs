@@ -4,7 +4,8 @@
 //! keys. Any other waits until a peer has vouched for this replica (`checks`). A leader applies an entry before any
 //! other replica may, so its state is then the latest. A follower then has every such entry, but may not have applied it
 //! yet: a read of such an item waits a moment (`waiting_reads`), and is then sent to the leader. A
-//! server never forwards a read. One also waits while its expired items are deleted (`expiry`).
+//! server never forwards a read. One also waits while its expired items are deleted (`expiry`), or
+//! staged ones adopted (`adopting`).
 //!
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing. Both may add copies of other cells' items (`lending`).
@@ -21,7 +22,7 @@ mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, WallClock};
+use huddle_base::{Time, WallClock, probe};
 use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
@@ -176,6 +177,12 @@ impl Reading<'_> {
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
             self.read_again(now, &held);
         }
+        for (_, requester, read) in
+            self.context.adopting.release(self.context.replica.applied(), term)
+        {
+            probe::hit("cell: served on a reader's proof");
+            self.admit(now, requester, read);
+        }
         self.advance_refills(now);
         if let Some(leader) = &self.leader {
             let may_delete = |context: &mut Context, key: &[u8]| {
@@ -267,6 +274,9 @@ impl Reading<'_> {
         }
         let wall_time = self.wall_clock.at(now);
         let mut results = self.look_up(now, read, ReadTime::at(wall_time), pending_keys);
+        if self.hold_for_adoption(requester, read, &results.answers) {
+            return;
+        }
         for position in self.positions_in_doubt(read) {
             results.answers[position] = Answer::InDoubt;
         }
@@ -284,6 +294,14 @@ impl Reading<'_> {
         if !is_held {
             self.answer(now, requester, read, results);
         }
+    }
+
+    /// A leader takes a read whose `answers` lack items that have yet to be adopted.
+    fn hold_for_adoption(&mut self, requester: Requester, read: &Read, answers: &[Answer]) -> bool {
+        let referred = (0..answers.len()).filter(|&at| matches!(answers[at], Answer::AskLeader));
+        let keys = referred.map(|at| (&read.keys[at], read.proof(at)));
+        let entry = self.leader.as_ref().and_then(|_| self.context.adopt_released(keys));
+        entry.is_some_and(|entry| self.context.adopting.hold(entry, requester, read))
     }
 
     /// Answers a read that was held, as if it had only just come.

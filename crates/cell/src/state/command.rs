@@ -60,6 +60,8 @@ pub(crate) enum Step {
     KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: gives up the next part of a directory.
     ReleasePart { id: MoveId, part: u32 },
+    /// At the target: adopts these items ahead of their moves' Settles, on a reader's proof.
+    Adopt(Vec<(MoveId, Bytes)>),
 }
 
 impl Step {
@@ -87,6 +89,7 @@ impl Step {
             Self::ReleasePart { .. } => PART_KEYS_MAX,
             Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => pointers.len(),
             Self::Close(ids) => ids.len(),
+            Self::Adopt(items) => items.len(),
         }
     }
 
@@ -101,6 +104,7 @@ impl Step {
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
+            Self::Adopt(items) => items.iter().map(|(_, key)| key.len()).sum(),
             Self::Settle { .. } | Self::Close(_) | Self::ReleasePart { .. } => 0,
         }
     }

@@ -294,6 +294,7 @@ impl Applier<'_> {
             Step::Repoint { source, pointers } => self.repoint(source, pointers),
             Step::KeepPart { number, part, pointers } => self.keep_part(number, part, &pointers),
             Step::ReleasePart { id, part } => self.release_part(id, part),
+            Step::Adopt(items) => self.adopt_for_readers(&items),
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));
                 Applied::Done

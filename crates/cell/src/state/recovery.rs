@@ -67,10 +67,12 @@ pub(crate) enum RecoveryCommand {
     Resume { serial: u32 },
     /// What a recovery also needs after a salvage.
     Reconcile(ReconcileCommand),
-    /// A `Rebuild` that takes only the next part of a crowded slot.
-    RebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
+    /// The `RebuildPart` of formats 7 and 8, which let an earlier owner outdo this cell's tombstone.
+    OldRebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
     /// Takes the next part of a directory that the cell has given up.
     Sweep,
+    /// A `Rebuild` that takes only the next part of a crowded slot.
+    RebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
 }
 
 /// What an owner said of one key. It is stored under the key, and is short enough to be read whole
@@ -204,10 +206,17 @@ impl Applier<'_> {
                 let keys = RebuiltKeys { slots, after: None, last: None };
                 self.rebuild(serial, keys, handover_count);
             }
+            RecoveryCommand::OldRebuildPart { serial, slots, handover_count }
+                if self.state.may_rebuild(serial, slots) =>
+            {
+                let keys = self.state.next_rebuilt_part(self.table, slots);
+                self.rebuild(serial, keys, handover_count);
+            }
             RecoveryCommand::RebuildPart { serial, slots, handover_count }
                 if self.state.may_rebuild(serial, slots) =>
             {
                 let keys = self.state.next_rebuilt_part(self.table, slots);
+                self.dismiss_earlier_owners(&keys);
                 self.rebuild(serial, keys, handover_count);
             }
             RecoveryCommand::Sweep => self.sweep(),
@@ -241,6 +250,17 @@ impl Applier<'_> {
         let border = self.state.rebuilding.take()?;
         layout::remove(self.table, Section::Rebuilding, ());
         Some(border)
+    }
+
+    /// A tombstone goes as its owner becomes its home, and no salvaged cell's item may take its place.
+    fn dismiss_earlier_owners(&mut self, keys: &RebuiltKeys) {
+        for (key, announcement) in keys.announcements(self.table) {
+            let key = ItemKey::new(&key);
+            let own = State::header(self.table, key).and_then(Header::owned);
+            if own.is_some_and(|own| own.epoch >= announcement.epoch) {
+                key.within(Section::Announced, |name| self.table.delete(name));
+            }
+        }
     }
 
     fn rebuild(&mut self, serial: u32, keys: RebuiltKeys, handover_count: u32) {

@@ -2,12 +2,13 @@
 //!
 //! Staging an offer makes it a move, and gives it a number that is never used again. From then on
 //! the target must find out how the move ended. A staged item counts toward capacity, and isn't
-//! served without proof of its Release. It is dropped only on the source's decision, never on a
+//! served until it has been adopted. It is dropped only on the source's decision, never on a
 //! timeout: the source may have released it.
 //!
 //! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
 //! because the Release changes what the other is conditional on.
 
+use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 use huddle_wire::moves::{
@@ -30,7 +31,7 @@ pub(crate) struct Incoming {
 /// What a move holds at its target.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Staged {
-    /// A decision names items by their positions here. One that a writer's proof has adopted early
+    /// A decision names items by their positions here. One that a client's proof has adopted early
     /// leaves a gap.
     Items(Vec<Option<OfferedItem>>),
     /// Room for the directory of some slots.
@@ -159,7 +160,16 @@ impl Applier<'_> {
         Applied::Settled(number)
     }
 
-    /// Adopts one staged item ahead of its move's Settle, because a writer has proof of its
+    pub(super) fn adopt_for_readers(&mut self, items: &[(MoveId, Bytes)]) -> Applied {
+        for (id, key) in items {
+            if self.state.staged(*id, key).is_some() {
+                self.adopt(*id, ItemKey::new(key));
+            }
+        }
+        Applied::Done
+    }
+
+    /// Adopts one staged item ahead of its move's Settle, because a client has proof of its
     /// Release.
     pub(super) fn adopt(&mut self, id: MoveId, key: ItemKey<'_>) {
         let incoming = self.state.incoming.get_mut(&id.number).expect("the item is staged");

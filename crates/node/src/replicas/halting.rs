@@ -85,9 +85,14 @@ impl Replicas {
         if let Some(&known) = self.surveyed.get(&(cell, source)) {
             return known;
         }
-        let mut found = None;
+        // The plan names a damaged disk even if nothing of it can be read.
+        let (is_damaged, (log, table)) = (source == Source::Damaged, Default::default());
+        let mut found = (is_damaged && self.storage.has_kept_disk(Group::Cell(cell)))
+            .then_some(CellDisk { cell, source, log, table });
         self.storage.inspect(cell, source, &mut |disk: &mut Disk| {
-            let log = huddle_replica::survey(disk);
+            let mut log = huddle_replica::survey(disk);
+            // That time was saved with entries which may no longer be readable.
+            log.complete_at.take_if(|_| is_damaged);
             let table = survey_table(cell, &*disk.table, generation, log.term);
             found = Some(CellDisk { cell, source, log, table });
         });

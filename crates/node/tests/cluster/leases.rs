@@ -10,7 +10,7 @@ use huddle_wire::copies::{HolderSays, Place};
 use huddle_wire::data::{Answer, Read, ReadMode, Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId};
+use huddle_wire::{CellId, KeyHash, RequestId};
 
 use crate::harness::{Cluster, Packet};
 use crate::holders::{fill, is_grant, revoked, say, session};
@@ -27,16 +27,6 @@ const MOMENT: Duration = Duration::from_millis(100);
 
 /// Asks a server for one item. None if it doesn't answer at once.
 fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply> {
-    ask_with_proof(shop, server, item, mode, None)
-}
-
-fn ask_with_proof(
-    shop: &mut Shop,
-    server: u32,
-    item: u32,
-    mode: ReadMode,
-    proof: Option<MoveId>,
-) -> Option<Reply> {
     let read = Read {
         repeat: None,
         borrow: None,
@@ -44,7 +34,7 @@ fn ask_with_proof(
         mode,
         wants_values: true,
         keys: vec![key(item)].into(),
-        proofs: (0..).zip(proof).collect(),
+        proofs: Vec::new(),
         reply_bytes_max: u32::MAX,
         asks: Default::default(),
         summary: None,
@@ -245,9 +235,7 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
 
     say(&mut shop, leader, session(READER, 1), fill(item..item + 1));
     shop.run(MOMENT);
-    let proof = Some(MoveId { target: CELL, number: 1 });
-    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Witnessed, proof);
-    assert_eq!(value(reply), "write 1");
+    assert!(shop.status_of(CELL).staged_bytes > 0, "set-up: it is still staged");
     assert!(
         shop.notices.iter().any(|it| matches!(it, Notice::Copies(_))),
         "set-up: it was answered"

@@ -96,6 +96,11 @@ impl HardState {
         }
     }
 
+    /// Entries are gone that the disk had when it saved this.
+    pub fn note_gap(&mut self) {
+        (self.trusted, self.complete_at) = (false, None);
+    }
+
     /// A disk stays trusted for the seat that it was written in, and for that seat's successor.
     pub fn change_seats(&mut self, me: ServerId, seats: Seats, records: Records) {
         let seat = self.seats.seat_of(me);
@@ -141,6 +146,7 @@ impl SavedState {
             seats: Some(hard.seats),
             term: hard.term.max(last.term),
             last,
+            floor: hard.start.map(|start| start.floor).unwrap_or_default(),
             condition,
             has_joined: false,
             complete_at: hard.complete_at,
@@ -260,7 +266,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     }
     if has_gap {
         probe::hit("replica: the table is older than the log");
-        state.trusted = false;
+        state.note_gap();
     }
     state.is_new_holder |= config.is_new_holder && !state.trusted;
     state.term = state.term.max(log.last().term);
