@@ -109,6 +109,8 @@ pub enum Workload {
     Transactions,
     /// Each transaction also has short-lived keys, and cells' clocks differ.
     Expiries,
+    /// Most transactions only overwrite their keys, or change nothing.
+    Overwrites,
 }
 
 /// How to run seeds.

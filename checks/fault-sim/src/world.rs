@@ -173,8 +173,9 @@ impl World {
         if workload == Workload::Collections {
             Commands::make_room_for_collections(&mut scenario);
         }
-        let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
-            .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries, seed));
+        let transactions =
+            matches!(workload, Workload::Transactions | Workload::Expiries | Workload::Overwrites)
+                .then(|| Transactions::plan(&mut scenario, workload, seed));
         if options.siblings {
             crate::siblings::plan(&mut scenario);
         }

@@ -74,6 +74,24 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
 }
 
 #[test]
+fn commands_that_change_nothing_leave_contended_overwrites_whole() {
+    let probes = [
+        "cell: a share's key had been written by a later one",
+        "sim: a command of any row was drawn",
+    ];
+    check(100, Options { workload: Workload::Overwrites, ..usual() }, &probes);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_refused_overwrite_that_outdoes_a_real_one_is_caught() {
+    let (workload, bug) = (Workload::Overwrites, Some(Bug::OutdoWithoutWriting));
+    let options = Options { workload, bug, stop_at_first: true, ..usual() };
+    let found = run_all(0..400, threads(), options).violations;
+    assert!(found.values().any(|it| it.detail.contains("twins differ")), "{found:?}");
+}
+
+#[test]
 fn a_transaction_or_a_query_has_one_time_of_day() {
     let probes = [
         "sim: a transaction found the twins gone",

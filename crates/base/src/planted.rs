@@ -163,6 +163,8 @@ pub enum Bug {
     SettleLateCopy,
     /// Shares that hold a key together write it in the order in which they are settled.
     SettleInAnyOrder,
+    /// Of shares that hold a key together, one that leaves it alone keeps earlier ones from writing it.
+    OutdoWithoutWriting,
     /// A cell moves a locked item away.
     ReleaseLockedItem,
     /// A home hands over the slot of a locked key that doesn't exist, and keeps nothing of the key.
@@ -217,7 +219,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 102] = [
+    pub const ALL: [Self; 103] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -306,6 +308,7 @@ impl Bug {
         Self::PrepareWithoutRoom,
         Self::SettleLateCopy,
         Self::SettleInAnyOrder,
+        Self::OutdoWithoutWriting,
         Self::ReleaseLockedItem,
         Self::HandOverLockedKey,
         Self::ReadPastLock,
@@ -343,6 +346,11 @@ thread_local! {
 #[inline]
 pub fn is_on(bug: Bug) -> bool {
     cfg!(debug_assertions) && PLANTED.get() == Some(bug)
+}
+
+/// Whether any is.
+pub fn is_any_on() -> bool {
+    cfg!(debug_assertions) && PLANTED.get().is_some()
 }
 
 /// Switches one bug on for this thread, or all of them off. It has no effect in a release build.

@@ -114,6 +114,11 @@ impl Cell {
         (self.context.state.shares.prepared().len(), self.context.state.outcomes.count())
     }
 
+    /// How many decided writes this replica has not made, because their keys had been taken away.
+    pub fn dropped_writes(&self) -> u64 {
+        self.context.state.shares.dropped_writes
+    }
+
     /// What this replica holds for `key`.
     pub fn inspect(&self, key: &[u8]) -> Inspection {
         let (state, table, item_key) =

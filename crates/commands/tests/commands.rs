@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_commands::dump::{item_of, stored_of};
+use huddle_commands::dump::{item_of, load_step, restore_step, stored_of};
 use huddle_commands::limits::{COLLECTION_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_commands::{
     Command, HEAD_BYTES_MAX, Keys, Limit, Reply, find, is_blind, needs_value, rows,
 };
+use huddle_wire::dump::IfExists;
 use huddle_wire::item::{Contents, Item};
 use huddle_wire::step::{Action, Call, CommandNumber, Step};
 use rand::rngs::SmallRng;
@@ -149,6 +150,39 @@ fn a_commands_steps_do_what_it_does_and_what_its_row_says() {
         assert_eq!(combine.apply(replies), reply, "{command:?}");
         stepped.save(keys);
         assert_eq!(stepped, store, "{command:?}");
+    }
+}
+
+/// Such steps share their locks, so the key may hold anything else by the time that they take effect.
+#[test]
+fn a_blind_step_makes_the_same_change_or_none_whatever_its_key_holds() {
+    let (random, mut store) = (&mut SmallRng::seed_from_u64(0), Store::default());
+    let run = |step: &Step, stored: Option<Bytes>| {
+        let mut keys = Keys::new(TIME, 7, usize::MAX);
+        keys.load(step.key.clone(), stored);
+        (keys.run(step), Vec::from_iter(keys.into_changes()))
+    };
+    for command in (0..100_000).filter_map(|_| draw(random)) {
+        let mut keys = store.overlay(std::slice::from_ref(&command), 7);
+        keys.execute(&command).unwrap();
+        store.save(keys);
+        let mut steps =
+            if command.row().runs_beside() { Vec::new() } else { command.into_steps().0 };
+        for (key, stored) in store.0.iter().take(1) {
+            let expired = Item { expires_at: Some(UnixMillis(1)), ..item_of(stored) };
+            for item in [item_of(stored), expired] {
+                steps.extend(
+                    [load_step, restore_step].map(|it| it(key.clone(), &item, IfExists::Replace)),
+                );
+            }
+            let action = Action::Put { stored: stored.clone(), lifetime_millis: None };
+            steps.push(Step { key: key.clone(), action });
+        }
+        for step in steps.iter().filter(|step| is_blind(step)) {
+            for stored in store.0.get(&step.key).into_iter().chain(store.0.values().next_back()) {
+                assert_eq!(run(step, Some(stored.clone())), run(step, None), "{step:?}");
+            }
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub struct StatusLog {
     affiliation: Option<Affiliation>,
     waits: Vec<Wait>,
     is_short_of_space: bool,
+    dropped_writes: u64,
     /// Whether one of its groups was crowded, and in which version of the map.
     crowding: (bool, u64),
     status: Status,
@@ -43,6 +44,14 @@ impl StatusLog {
         let is_short = node.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
         if std::mem::replace(&mut self.is_short_of_space, is_short) && !is_short {
             tracing::info!("the disk has room for growth again");
+        }
+        let dropped = node.cell().map_or(0, |cell| cell.dropped_writes());
+        let count = dropped.saturating_sub(std::mem::replace(&mut self.dropped_writes, dropped));
+        if count > 0 {
+            tracing::error!(
+                count,
+                "committed writes were lost, since this cell no longer has their keys"
+            );
         }
         let ServerStatus { id, map_version, cell: status, .. } = node.status(now);
         if let Some(map) = node.map().filter(|_| map_version != self.crowding.1) {

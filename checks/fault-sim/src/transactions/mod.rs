@@ -7,9 +7,11 @@
 //! | seats | takes one, and deletes the others | exactly one exists |
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
-//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`.
+//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and
+//! that of `overwrites` uses those keys in its own way.
 
 mod cycles;
+mod overwrites;
 mod twins;
 
 use std::collections::BTreeMap;
@@ -27,6 +29,7 @@ use rand::seq::IteratorRandom;
 
 use self::cycles::Call;
 pub(crate) use self::twins::wall_clock;
+use crate::Workload;
 use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, World};
@@ -40,6 +43,7 @@ const OPEN_COMMITS_MAX: usize = 8;
 #[derive(Default)]
 pub(crate) struct Transactions {
     pub has_twins: bool,
+    overwrites: bool,
     pub seed: u64,
     calls: Vec<Call>,
     /// Each with its calls, and the keys that it reads. One that needn't be a snapshot has a call for
@@ -64,12 +68,14 @@ struct OpenCommit {
 
 impl Transactions {
     /// Operations come often, so that many overlap.
-    pub fn plan(scenario: &mut Scenario, has_twins: bool, seed: u64) -> Self {
-        scenario.keys = LISTS.end + if has_twins { twins::COUNT } else { 0 };
+    pub fn plan(scenario: &mut Scenario, workload: Workload, seed: u64) -> Self {
+        let (has_twins, overwrites) =
+            (workload == Workload::Expiries, workload == Workload::Overwrites);
+        scenario.keys = LISTS.end + if has_twins || overwrites { twins::COUNT } else { 0 };
         scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
-        scenario.write_odds /= 2.0;
-        Self { has_twins, seed, ..Self::default() }
+        scenario.write_odds = if overwrites { 0.7 } else { scenario.write_odds / 2.0 };
+        Self { has_twins, overwrites, seed, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -182,7 +188,7 @@ impl World {
         }
         let mut keys = Vec::from_iter(LISTS.filter(|_| self.random.random_bool(0.7)));
         keys.extend([ACCOUNTS, SEATS].into_iter().filter(|_| self.random.random()).flatten());
-        if self.transactions().has_twins {
+        if self.transactions().has_twins || self.transactions().overwrites {
             keys.extend(LISTS.end..LISTS.end + twins::COUNT);
         }
         // Some come in two halves, as from one connection's pipeline.
@@ -223,6 +229,11 @@ impl World {
         let Some(number) = u16::try_from(number).ok().filter(|_| open < OPEN_COMMITS_MAX) else {
             return Ok(());
         };
+        if self.transactions().overwrites && self.random.random_bool(0.9) {
+            let steps =
+                overwrites::steps(&mut self.random, &self.clients.keys[LISTS.end..], number);
+            return self.commit_steps(router, steps, Default::default(), false);
+        }
         let has_twins = self.transactions().has_twins;
         let (keys, random) = (&self.clients.keys, &mut self.random);
         let mut some_lists = |counts: &[usize]| {
@@ -251,7 +262,17 @@ impl World {
         if has_twins {
             steps.extend(twins::steps(random, &keys[LISTS.end..]));
         }
-        let commit = Commit::of(steps);
+        self.commit_steps(router, steps, (reads, appends), takes_seat)
+    }
+
+    fn commit_steps(
+        &mut self,
+        router: usize,
+        steps: Vec<Step>,
+        (reads, appends): (Vec<usize>, Vec<usize>),
+        takes_seat: bool,
+    ) -> Checked {
+        let (commit, number) = (Commit::of(steps), self.transactions().calls.len());
         if let Some(Ok(ticket)) =
             self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))
         {

@@ -145,9 +145,12 @@ impl Applier<'_> {
             _ => new,
         };
         let at_home = self.state.keeps_directory(key);
+        // A tombstone stops a home's pointer from dangling, or keeps a key here for a share that is yet to write it.
+        let is_needed =
+            || !at_home || self.state.is_leaving(key) && self.state.shares.claims.has(key.bytes);
+        let dropped =
+            new.and_then(Record::owned).filter(|item| item.value.is_none() && !is_needed());
         let totals = &mut self.state.totals;
-        // A tombstone exists only to stop a home's pointer from dangling.
-        let dropped = new.and_then(Record::owned).filter(|item| at_home && item.value.is_none());
         if let Some(item) = dropped {
             totals.epoch_floor = totals.epoch_floor.max(item.epoch);
         }
@@ -159,6 +162,7 @@ impl Applier<'_> {
         let old_bytes = old.map_or(0, |header| header.charge_bytes(key.bytes));
         let new_bytes = new.map_or(0, |record| charge_bytes(key.bytes, record.value()));
         totals.bytes = totals.bytes - old_bytes + new_bytes;
+        self.state.shares.claims.note_record(totals, key.bytes, new_bytes);
         let was_live = old.and_then(Header::owned).map(|item| item.value_bytes.is_some());
         let now_live = new.and_then(Record::owned).map(|item| item.value.is_some());
         totals.items = totals.items - u64::from(was_live.is_some()) + u64::from(now_live.is_some());

@@ -54,9 +54,14 @@ impl State {
     /// Whether this cell must have a record of the key, if that exists anywhere.
     pub(super) fn keeps_directory(&self, key: ItemKey<'_>) -> bool {
         self.slots.is_home(key.hash.slot())
-            || self.leaving.values().any(|border| border.has_passed(key) == Some(false))
+            || self.is_leaving(key)
             || self.arriving.values().any(|border| border.has_passed(key) == Some(true))
             || self.rebuilding.iter().any(|border| border.has_passed(key) == Some(true))
+    }
+
+    /// Whether it keeps the key's directory only until a later part is released.
+    pub(super) fn is_leaving(&self, key: ItemKey<'_>) -> bool {
+        self.leaving.values().any(|border| border.has_passed(key) == Some(false))
     }
 
     /// A part of the directory that the move `id` has released from this cell.

@@ -12,7 +12,7 @@ use huddle_replica::ProposeError;
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareMessage};
 use huddle_wire::data::Refusal;
-use huddle_wire::limits::{RECORD_OVERHEAD_BYTES, WRITE_OVERHEAD_BYTES};
+use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
@@ -64,7 +64,7 @@ impl Writing<'_> {
                 )?;
             }
             (_, CommitRequest::Prepare { id, share, patience }) => {
-                let sharing = self.sharing(now, id.commit.decider, &share);
+                let sharing = sharing(id.commit.decider, &share);
                 let role = Role::Prepare { id, sharing, patience };
                 self.admit_share(now, requester, ShareWrite { role, share })?;
             }
@@ -89,17 +89,6 @@ impl Writing<'_> {
             _ => return Err(Refusal::Invalid),
         }
         Ok(())
-    }
-
-    /// A share that only overwrites lets others of its kind hold its keys too, if it has the room that
-    /// this takes.
-    fn sharing(&mut self, now: Time, decider: CellId, Share { commit, .. }: &Share) -> Sharing {
-        let overwrites = commit.len() == commit.steps.len() && commit.steps.iter().all(is_blind);
-        let bytes = || (commit.size_bytes() + commit.len() * WRITE_OVERHEAD_BYTES) as u64;
-        match overwrites && self.context.state.totals.bytes + bytes() <= self.room_bytes(now) {
-            true => Sharing::Overwriters(decider),
-            false => Sharing::Nobody,
-        }
     }
 
     fn room_bytes(&mut self, now: Time) -> u64 {
@@ -262,6 +251,15 @@ impl Writing<'_> {
             (Some(requester), None) => self.context.refuse(requester, Refusal::Overloaded),
             (None, _) => {}
         }
+    }
+}
+
+/// A share that only overwrites lets others of its kind hold its keys too.
+fn sharing(decider: CellId, Share { commit, .. }: &Share) -> Sharing {
+    match commit.len() == commit.steps.len() && commit.steps.iter().all(is_blind) {
+        true if planted::is_on(Bug::OutdoWithoutWriting) => Sharing::OldOverwriters(decider),
+        true => Sharing::Overwriters(decider),
+        false => Sharing::Nobody,
     }
 }
 

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Sharing {
     Nobody,
+    /// The next, as format 8 logged it. Such a share has no claims, but reserves all its values whole.
+    /// It outdoes earlier ones even on keys that it leaves alone.
+    OldOverwriters(CellId),
     /// Shares that only overwrite, as this one does, and that this cell decides.
     Overwriters(CellId),
 }

@@ -6,7 +6,9 @@
 //! | `outcomes` | decides commits, and keeps each lane's latest outcome |
 //! | `shares` | prepares and settles the shares that another entry decides |
 //! | `locks` | the keys of those shares |
+//! | `claims` | the room of those that hold keys together |
 
+mod claims;
 mod locks;
 mod outcomes;
 mod running;

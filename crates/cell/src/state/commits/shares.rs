@@ -4,8 +4,8 @@
 //! and what it may add is counted toward capacity already. It ends only by a Settle, or by being run
 //! again for a router that has found it too old to commit.
 //!
-//! Invariant: of shares that hold a key together, the one that was decided last writes it last, in
-//! whatever order they are settled.
+//! Invariant: of shares that hold a key together and change it, the one that was decided last has its
+//! way, in whatever order they are settled.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,10 +22,11 @@ use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, SlotRange};
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claims;
 use super::running::RunKey;
 use super::{Locks, Setting, Sharing};
-use crate::state::layout::{self, Header, ItemKey, Section};
-use crate::state::{Applier, State};
+use crate::state::layout::{self, Header, ItemKey, Section, charge_bytes};
+use crate::state::{Applier, State, Totals};
 
 /// The most memory that prepared shares take. Derived: two of the largest commits.
 const PREPARED_BYTES_MAX: usize = 2 * CHANGED_BYTES_MAX as usize;
@@ -37,7 +38,7 @@ pub(crate) struct PreparedShare {
     pub index: u64,
     pub sharing: Sharing,
     times: Times,
-    /// What it counts toward capacity.
+    /// What it counts toward capacity, beside its claims.
     reserved_bytes: u64,
     changed_bytes: u64,
     keys: Vec<(Bytes, Option<Change>)>,
@@ -55,6 +56,9 @@ struct Change {
     replaces: bool,
     /// Whether its expiry is to run from the commit's time.
     is_expiry_relative: bool,
+    /// What the key's record counted toward capacity, when the share was run or loaded.
+    #[serde(skip)]
+    record_bytes: u64,
 }
 
 impl Change {
@@ -84,12 +88,25 @@ pub(crate) struct Shares {
     overwrites: BTreeMap<u64, Overwrite>,
     /// Reading threads share it.
     locks: Arc<Locks>,
+    pub claims: Claims,
     memory_bytes: usize,
+    /// How many decided writes have found their key gone, since this was loaded.
+    pub dropped_writes: u64,
 }
 
 impl PreparedShare {
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.keys.iter().map(|(key, _)| key)
+    }
+
+    /// Each with its key, what that one's record counted for, and what it counts for itself.
+    fn claims(&self) -> impl Iterator<Item = (&Bytes, u64, u64)> {
+        let keys =
+            if matches!(self.sharing, Sharing::Overwriters(_)) { &self.keys[..] } else { &[] };
+        keys.iter().filter_map(|(key, change)| {
+            let Change { value, record_bytes, .. } = change.as_ref()?;
+            Some((key, *record_bytes, charge_bytes(key, value.as_deref())))
+        })
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -107,11 +124,19 @@ impl Shares {
     pub fn load(table: &dyn Table) -> Self {
         let mut shares =
             Self { overwrites: layout::load_all(table, Section::Overwrites), ..Self::default() };
-        let prepared: BTreeMap<_, _> = layout::load_all(table, Section::Shares);
+        let prepared: BTreeMap<_, PreparedShare> = layout::load_all(table, Section::Shares);
         let mut yields: BTreeMap<ShareId, _> = layout::load_all(table, Section::Yields);
-        for (id, share) in prepared {
+        for (id, mut share) in prepared {
+            for (key, change) in &mut share.keys {
+                let record = State::header(table, ItemKey::new(key));
+                change
+                    .iter_mut()
+                    .zip(record)
+                    .for_each(|(it, record)| it.record_bytes = record.charge_bytes(key));
+            }
             let yielded = yields.remove(&id).expect("it was saved with its share");
-            shares.insert(id, PreparedShare { yielded, ..share });
+            // The stored totals count its claims already.
+            shares.insert(&mut Totals::default(), id, PreparedShare { yielded, ..share });
         }
         shares
     }
@@ -139,10 +164,14 @@ impl Shares {
 
     /// What they count toward capacity.
     pub fn reserved_bytes(&self) -> u64 {
-        self.prepared.values().map(|share| share.reserved_bytes).sum()
+        self.prepared.values().map(|share| share.reserved_bytes).sum::<u64>()
+            + self.claims.reserved_bytes()
     }
 
-    fn insert(&mut self, id: ShareId, share: PreparedShare) {
+    fn insert(&mut self, totals: &mut Totals, id: ShareId, share: PreparedShare) {
+        for (key, record_bytes, bytes) in share.claims() {
+            self.claims.add(totals, key, record_bytes, bytes);
+        }
         let locks = Arc::make_mut(&mut self.locks);
         share.keys().for_each(|key| locks.add(key, share.sharing));
         self.memory_bytes += share.memory_bytes();
@@ -180,7 +209,7 @@ impl Applier<'_> {
         layout::save(self.table, Section::Shares, id, &share);
         layout::save(self.table, Section::Yields, id, &share.yielded);
         let outcome = share.outcome();
-        self.state.shares.insert(id, share);
+        self.state.shares.insert(&mut self.state.totals, id, share);
         outcome
     }
 
@@ -194,21 +223,27 @@ impl Applier<'_> {
         let run = self.run_share(id.commit, share, sharing, setting)?;
         // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
         let replaces = |key: &RunKey<'_>| key.has_value() && sharing == Sharing::Nobody;
+        let (claims, has_claims) =
+            (&self.state.shares.claims, matches!(sharing, Sharing::Overwriters(_)));
         let growth = |key: &RunKey<'_>| match key.new {
             Some(_) if planted::is_on(Bug::PrepareWithoutRoom) => 0,
+            Some(_) if has_claims => {
+                key.new_bytes().saturating_sub(key.old_bytes() + claims.reserved_for(key.name))
+            }
             Some(_) if replaces(key) => key.new_bytes().saturating_sub(key.old_bytes()),
             Some(_) => key.new_bytes(),
             None => 0,
         };
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
-            Err(_) if sharing != Sharing::Nobody => return Err(Outcome::Busy),
+            Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
             fits => fits?,
         }
         let change = |key: RunKey<'_>| {
-            let replaces = replaces(&key);
+            let (replaces, record_bytes) = (replaces(&key), key.old_bytes());
             let RunKey { name, new, version, is_expiry_relative, .. } = key;
-            let change = |value| Change { value, version, replaces, is_expiry_relative };
+            let change =
+                |value| Change { value, version, replaces, is_expiry_relative, record_bytes };
             (name.clone(), new.map(change))
         };
         Ok(PreparedShare {
@@ -216,7 +251,7 @@ impl Applier<'_> {
             index: self.index,
             sharing,
             times: run.times,
-            reserved_bytes: run.keys.iter().map(growth).sum(),
+            reserved_bytes: if has_claims { 0 } else { run.keys.iter().map(growth).sum() },
             changed_bytes: run.changed_bytes(),
             keys: run.keys.into_iter().map(change).collect(),
             yielded: run.yielded,
@@ -229,7 +264,13 @@ impl Applier<'_> {
         shares.memory_bytes -= share.memory_bytes();
         self.state.work_bytes += share.memory_bytes();
         let locks = Arc::make_mut(&mut shares.locks);
-        let still_held = share.keys().filter(|key| locks.remove(key)).cloned().collect();
+        let counts_all = matches!(share.sharing, Sharing::OldOverwriters(_));
+        let still_held = share.keys.iter().filter(|(key, _)| locks.remove(key));
+        let keys =
+            still_held.filter(|it| it.1.is_some() || counts_all).map(|it| it.0.clone()).collect();
+        for (key, _, bytes) in share.claims() {
+            shares.claims.remove(&mut self.state.totals, key, bytes);
+        }
         layout::remove(self.table, Section::Shares, id);
         layout::remove(self.table, Section::Yields, id);
         self.unreserve(share.reserved_bytes);
@@ -237,7 +278,7 @@ impl Applier<'_> {
             && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))
         {
             let decider = id.commit.decider;
-            self.make_changes(share, time, Overwrite { decider, decided_at, keys: still_held });
+            self.make_changes(share, time, Overwrite { decider, decided_at, keys });
         }
         self.forget_overwrites();
     }
@@ -254,16 +295,19 @@ impl Applier<'_> {
                 continue;
             }
             let key = ItemKey::new(&name);
-            // Only a recovery takes a locked key away, from a cell that should never have had it.
             let is_new_here = !replaces && self.state.keeps_directory(key);
             let old = match State::header(self.table, key) {
                 Some(Header::Owned(item)) => Some(item),
                 None if is_new_here => None,
-                _ => continue,
+                _ => {
+                    self.drop_write(share.sharing);
+                    continue;
+                }
             };
             // A patch fits only the item that it was made from.
             let is_same_item = old.is_some_and(|item| item.version <= share.index);
             if change.value.as_deref().is_some_and(has_pages) && !is_same_item {
+                self.drop_write(share.sharing);
                 continue;
             }
             self.state.changes.note_joint(self.index, key.hash);
@@ -274,6 +318,18 @@ impl Applier<'_> {
             layout::save(self.table, Section::Overwrites, self.index, &own);
             self.state.shares.overwrites.insert(self.index, own);
         }
+    }
+
+    /// Only a recovery may take a locked key away, from a cell that should never have had it. A server
+    /// logs this and goes on, since a panic here would stop its cell at every start.
+    fn drop_write(&mut self, sharing: Sharing) {
+        self.state.shares.dropped_writes += 1;
+        let is_recovered =
+            self.state.totals.recovery.serial > 0 || self.state.reconciling.is_under_way();
+        debug_assert!(
+            is_recovered || matches!(sharing, Sharing::OldOverwriters(_)) || planted::is_any_on(),
+            "a decided write found its key gone"
+        );
     }
 
     fn forget_overwrites(&mut self) {

@@ -11,6 +11,7 @@
 mod cluster;
 mod commits;
 mod crowded_slot;
+mod overwriters;
 mod pairs;
 
 use std::sync::atomic::AtomicU64;
