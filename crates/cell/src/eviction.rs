@@ -1,4 +1,4 @@
-//! Deleting a cache's items before the cell is full, if the map has a policy for that.
+//! Deleting a cache's items before the cell is full, if its log has a policy for that.
 //!
 //! As with expiry, only a delete in the log evicts an item, and only once its copies are revoked. The leader samples its
 //! records in the order of their hashes, and proposes the coldest few of each sample.
@@ -15,7 +15,7 @@ use huddle_wire::KeyHash;
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::service::Victim;
+use huddle_wire::service::{RemovalRules, Victim};
 
 use crate::context::Context;
 use crate::copies::Copies;
@@ -94,7 +94,7 @@ impl Eviction {
         reads: &mut Reads,
         term: Option<u64>,
     ) {
-        let (policy, applied) = (context.map.service.policy, context.replica.applied());
+        let (policy, applied) = (rules(context).policy, context.replica.applied());
         reads.are_wanted = policy.is_some_and(|policy| policy.first == Victim::LeastRecent);
         if term.is_some() && policy.is_some() {
             self.note_reads(applied, &std::mem::take(&mut reads.items));
@@ -123,7 +123,7 @@ impl Eviction {
         bytes: impl FnOnce() -> u64,
         room_bytes: u64,
     ) -> bool {
-        if context.map.service.policy.is_none() {
+        if rules(context).policy.is_none() {
             return true;
         }
         while let Some((_, bytes)) =
@@ -161,21 +161,23 @@ impl Eviction {
     ) {
         self.retry_at.take_if(|at| *at <= now);
         self.wanted.take_if(|(_, until)| *until <= now);
-        let (service, totals) = (&context.map.service, &context.state.totals);
+        let (rules, totals) = (rules(context), &context.state.totals);
         let Some(policy) =
-            service.policy.filter(|_| self.proposed.is_none() && self.retry_at.is_none())
+            rules.policy.filter(|_| self.proposed.is_none() && self.retry_at.is_none())
         else {
             return;
         };
-        let limit_bytes =
-            service.eviction_bytes(totals.capacity_bytes, context.map.live_cells().count());
+        let limit_bytes = context
+            .map
+            .service
+            .eviction_bytes(totals.capacity_bytes, context.map.live_cells().count());
         let excess_bytes =
             totals.bytes.saturating_sub(limit_bytes.min(self.wanted.map_or(u64::MAX, |it| it.0)));
         if excess_bytes == 0 || !has_candidates(context) {
             return self.chosen.clear();
         }
         let mut earlier = std::mem::take(&mut self.chosen);
-        earlier.retain(|it| service.may_evict(Database::of(&it.key), it.has_expiry));
+        earlier.retain(|it| rules.may_evict(Database::of(&it.key), it.has_expiry));
         let bytes = (excess_bytes + limit_bytes / SLACK_DIVISOR).min(REPLY_BYTES_MAX as u64);
         let is_second_try = !earlier.is_empty();
         let chosen =
@@ -202,13 +204,13 @@ impl Eviction {
         first: Victim,
         mut bytes: u64,
     ) -> Vec<Candidate> {
-        let (table, state) = (context.replica.table(), &context.state);
+        let (table, state, rules) = (context.replica.table(), &context.state, rules(context));
         let candidate = |key: ItemKey<'_>, header: Header| {
             let item = header
                 .owned()
                 .filter(|item| item.exists && !state.shares.locks().has(key.bytes))?;
             let has_expiry = item.expires_at.is_some();
-            context.map.service.may_evict(Database::of(key.bytes), has_expiry).then(|| Candidate {
+            rules.may_evict(Database::of(key.bytes), has_expiry).then(|| Candidate {
                 warmth: match first {
                     // Its readers may never come to this cell.
                     Victim::LeastRecent if copies.is_held(key.hash) => u64::MAX,
@@ -263,10 +265,17 @@ fn fingerprint(item: KeyHash) -> u64 {
     item.0 << 16 & HASH_MASK
 }
 
+/// Those in the log, unless a later map is about to replace them.
+fn rules(context: &Context) -> RemovalRules {
+    let logged = &context.state.logged;
+    let are_ending = logged.successor(&context.map).is_some_and(|it| it.rules != logged.rules);
+    if are_ending { RemovalRules::default() } else { logged.rules }
+}
+
 fn has_candidates(context: &Context) -> bool {
-    let (service, counts) = (&context.map.service, &context.state.totals.key_counts);
+    let (rules, counts) = (rules(context), &context.state.totals.key_counts);
     (0..).map_while(Database::new).zip(counts).any(|(database, count)| {
-        count.expiring > 0 && service.may_evict(database, true)
-            || count.keys > 0 && service.may_evict(database, false)
+        count.expiring > 0 && rules.may_evict(database, true)
+            || count.keys > 0 && rules.may_evict(database, false)
     })
 }

@@ -35,6 +35,7 @@
 //! - Every map and every grant that leaves here is committed.
 //! - No 60 seconds see more moves than the budget (`permits`).
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
+//! - A setting or a user is confirmed only once it would outlast the coordinator (`confirming`).
 //! - The format version rises only once every server supports the next (`upgrading`).
 //! - A seat gets a new holder only while its group's other two are caught up (`seat_assignment`).
 //!   If its holder runs, the new one has first copied the cell, unless an operator says not to wait (`successions`).
@@ -46,6 +47,7 @@
 
 mod accounting;
 mod bids;
+mod confirming;
 mod data_ports;
 mod domains;
 mod draining;

@@ -12,8 +12,6 @@
 //!   automatic budget changes in the same way when a cell is added or removed.
 
 use huddle_base::probe;
-use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::service::Change;
 use huddle_wire::{CellId, Group, Map, MoveBudget, Placement, ServerId};
 
 use crate::layout::{Draft, Layout};
@@ -45,61 +43,10 @@ impl Observations<'_> {
         self.promise_move_budget(draft);
     }
 
-    /// The answer to a committed order for a setting, unless it is worth waiting for a better.
-    pub fn confirm_setting(self, committed: &Map, order: &Order) -> Option<Effect> {
-        let (settings, asked) = (&committed.settings, committed.asked_move_budget());
-        let is_in_force = match *order {
-            Order::SetCapacity(bytes) => committed.promised.capacity_bytes == bytes,
-            Order::SetMoveBudget(items) => settings.move_budget == MoveBudget::Items(items),
-            Order::SetReadLimit(limit) => settings.read_limit == limit,
-            Order::SetMovePrice(price) => settings.move_price == price,
-            Order::PauseMoves(paused) => settings.moves_paused == paused,
-            // A server that is silent may yet lead, and evict by its old map.
-            Order::Configure(ref changes) if changes.iter().any(Change::chooses_victims) => {
-                return self.unaware_of(committed).is_none().then_some(Effect::Done);
-            }
-            Order::Configure(ref changes) => {
-                let is_behind = |id| {
-                    self.liveness
-                        .alive(self.now, id)
-                        .is_some_and(|it| it.map_version < committed.version)
-                };
-                let is_known = changes.iter().all(|change| matches!(change, Change::User { .. }))
-                    || !committed
-                        .live_cells()
-                        .flat_map(|(_, cell)| cell.seats.servers)
-                        .any(is_behind);
-                return is_known.then_some(Effect::Done);
-            }
-            Order::UsePanels(uses) => committed.uses_panels == uses,
-            _ => settings.move_budget == MoveBudget::Auto,
-        };
-        let is_lowering = matches!(order, Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
-            && committed.promised.move_budget != asked;
-        if !is_in_force || (is_lowering && self.permits_taken > asked) {
-            return Some(Effect::Pending);
-        }
-        let is_obeyed = *order != Order::PauseMoves(true) || !self.may_move_unaware(committed);
-        (!is_lowering && is_obeyed).then_some(Effect::Done)
-    }
-
-    /// A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
-    fn may_move_unaware(self, committed: &Map) -> bool {
-        self.has_permits_out && self.unaware_of(committed).is_some()
-    }
-
-    /// A server with a seat in a cell that isn't known to have the map.
-    fn unaware_of(self, map: &Map) -> Option<ServerId> {
-        let has_heard = |server| {
-            self.liveness.alive(self.now, server).is_some_and(|it| it.map_version >= map.version)
-        };
-        map.live_cells().flat_map(|(_, entry)| entry.seats.servers).find(|&it| !has_heard(it))
-    }
-
     /// A server keeps its bundles while it is paused or cut off, since they would take long to fill again.
     fn check_holders(self, map: &Map) -> Result<(), Refusal> {
         let has_copied = self.reports(map)?.iter().any(|report| report.paid_for_copies > 0);
-        match self.unaware_of(map) {
+        match self.unaware_of(map, map.version) {
             Some(server) if has_copied || map.settings.placement == Placement::Adaptive => {
                 Err(NotYet(format!(
                     "server {server} hasn't heard of the capacity, and may hold copies: start it or replace it"
@@ -168,20 +115,6 @@ impl Observations<'_> {
             None => Ok(()),
         }
     }
-}
-
-pub(crate) fn changes_a_setting(order: &Order) -> bool {
-    matches!(
-        order,
-        Order::SetCapacity(_)
-            | Order::SetMoveBudget(_)
-            | Order::SetAutomaticMoveBudget
-            | Order::SetReadLimit(_)
-            | Order::SetMovePrice(_)
-            | Order::PauseMoves(_)
-            | Order::UsePanels(_)
-            | Order::Configure(_)
-    )
 }
 
 /// Lets cells fill up to the promised capacity again, because no order waits to lower it.

@@ -67,7 +67,7 @@ impl<'a> Observations<'a> {
             Order::Configure(ref changes) => {
                 let service =
                     draft.map.service.changed(changes, draft.map.version).map_err(Never)?;
-                draft.to_mut().map_mut().service = service.into();
+                draft.to_mut().map_mut().set_service(service);
             }
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,

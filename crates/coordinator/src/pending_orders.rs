@@ -2,7 +2,7 @@
 //!
 //! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
 //! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
-//! and one that changes a setting only once that is in force. Likewise, one that replaces a server
+//! and one that changes a setting only once that is saved and in force. Likewise, one that replaces a server
 //! is confirmed only once the seat has moved.
 
 use std::collections::VecDeque;
@@ -14,8 +14,8 @@ use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::Output;
 use huddle_wire::{ConnectionId, Map, RequestId, ServerId};
 
+use crate::confirming::{Stamp, changes_a_setting};
 use crate::layout::Draft;
-use crate::limits;
 use crate::orders::{Observations, Refusal};
 
 /// How long an order that can't be carried out yet may wait. Derived: a new leader has heard from
@@ -31,6 +31,8 @@ struct PendingOrder {
     id: RequestId,
     order: Order,
     asked_at: Time,
+    /// Set once it is committed.
+    stamp: Stamp,
 }
 
 impl PendingOrder {
@@ -62,7 +64,8 @@ impl PendingOrders {
         id: RequestId,
         order: Order,
     ) -> Option<Output> {
-        let pending = PendingOrder { connection, id, order, asked_at: now };
+        let pending =
+            PendingOrder { connection, id, order, asked_at: now, stamp: Stamp::default() };
         if self.waiting.len() + self.confirming.len() >= WAITING_MAX {
             return Some(pending.answer(Err("too many orders are waiting".into())));
         }
@@ -124,8 +127,11 @@ impl PendingOrders {
         outputs: &mut VecDeque<Output>,
     ) {
         self.confirming.retain(|pending| {
-            let (effect, timeout) = match limits::changes_a_setting(&pending.order) {
-                true => (observations.confirm_setting(committed, &pending.order), ORDER_TIMEOUT),
+            let (effect, timeout) = match changes_a_setting(&pending.order) {
+                true => (
+                    observations.confirm_setting(committed, &pending.order, pending.stamp),
+                    ORDER_TIMEOUT,
+                ),
                 false => (None, SUCCESSION_TIMEOUT),
             };
             let overdue = observations.now >= pending.asked_at + timeout;
@@ -136,12 +142,14 @@ impl PendingOrders {
     }
 
     pub fn cycle_committed(&mut self, map: Option<&Map>, outputs: &mut VecDeque<Output>) {
+        let stamp = map.map(Stamp::of).unwrap_or_default();
+        self.proposed.iter_mut().for_each(|pending| pending.stamp = stamp);
         for pending in
             std::mem::take(&mut self.confirming).into_iter().chain(self.proposed.drain(..))
         {
             let mut planned = map.iter().flat_map(|it| it.seating.successions.values());
             let is_planned = planned.any(|it| pending.order == Order::Replace(it.leaver));
-            match is_planned || limits::changes_a_setting(&pending.order) {
+            match is_planned || changes_a_setting(&pending.order) {
                 true => self.confirming.push(pending),
                 false => outputs.push_back(pending.answer(Ok(Effect::Done))),
             }

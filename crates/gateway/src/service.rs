@@ -21,8 +21,8 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// The pause before a host is asked again for a map that has a change. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-const UNHEARD: &str = "the setting is saved, but a server that hasn't heard of it may still evict by the old one: \
-    start or replace any that is down, and repeat this";
+const UNHEARD: &str = "the change is made, but too few servers have saved it. Until they have, a cell may evict \
+    by the old setting, and a recovery may undo the change: start or replace any that is down, and repeat this";
 
 impl Gateway {
     /// Follows the router's map, for as long as the process lives.

@@ -143,7 +143,7 @@ impl Plan {
 
     fn write_settings(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let settings = &self.map.settings;
-        write!(
+        writeln!(
             formatter,
             "Settings: capacity {} bytes, move budget {}, move price {}, read limit {}, moves {}.",
             self.map.promised.capacity_bytes,
@@ -151,7 +151,14 @@ impl Plan {
             settings.move_price,
             settings.read_limit,
             if settings.moves_paused { "paused" } else { "allowed after a minute" },
-        )
+        )?;
+        let service = &self.map.service;
+        let removal = service.settings().map(|(name, value)| format!("{name} {value:?}"));
+        writeln!(formatter, "Eviction: {}.", removal.join(", "))?;
+        match Vec::from_iter(service.users.keys().map(String::as_str)).join(", ").as_str() {
+            "" => write!(formatter, "No users are set."),
+            names => write!(formatter, "Users: {names}."),
+        }
     }
 }
 

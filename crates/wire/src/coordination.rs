@@ -89,6 +89,8 @@ pub struct Report {
     pub peak_bytes: u64,
     /// The map's `capacity_serial`, as of the last capacity in its log.
     pub capacity_serial: u64,
+    /// The same, as of the rules of eviction and events in its log.
+    pub rules_serial: u64,
     /// Items owned, tombstones included.
     pub items: u64,
     /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself

@@ -1,7 +1,8 @@
 //! The cluster map: which servers there are, which cells they form, and each slot's home.
 //!
 //! The coordinator writes the map, and everybody else holds a version that may be old. An old map
-//! costs time but never an answer, because only a cell's own log says which slots it is home to.
+//! costs time but never an answer, because only a cell's own log says which slots it is home to, and
+//! what it may evict.
 
 use std::sync::Arc;
 
@@ -35,7 +36,7 @@ pub struct Map {
     /// What operators may change while the cluster runs.
     pub settings: Settings,
     /// Rises each time that the capacity in `settings` changes, so that no cell goes back to an
-    /// earlier one. It also rises with any other setting or promise.
+    /// earlier one. It also rises with the other settings that cells log: those of eviction and events.
     pub capacity_serial: u64,
     /// The limits that hold now. They are above those in `settings` while one is being lowered.
     pub promised: Promised,

@@ -224,13 +224,34 @@ impl Map {
             || strays.len() >= guard_cells(always_counted.union(&strays).count())
     }
 
-    /// Whether two maps agree on all that a survey must not miss.
+    /// Whether two maps differ only in hints, which a server may forget since it learns them again.
+    /// Every server syncs any other change. The pattern names every field, so that none is a hint by oversight.
     pub fn has_same_essentials(&self, other: &Self) -> bool {
-        self.cells.len() == other.cells.len()
-            && self.settings == other.settings
-            && self.promised == other.promised
-            && self.capacity_serial == other.capacity_serial
-            && self.losses.cells == other.losses.cells
+        fn essentials(map: &Map) -> impl PartialEq {
+            let Map {
+                format_version,
+                cells,
+                settings,
+                capacity_serial,
+                promised,
+                losses,
+                is_budget_ordered,
+                ancestry,
+                places_by_tag,
+                uses_panels,
+                service,
+                // The cells' own logs have the homes, and each server syncs the seats that concern it.
+                version: _,
+                servers: _,
+                coordinator: _,
+                homes: _,
+                seating: _,
+            } = map;
+            let limits = (settings, capacity_serial, promised, is_budget_ordered);
+            let history = (format_version, cells.len(), &losses.cells, ancestry);
+            (limits, history, places_by_tag, uses_panels, service)
+        }
+        essentials(self) == essentials(other)
     }
 
     /// Whether the capacity is the one that the cluster was founded with, and no order's.
@@ -242,6 +263,14 @@ impl Map {
     pub fn count_new_capacity(&mut self) {
         self.capacity_serial = self.capacity_serial.max(self.version) + 1;
         self.capacity_serial += u64::from(self.has_founding_capacity());
+    }
+
+    /// Changes eviction, events and users. The serial rises if cells must log the change.
+    pub fn set_service(&mut self, service: crate::service::Service) {
+        if service.removal_rules() != self.service.removal_rules() {
+            self.capacity_serial += FOUNDING_STEP;
+        }
+        self.service = service.into();
     }
 
     /// Whether a cell that is called new may hold data: the map that a rebuild began from may have

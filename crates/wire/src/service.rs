@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::keyspace::Database;
+use self::names::{CACHES, EVENTS, MEMORY, POLICY, policy_name};
+use crate::keyspace::{DATABASES, Database};
 
 /// The most that all users' names and rules may take. Guessed: every router is sent them with each map.
 const USERS_BYTES_MAX: usize = 64 << 10;
@@ -22,6 +23,16 @@ pub struct Service {
     pub events: Events,
     /// By name.
     pub users: BTreeMap<String, User>,
+}
+
+/// The part of a [`Service`] by which cells remove keys. Each cell obeys the copy in its own log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is the field of its name")]
+pub struct RemovalRules {
+    pub policy: Option<Policy>,
+    pub memory_bytes: u64,
+    pub caches: u16,
+    pub events: Events,
 }
 
 /// Which items are evicted.
@@ -89,6 +100,17 @@ impl Change {
     }
 }
 
+impl RemovalRules {
+    /// Whether a key of this database may be evicted.
+    pub fn may_evict(&self, database: Database, has_expiry: bool) -> bool {
+        let is_cache = self.caches >> database.number() & 1 == 1;
+        self.policy.is_some_and(|policy| match has_expiry {
+            true => is_cache || self.caches == 0,
+            false => is_cache && policy.takes_lasting_keys,
+        })
+    }
+}
+
 impl Service {
     /// Why a change is refused if its user's rules aren't the ones that it was made from.
     pub const CONFLICT: &str = "the user was changed meanwhile";
@@ -136,13 +158,23 @@ impl Service {
         }
     }
 
-    /// Whether a key of this database may be evicted.
-    pub fn may_evict(&self, database: Database, has_expiry: bool) -> bool {
-        let is_cache = self.caches >> database.number() & 1 == 1;
-        self.policy.is_some_and(|policy| match has_expiry {
-            true => is_cache || self.caches == 0,
-            false => is_cache && policy.takes_lasting_keys,
-        })
+    /// What cells log of it.
+    pub fn removal_rules(&self) -> RemovalRules {
+        let &Self { policy, memory_bytes, caches, events, users: _ } = self;
+        RemovalRules { policy, memory_bytes, caches, events }
+    }
+
+    /// Each setting's name and value, as `CONFIG GET` gives them.
+    pub fn settings(&self) -> [(&'static str, String); 4] {
+        let Events { by_key, by_kind, expired, evicted } = self.events;
+        let letters = [(expired, 'x'), (evicted, 'e'), (by_key, 'K'), (by_kind, 'E')];
+        let caches = (0..DATABASES).filter(|number| self.caches >> number & 1 == 1);
+        [
+            (MEMORY, self.memory_bytes.to_string()),
+            (POLICY, policy_name(self.policy).into()),
+            (CACHES, Vec::from_iter(caches.map(|number| number.to_string())).join(" ")),
+            (EVENTS, letters.into_iter().filter(|it| it.0).map(|it| it.1).collect()),
+        ]
     }
 
     /// Whether operators should be warned of a cell. One that evicts is meant to stay fuller. Guessed.
@@ -155,5 +187,39 @@ impl Service {
     pub fn eviction_bytes(&self, capacity_bytes: u64, cells: usize) -> u64 {
         let share = (self.memory_bytes > 0).then(|| self.memory_bytes / cells.max(1) as u64);
         share.unwrap_or(u64::MAX).min(capacity_bytes - capacity_bytes / 10)
+    }
+}
+
+/// What Redis calls these settings.
+pub mod names {
+    use super::Policy;
+    use super::Victim::{self, LeastRecent, Random, Soonest};
+
+    /// The policy.
+    pub const POLICY: &str = "maxmemory-policy";
+    /// The limit on all keys' bytes.
+    pub const MEMORY: &str = "maxmemory";
+    /// The databases that are caches.
+    pub const CACHES: &str = "cache-databases";
+    /// The events.
+    pub const EVENTS: &str = "notify-keyspace-events";
+
+    /// Each policy by its name.
+    pub const POLICIES: [(&str, Option<Policy>); 6] = [
+        ("noeviction", None),
+        ("volatile-lru", policy(LeastRecent, false)),
+        ("volatile-ttl", policy(Soonest, false)),
+        ("volatile-random", policy(Random, false)),
+        ("allkeys-lru", policy(LeastRecent, true)),
+        ("allkeys-random", policy(Random, true)),
+    ];
+
+    const fn policy(first: Victim, takes_lasting_keys: bool) -> Option<Policy> {
+        Some(Policy { first, takes_lasting_keys })
+    }
+
+    /// As Redis names it.
+    pub fn policy_name(policy: Option<Policy>) -> &'static str {
+        POLICIES.into_iter().find(|it| it.1 == policy).map_or("allkeys-ttl", |it| it.0)
     }
 }

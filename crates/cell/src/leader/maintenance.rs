@@ -1,6 +1,6 @@
 //! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
 //!
-//! It proposes the entries that found the cell, change its capacity, pay for copies, return unused permits and seal
+//! It proposes the entries that found the cell, change its capacity or its rules of eviction, pay for copies, return unused permits and seal
 //! it, one at a time. It also makes the leader's reports, which may be lost: each repeats the whole
 //! state.
 
@@ -37,8 +37,8 @@ pub(super) struct Maintenance {
     pub is_proposing: bool,
     report_at: Time,
     urgent_report_at: Time,
-    /// The phase, capacity serial and slots in the last report: the coordinator waits for each.
-    reported: (Phase, u64, Slots),
+    /// The phase, serials and slots in the last report: the coordinator waits for each.
+    reported: (Phase, [u64; 2], Slots),
     reported_recovery: (Recovery, Reconciling),
 }
 
@@ -72,7 +72,7 @@ impl Leader {
         }
         let (totals, slots, reported) =
             (&context.state.totals, &context.state.slots, &self.maintenance.reported);
-        let (phase, serial) = (totals.phase, totals.capacity_serial);
+        let (phase, serial) = (totals.phase, [totals.capacity_serial, context.state.logged.serial]);
         let recovery = (totals.recovery, context.state.reconciling);
         let has_news = (phase, serial, slots) != (reported.0, reported.1, &reported.2)
             || recovery != self.maintenance.reported_recovery;
@@ -107,6 +107,8 @@ impl Leader {
             let slots = entry.founding_slots.filter(|it| it.first <= it.last);
             let found = Command::Found { slots, capacity };
             (entry.stage != CellStage::New).then_some(found)
+        } else if let Some(rules) = context.state.logged.successor(&context.map) {
+            Some(Command::SetRules(rules))
         } else if totals.capacity_serial < capacity.serial {
             Some(Command::SetCapacity(capacity))
         } else if let Some(payment) = self.payment(now, &context.state) {
@@ -142,6 +144,7 @@ impl Leader {
             bytes: totals.bytes,
             peak_bytes: totals.peak_bytes,
             capacity_serial: totals.capacity_serial,
+            rules_serial: context.state.logged.serial,
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),

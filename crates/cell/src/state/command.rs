@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::old_writes::OldWrite;
 use super::parts::PART_KEYS_MAX;
-use super::{BackupCommand, CommitCommand, ReconcileCommand, RecoveryCommand};
+use super::{BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, RecoveryCommand};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Roster(RosterChange),
     /// Counts permits as spent on copies, until they come to `paid_total`.
     PayForCopies { granted_total: u64, paid_total: u64 },
+    /// Takes up later rules for eviction and events.
+    SetRules(LoggedRules),
 }
 
 /// One step of a move.

@@ -63,6 +63,8 @@ pub(crate) enum Section {
     Fences = 49,
     /// The permits that copies have taken.
     PaidForCopies = 50,
+    /// The rules for eviction and events.
+    Rules = 64,
 }
 
 /// A key with its hash.

@@ -64,6 +64,7 @@ use parts::Border;
 pub(crate) use parts::PART_KEYS_MAX;
 pub(crate) use reconciling::{ReconcileCommand, Reconciling};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
+use removals::LoggedRules;
 use roster::Roster;
 pub(crate) use slots::{SlotRole, Slots};
 use source::Decided;
@@ -86,6 +87,7 @@ pub(crate) struct State {
     pub outcomes: Outcomes,
     pub shares: Shares,
     pub roster: Roster,
+    pub logged: LoggedRules,
     /// The part of [`Permits::moved_total`] that was spent on copies, and moved nothing.
     pub paid_for_copies: u64,
     pub backup: Option<Backup>,
@@ -172,6 +174,7 @@ impl State {
             outcomes: Outcomes::load(table),
             shares: Shares::load(table),
             roster: Roster::load(table),
+            logged: layout::load(table, Section::Rules, ()).unwrap_or_default(),
             paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),
             leaving: layout::load_all(table, Section::Leaving),
@@ -271,6 +274,7 @@ impl Applier<'_> {
             }
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
+            Command::SetRules(rules) => self.set_rules(rules),
             Command::Recover(command) => {
                 self.end_backup(Lapse::Recovering);
                 self.recover(command);

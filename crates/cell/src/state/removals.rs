@@ -1,16 +1,45 @@
 //! Items that no client has deleted: evicting them, and telling subscribers of those that were evicted or have expired.
+//!
+//! Invariant: an item is evicted only if the rules in the cell's own log allow that. They never go back to earlier ones.
 
 use bytes::Bytes;
 use huddle_base::probe;
+use huddle_wire::Map;
 use huddle_wire::channels::{Publication, TopicKind};
 use huddle_wire::keyspace::{Database, unqualified};
-use huddle_wire::service::Events;
+use huddle_wire::service::{Events, RemovalRules};
+use serde::{Deserialize, Serialize};
 
-use super::layout::{Header, ItemKey};
+use super::layout::{self, Header, ItemKey, Section};
 use super::{Applier, State};
 
 /// More events than this between two turns are dropped. Derived: two for each key of the largest sweep.
 const UNSENT_MAX: usize = 1 << 17;
+
+/// A map's rules for eviction and events, as a cell logs them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LoggedRules {
+    /// Zero until the cell has logged any.
+    map_version: u64,
+    /// That map's `capacity_serial`.
+    pub serial: u64,
+    pub rules: RemovalRules,
+}
+
+impl LoggedRules {
+    /// What is to be logged after these, if the map has news.
+    pub fn successor(&self, map: &Map) -> Option<Self> {
+        let (serial, rules) = (map.capacity_serial, map.service.removal_rules());
+        let is_news =
+            map.version > self.map_version && (serial, rules) != (self.serial, self.rules);
+        is_news.then_some(Self { map_version: map.version, serial, rules })
+    }
+
+    /// Format 8 logged evictions, but no rules.
+    fn allow_eviction(&self, key: &[u8], has_expiry: bool) -> bool {
+        self.map_version == 0 || self.rules.may_evict(Database::of(key), has_expiry)
+    }
+}
 
 /// The events that a leader has yet to send to the hub. Nothing here is stored.
 #[derive(Debug, Default)]
@@ -43,12 +72,22 @@ impl Removals {
 }
 
 impl Applier<'_> {
+    pub(super) fn set_rules(&mut self, logged: LoggedRules) {
+        if logged.map_version > self.state.logged.map_version {
+            self.state.logged = logged;
+            layout::save(self.table, Section::Rules, (), &logged);
+        }
+    }
+
     /// One that has been written since it was chosen stays, since it may have lost its expiry.
     pub(super) fn evict(&mut self, items: &[(Bytes, u64)]) {
         for (name, version) in items {
             let key = ItemKey::new(name);
             let item = State::header(self.table, key).and_then(Header::owned);
             if item.is_some_and(|it| it.exists && it.version == *version)
+                && item.is_some_and(|it| {
+                    self.state.logged.allow_eviction(name, it.expires_at.is_some())
+                })
                 && !self.state.shares.locks().has(name)
             {
                 probe::hit("cell: an item was evicted");

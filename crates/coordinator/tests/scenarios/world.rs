@@ -301,6 +301,7 @@ impl World {
                 bytes: fake_cell.bytes,
                 peak_bytes: fake_cell.bytes,
                 capacity_serial: map.capacity_serial,
+                rules_serial: map.capacity_serial,
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,

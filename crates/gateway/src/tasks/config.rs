@@ -2,8 +2,9 @@
 
 use huddle_commands::Reply;
 use huddle_redis::resp::map;
-use huddle_redis::tasks::{ConfigRequest, service_settings};
+use huddle_redis::tasks::ConfigRequest;
 use huddle_redis::{Right, Task};
+use huddle_wire::service::Service;
 
 use super::{Replied, Setting, describe};
 use crate::gateway::Gateway;
@@ -17,7 +18,7 @@ pub async fn run(task: &Task, setting: &Setting<'_>) -> Replied {
         ("cluster-enabled", if args.cluster_mode { "yes" } else { "no" }.into()),
     ];
     own.extend(
-        service.as_deref().into_iter().flat_map(service_settings).chain(slow_log.settings()),
+        service.as_deref().into_iter().flat_map(Service::settings).chain(slow_log.settings()),
     );
     match ConfigRequest::parse(&task.words, own)? {
         ConfigRequest::Get(wanted) => {

@@ -138,7 +138,7 @@ fn memory(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
         ]
     });
     fields.extend(fields![
-        maxmemory_policy: huddle_redis::tasks::policy_name(service.policy),
+        maxmemory_policy: huddle_wire::service::names::policy_name(service.policy),
         mem_allocator: "libc",
         mem_clients_normal: gateway.budget.held_bytes(),
     ]);

@@ -90,6 +90,8 @@ impl Node {
         generations::resume_entering(config.server.id, &mut *storage);
         let mut random = SmallRng::seed_from_u64(config.seed);
         let (identity, map) = (Identity::new(&config, &mut *storage, now), storage.load_map());
+        // Its heartbeats will vouch for this map, whose sync its last process may not have finished.
+        map.iter().for_each(|map| storage.sync_map(&Arc::new(map.clone())));
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let duplicates = Duplicates::default();

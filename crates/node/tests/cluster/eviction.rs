@@ -26,14 +26,14 @@ fn open(first: Victim, caches: u16) -> Shop {
     shop
 }
 
-fn key(database: usize, number: i64) -> Bytes {
+pub fn key(database: usize, number: i64) -> Bytes {
     let mut key = format!("page:{number}").into();
     Database::new(database).unwrap().qualify(&mut key);
     key
 }
 
 /// Says whether it fitted.
-fn set(shop: &mut Shop, key: Bytes, value_bytes: usize, hours: Option<i64>) -> bool {
+pub fn set(shop: &mut Shop, key: Bytes, value_bytes: usize, hours: Option<i64>) -> bool {
     let expiry =
         hours.map_or(Expiry::Never, |it| Expiry::Set(Deadline::AfterMillis(it * 3_600_000)));
     let set = Operation::Set {
@@ -49,7 +49,7 @@ fn set(shop: &mut Shop, key: Bytes, value_bytes: usize, hours: Option<i64>) -> b
     }
 }
 
-fn exists(shop: &mut Shop, key: Bytes) -> bool {
+pub fn exists(shop: &mut Shop, key: Bytes) -> bool {
     !matches!(shop.query_keys(vec![key], Want::Values).found[0], Found::Absent(_))
 }
 

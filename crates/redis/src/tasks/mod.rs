@@ -15,7 +15,6 @@ use crate::table::TaskKind;
 pub use channels::{ChannelRequest, TOPICS_MAX, confirmation, delivery};
 pub use clients::{ClientFilter, ClientRequest};
 pub use config::{ConfigRequest, SlowLogRequest, SlowLogSetting};
-pub use service::{policy_name, service_settings};
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
 pub fn parse_scan(words: &[Bytes]) -> Result<(u64, PageOptions), Error> {
