@@ -62,6 +62,16 @@ impl Access {
         }
     }
 
+    /// Whether it has each of the other's commands and patterns.
+    pub fn includes(&self, other: &Self) -> bool {
+        let has_keys = |(pattern, writes): &(String, bool)| {
+            self.key_patterns(*writes).any(|own| own == "*" || own == pattern)
+        };
+        self.forbidden.is_subset(&other.forbidden)
+            && other.keys.iter().all(has_keys)
+            && other.channels.iter().all(|it| self.check_channel(it.as_bytes(), true).is_ok())
+    }
+
     fn key_patterns(&self, writes: bool) -> impl Iterator<Item = &str> {
         self.keys.iter().filter(move |(_, may_write)| *may_write || !writes).map(|it| &it.0[..])
     }

@@ -163,9 +163,11 @@ impl Gateway {
         self.args.buffer_bytes / STRANGERS_MEMORY_DIVISOR
     }
 
-    /// Whether every thread has reached the cluster, and the gateway isn't stopping.
+    /// Whether every thread has reached the cluster, the users are current, and the gateway isn't stopping.
     pub fn is_ready(&self) -> bool {
-        !self.is_stopping() && self.clients.iter().all(SetOnce::initialized)
+        !self.is_stopping()
+            && self.passwords.known.are_users_current()
+            && self.clients.iter().all(SetOnce::initialized)
     }
 
     /// The error for what needs the cluster before that has been reached.

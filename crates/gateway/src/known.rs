@@ -3,10 +3,22 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_net::clock;
 use huddle_redis::users::Users;
 use huddle_wire::Map;
 use huddle_wire::service::Service;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+/// How long a request waits for servers to confirm the users. Derived: with a default deadline after it, that is
+/// less than the 4 s in which a client must get some reply.
+const CONFIRMATION_WAIT: Duration = Duration::from_millis(900);
+
+pub const USERS_IN_DOUBT: &str =
+    "the gateway reaches too few servers to know that its users' rules are current";
 
 /// The latest map that the gateway has seen, with its users.
 #[derive(Debug, Default)]
@@ -14,6 +26,9 @@ pub struct Known {
     map: Mutex<Option<Arc<Map>>>,
     users: Mutex<Option<Arc<Users>>>,
     users_version: AtomicU64,
+    /// When the users stop counting as current, in microseconds. Zero stands for never.
+    lapse_micros: AtomicU64,
+    confirmed: Notify,
 }
 
 impl Known {
@@ -35,6 +50,27 @@ impl Known {
     /// Likewise.
     pub fn map(&self) -> Option<Arc<Map>> {
         lock(&self.map).clone()
+    }
+
+    /// Whether requests may be judged by the users that it has.
+    #[inline]
+    pub fn are_users_current(&self) -> bool {
+        let micros = self.lapse_micros.load(Acquire);
+        micros == 0 || clock::now() < Time { micros }
+    }
+
+    /// The same, after a short wait if they aren't.
+    pub async fn await_current_users(&self) -> bool {
+        let confirmed = self.confirmed.notified();
+        self.are_users_current() || timeout(CONFIRMATION_WAIT, confirmed).await.is_ok()
+    }
+
+    /// Has the users count as current until then, or else for good.
+    pub fn set_lapse(&self, lapse: Option<Time>) {
+        self.lapse_micros.store(lapse.map_or(0, |it| it.micros.max(1)), Release);
+        if self.are_users_current() {
+            self.confirmed.notify_waiters();
+        }
     }
 
     /// Takes up a map, unless it is an old one. If its users are news, it gives them.

@@ -30,6 +30,7 @@ mod serve;
 mod service;
 mod standbys;
 mod tasks;
+mod vouching;
 
 pub use args::Args;
 pub use huddle_script::serve_scripts;

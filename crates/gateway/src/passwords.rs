@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use huddle_net::Password;
-use huddle_redis::users::Users;
-use huddle_redis::{Logins, Right};
+use huddle_redis::users::{DEFAULT, Users};
+use huddle_redis::{Login, Logins, Right};
 
 use crate::known::Known;
 
@@ -24,16 +24,22 @@ impl Passwords {
         Ok(Self { client: load(client)?, operator: load(operator)?, known: Known::default() })
     }
 
-    /// Whether a token is `NAME:PASSWORD` of a user who may run `INFO`.
-    pub fn admits_observer(&self, token: &[u8]) -> bool {
-        let users = self.known.users().unwrap_or_default();
-        let colons = (0..token.len()).filter(|&place| token[place] == b':');
-        let mut logins = colons.filter_map(|at| users.log_in(&token[..at], Some(&token[at + 1..])));
-        logins.any(|login| login.access.as_ref().is_none_or(|it| it.check_command("info").is_ok()))
+    /// The user whom an HTTP request logs in as, just as `AUTH` would have it. A token is `NAME:PASSWORD`, or else
+    /// a password of `default`.
+    pub fn user_of(&self, token: Option<&[u8]>) -> Option<Arc<Login>> {
+        let (users, default) = (self.known.users().unwrap_or_default(), DEFAULT.as_bytes());
+        let free = || users.log_in(default, None).filter(|_| self.client.is_none());
+        let Some(token) = token else { return free() };
+        let mut colons = (0..token.len()).filter(|&place| token[place] == b':');
+        let is_clients = self.client.as_ref().is_some_and(|it| it.admits(token));
+        (colons.find_map(|at| users.log_in(&token[..at], Some(&token[at + 1..]))))
+            .or_else(|| users.usual().filter(|_| is_clients))
+            .or_else(|| users.log_in(default, Some(token)))
+            .or_else(free)
     }
 
     /// The right of whoever knows the passwords for which `knows` is true.
-    pub fn right(&self, knows: impl Fn(&Password) -> bool) -> Right {
+    fn right(&self, knows: impl Fn(&Password) -> bool) -> Right {
         let is_client = self.client.as_ref().is_none_or(&knows);
         match (is_client, self.operator.as_ref().map(&knows)) {
             (_, Some(true)) | (true, None) => Right::Operator,

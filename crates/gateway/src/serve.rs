@@ -24,6 +24,7 @@ use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login, Probing};
 use crate::gateway::{Gateway, Worker};
 use crate::passwords::Passwords;
 use crate::records::Record;
+use crate::vouching::Vouching;
 use crate::{channels, connection, observe, standbys};
 
 /// How long to wait before asking the seeds again. Guessed.
@@ -173,9 +174,9 @@ async fn connect(gateway: Arc<Gateway>, mut options: Options) {
         sleep(RETRY_PAUSE).await;
     };
     tracing::info!(cluster_id = %client.cluster_id(), "reached the cluster");
-    gateway.learn_service(client.map());
+    let vouching = Vouching::begin(&gateway, &client).await;
     assert!(gateway.first_client.set(client.clone()).is_ok(), "a gateway connects once");
-    gateway.follow_service(&client).await;
+    tokio::join!(gateway.follow_service(&client), vouching.keep_on());
 }
 
 async fn accept(mut listener: Listener, threads: &[Thread], clients_max: usize, gateway: &Gateway) {

@@ -33,10 +33,10 @@ impl Gateway {
         }
     }
 
-    /// Takes up a map's users, unless it is an old one, and closes the subscribers that they no longer allow.
+    /// Takes up a map's users, unless it is an old one, and has the subscribers judged by them.
     pub fn learn_service(&self, map: Arc<Map>) {
-        if let Some(users) = self.passwords.known.learn(map) {
-            self.channels.close_forbidden(&users);
+        if self.passwords.known.learn(map).is_some() {
+            self.channels.wake_subscribers();
         }
     }
 

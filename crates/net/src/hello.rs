@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{timeout, timeout_at};
 
+use crate::membership::Membership;
 use crate::sockets::tune;
 use crate::{Call, Connection, Error, FrameReader, Security, Stream, names};
 
@@ -141,8 +142,8 @@ pub async fn accept(
     let mut connection = match stream {
         Stream::Plain(socket) => Connection::plain(TcpStream::from_std(socket)?),
         Stream::Tls(stream) => {
-            let (reader, writer) = tokio::io::split(stream);
-            Connection::new(reader, writer)
+            let (socket, handshake) = stream.get_ref();
+            Membership::new(handshake, socket.acceptor.clone()).guard(stream)
         }
     };
     connection.writer.socket = Some(descriptor);

@@ -26,6 +26,7 @@ mod hello;
 #[cfg(feature = "http")]
 pub mod http;
 mod listener;
+mod membership;
 mod names;
 mod outbox;
 mod password;
@@ -45,8 +46,8 @@ pub use outbox::Outbox;
 pub use password::{Password, read_password};
 pub use reloading::{Reloadable, reload_on_hangup};
 pub use security::{
-    AUTHORITY_FILE, Acceptor, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE,
-    KEY_FILE, MEMBER_NAME, Security, public_acceptor, tls_provider,
+    AUTHORITY_FILE, Accepting, Acceptor, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE,
+    GATEWAY_KEY_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor, tls_provider,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use strangers::{Stranger, StrangerLimits};

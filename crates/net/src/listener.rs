@@ -124,9 +124,14 @@ async fn run_handshakes(
 
 async fn shake_hands(socket: TcpStream, tls: &Acceptor, visit: Visit) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
-    let socket =
-        Socket { watched: Some(socket), loose: None, visit: Some(visit), must_yield: false };
-    let mut stream = Box::new(tls.get().accept(socket).await?);
+    let socket = Socket {
+        watched: Some(socket),
+        loose: None,
+        visit: Some(visit),
+        must_yield: false,
+        acceptor: tls.clone(),
+    };
+    let mut stream = Box::new(tls.get().tls.accept(socket).await?);
     let socket = stream.get_mut().0;
     socket.loose = socket.watched.take().map(TcpStream::into_std).transpose()?;
     Ok(Stream::Tls(stream))
@@ -151,6 +156,8 @@ pub struct Socket {
     visit: Option<Visit>,
     /// Others were turned away for its last read. They free their memory before it takes more.
     must_yield: bool,
+    /// What took its call.
+    pub(crate) acceptor: Acceptor,
 }
 
 impl Socket {

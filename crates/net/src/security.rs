@@ -10,16 +10,26 @@ use std::{fmt, io};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::membership::Membership;
 use crate::pem::{certificates, private_key, unusable};
 use crate::sockets::tune;
 use crate::{Connection, Password, Reloadable};
 
 /// Takes calls under TLS.
-pub type Acceptor = Reloadable<TlsAcceptor>;
+pub type Acceptor = Reloadable<Accepting>;
+
+/// What an [`Acceptor`] has made of its files.
+#[derive(Clone)]
+pub struct Accepting {
+    pub(crate) tls: TlsAcceptor,
+    /// Judges members' certificates, unless callers show none.
+    pub(crate) members: Option<Arc<dyn ClientCertVerifier>>,
+}
 
 /// In a folder of certificates: the cluster's authority.
 pub const AUTHORITY_FILE: &str = "ca.pem";
@@ -76,10 +86,12 @@ impl Security {
 
     pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
         tune(&socket)?;
-        let Self::Mutual { connector, .. } = self else { return Ok(Connection::plain(socket)) };
+        let Self::Mutual { connector, acceptor } = self else {
+            return Ok(Connection::plain(socket));
+        };
         let name = ServerName::try_from(MEMBER_NAME).expect("the name is well formed");
-        let (reader, writer) = tokio::io::split(connector.get().connect(name, socket).await?);
-        Ok(Connection::new(reader, writer))
+        let stream = connector.get().connect(name, socket).await?;
+        Ok(Membership::new(stream.get_ref().1, acceptor.clone()).guard(stream))
     }
 
     /// What a caller shows in its handshake.
@@ -114,7 +126,7 @@ impl fmt::Debug for Security {
     }
 }
 
-fn mutual(folder: &Path) -> io::Result<(TlsConnector, TlsAcceptor)> {
+fn mutual(folder: &Path) -> io::Result<(TlsConnector, Accepting)> {
     let roots = roots(&folder.join(AUTHORITY_FILE))?;
     let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
     let key = private_key(&folder.join(KEY_FILE))?;
@@ -122,10 +134,11 @@ fn mutual(folder: &Path) -> io::Result<(TlsConnector, TlsAcceptor)> {
     let provider = quick_provider();
     let versions = [&rustls::version::TLS13];
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+    let verifier = verifier.build().map_err(unusable(folder))?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&versions)
         .map_err(unusable(folder))?
-        .with_client_cert_verifier(verifier.build().map_err(unusable(folder))?)
+        .with_client_cert_verifier(verifier.clone())
         .with_single_cert(chain.clone(), key.clone_key())
         .map_err(unusable(folder))?;
     // Every server has the same name, so a ticket would nearly always go to the wrong one.
@@ -136,7 +149,10 @@ fn mutual(folder: &Path) -> io::Result<(TlsConnector, TlsAcceptor)> {
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key)
         .map_err(unusable(folder))?;
-    Ok((Arc::new(client).into(), Arc::new(server).into()))
+    Ok((
+        Arc::new(client).into(),
+        Accepting { tls: Arc::new(server).into(), members: Some(verifier) },
+    ))
 }
 
 /// TLS for clients outside the cluster, who show no certificate of their own.
@@ -145,14 +161,14 @@ pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<Acceptor> {
     Reloadable::new(move || public(&certificate, &key))
 }
 
-fn public(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
+fn public(certificate: &Path, key: &Path) -> io::Result<Accepting> {
     let server = ServerConfig::builder_with_provider(quick_provider())
         .with_safe_default_protocol_versions()
         .map_err(unusable(certificate))?
         .with_no_client_auth()
         .with_single_cert(certificates(certificate)?, private_key(key)?)
         .map_err(unusable(certificate))?;
-    Ok(Arc::new(server).into())
+    Ok(Accepting { tls: Arc::new(server).into(), members: None })
 }
 
 /// The cryptography that every TLS connection uses.

@@ -1,5 +1,7 @@
 //! What one command needs, once its session has interpreted it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use huddle_commands::{Combine, Command, Reply};
 use huddle_script::Part;
@@ -10,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
 use crate::resp::{ERROR_BYTES_MAX, Outbox, Protocol, Words, reply_bytes};
-use crate::settings::Settings;
+use crate::settings::{Login, Settings};
 use crate::table::TaskKind;
 
 /// Keys are qualified here.
@@ -64,6 +66,8 @@ pub(crate) struct Unit {
     pub is_transaction: bool,
     /// What the connection's become if the transaction replies.
     pub settings: Option<Box<Settings>>,
+    /// Whom a transaction's commands were judged as, until it has committed.
+    pub logins: Vec<Arc<Login>>,
 }
 
 #[derive(Debug)]
@@ -202,7 +206,15 @@ impl Unit {
 
     pub fn empty(writes: bool, is_transaction: bool) -> Self {
         let (members, expected) = (SmallVec::new(), Vec::new());
-        Self { members, data: None, writes, expected, is_transaction, settings: None }
+        Self {
+            members,
+            data: None,
+            writes,
+            expected,
+            is_transaction,
+            settings: None,
+            logins: Vec::new(),
+        }
     }
 
     /// Adds to its data. If any command of a unit `runs_beside` the gateway, all must.
@@ -245,7 +257,7 @@ impl Unit {
 
     /// Takes its share of `replies`.
     pub fn take_replies(&mut self, replies: &mut impl Iterator<Item = Reply>) {
-        self.data = None;
+        (self.data, self.logins) = (None, Vec::new());
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
                 *member = Member::Ready(combine.apply(replies.by_ref().take(*count)));

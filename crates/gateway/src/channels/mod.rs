@@ -9,10 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use huddle_commands::Reply;
-use huddle_redis::Login;
 use huddle_redis::resp::reply_bytes;
 use huddle_redis::tasks::delivery;
-use huddle_redis::users::Users;
 use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind};
 use tokio::sync::{Notify, oneshot};
 
@@ -51,8 +49,6 @@ struct Subscription {
 /// What has come for one connection.
 pub struct Mailbox {
     record: Arc<Record>,
-    /// Whom it last subscribed as.
-    login: Mutex<Option<Arc<Login>>>,
     /// With the memory that they take. None once it is to be closed.
     messages: Mutex<Option<(Vec<Reply>, usize)>>,
 }
@@ -89,11 +85,10 @@ impl Channels {
         lock(&self.state).topics.keys().filter(|topic| topic.0 == kind).count()
     }
 
-    /// Closes the subscribers whose users have gone, or may no longer use their topics.
-    pub fn close_forbidden(&self, users: &Users) {
-        for (topic, all) in &lock(&self.state).topics {
-            all.values().for_each(|it| it.mailbox.close_if_forbidden(topic, users));
-        }
+    /// Has every subscriber's connection look at its mailbox and its rights.
+    pub fn wake_subscribers(&self) {
+        let topics = &lock(&self.state).topics;
+        topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.record.wake());
     }
 
     fn send(&self, state: &mut State, request: ToHub) -> oneshot::Receiver<HubAnswer> {
@@ -122,33 +117,12 @@ impl Channels {
 
 impl Mailbox {
     pub fn new(record: Arc<Record>) -> Arc<Self> {
-        Arc::new(Self {
-            record,
-            login: Mutex::default(),
-            messages: Mutex::new(Some(Default::default())),
-        })
-    }
-
-    pub fn set_login(&self, login: Option<Arc<Login>>) {
-        *lock(&self.login) = login;
+        Arc::new(Self { record, messages: Mutex::new(Some(Default::default())) })
     }
 
     /// None if its connection must be closed.
     pub fn take(&self) -> Option<Vec<Reply>> {
         lock(&self.messages).as_mut().map(|messages| std::mem::take(messages).0)
-    }
-
-    pub fn close_if_forbidden(&self, (kind, name): &Topic, users: &Users) {
-        let Some(login) = lock(&self.login).clone() else { return };
-        let allows = |login: Arc<Login>| {
-            login
-                .access
-                .as_ref()
-                .is_none_or(|it| it.check_channel(name, *kind == TopicKind::Pattern).is_ok())
-        };
-        if !users.renewed(&login).is_some_and(allows) {
-            self.close();
-        }
     }
 
     fn put(&self, message: Reply) {

@@ -184,17 +184,21 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
         }
     }
 
-    /// Shows others' commands until the client leaves, or its user is deleted.
+    /// Shows others' commands until the client leaves, or its user may no longer see them.
     async fn serve_monitor(&mut self, monitor: Monitor<'a>) -> io::Result<()> {
         let (Socket { stream, input, .. }, connection) = (&mut self.socket, &mut self.connection);
-        let deletion = async move {
-            while !connection.session().has_lost_its_user() {
+        let known = &self.worker.gateway.passwords.known;
+        let end_of_right = async move {
+            let is_ruled = connection.session().settings().login.is_some();
+            while connection.session().may_still(|it| it.check_command("monitor"))
+                && (!is_ruled || known.are_users_current())
+            {
                 sleep(MONITOR_REVIEW_INTERVAL).await;
             }
         };
         tokio::select! {
             ended = monitor.serve(stream, input.bytes.split()) => ended,
-            () = deletion => Ok(()),
+            () = end_of_right => Ok(()),
         }
     }
 
@@ -240,6 +244,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             if !self.parse_rest_of_pipeline(room).await? {
                 self.holding.end_batch(self.held_bytes());
                 continue;
+            }
+            if self.are_rules_in_doubt() && !self.start.has_waited {
+                Box::pin(self.await_current_users()).await;
             }
             if self.worker.gateway.is_stopping() {
                 self.connection.end();

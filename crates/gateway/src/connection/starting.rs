@@ -1,7 +1,8 @@
-//! Serves the commands that come before the gateway has heard of the cluster's users.
+//! Serves the commands that come while the gateway doesn't know the cluster's current users.
 //!
 //! A command is judged as it is parsed. So one that needs the cluster stays unparsed until the users are known, or
-//! until a deadline has passed. Invariant: what was parsed before they were known never reaches the cluster.
+//! until a deadline has passed. Invariant: what was parsed before they were known never reaches the cluster, and
+//! nothing that rules bind begins while those may be out of date.
 
 use huddle_base::Time;
 use huddle_redis::table::Spec;
@@ -9,6 +10,7 @@ use huddle_redis::{Logins, Refusal, Work};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Shell;
+use crate::known::USERS_IN_DOUBT;
 
 /// How a connection's commands stand to the gateway's start.
 #[derive(Default)]
@@ -39,8 +41,17 @@ impl<S> Shell<'_, S> {
         self.start.must_wait
     }
 
-    /// Why this work may not be done, if it was judged too early.
+    #[inline]
+    pub(super) fn are_rules_in_doubt(&self) -> bool {
+        !self.worker.gateway.passwords.known.are_users_current()
+            && self.connection.has_ruled_commands()
+    }
+
+    /// Why this work may not be done, if it was judged too early or by rules that may be old.
     pub(super) fn refuse_unjudged(&self, work: &Work) -> Option<Refusal> {
+        if self.are_rules_in_doubt() {
+            return Some(Refusal::Unavailable(USERS_IN_DOUBT.into()));
+        }
         let is_local = matches!(work, Work::Task(task) if !task.kind.needs_cluster());
         let refusal = || Refusal::Unavailable(self.worker.gateway.unreached().to_string());
         (self.start.are_unjudged && !is_local).then(refusal)
@@ -53,6 +64,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let other_bytes = self.command_bytes();
         _ = self.socket.attend(self.worker.client(Time::NEVER), &self.holding, other_bytes).await;
         self.start.has_waited = true;
+    }
+
+    /// Waits a little for servers to confirm the users, as they soon do after a pause of this gateway.
+    pub(super) async fn await_current_users(&mut self) {
+        let (known, other_bytes) = (&self.worker.gateway.passwords.known, self.command_bytes());
+        let waiting = known.await_current_users();
+        self.start.has_waited = !self.socket.attend(waiting, &self.holding, other_bytes).await;
     }
 }
 

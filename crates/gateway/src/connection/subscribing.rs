@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Buf;
-use huddle_commands::{Error, Glob, Reply};
-use huddle_redis::Task;
+use huddle_commands::{Access, Error, Glob, Reply};
 use huddle_redis::failure::Failure;
 use huddle_redis::table::ChannelVerb;
 use huddle_redis::tasks::{ChannelRequest, TOPICS_MAX, confirmation};
+use huddle_redis::{Login, Session, Task};
 use huddle_wire::channels::{HubAnswer, ToHub, Topic, TopicKind};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::Shell;
 use crate::channels::{Channels, Mailbox, UNSENT_BYTES_MAX};
+use crate::known::Known;
 
 /// A connection's subscriptions, which end when this is dropped.
 pub(super) struct Subscriber<'a> {
@@ -24,6 +25,23 @@ pub(super) struct Subscriber<'a> {
     mailbox: Arc<Mailbox>,
     /// Those of `SSUBSCRIBE` are counted apart, and so come second.
     topics: [BTreeSet<Topic>; 2],
+    /// The version of the users and the login by which the topics were last judged.
+    judged_by: Option<(u64, Option<Arc<Login>>)>,
+}
+
+impl Subscriber<'_> {
+    /// Whether the session's present user may use all its topics.
+    fn is_allowed(&mut self, session: &Session, known: &Known) -> bool {
+        let login = &session.settings().login;
+        let judged_by = Some((known.users_version(), login.clone()));
+        let check_all = |access: &Access| {
+            let mut topics = self.topics.iter().flatten();
+            topics.try_for_each(|it| access.check_channel(&it.1, it.0 == TopicKind::Pattern))
+        };
+        let is_allowed = self.judged_by == judged_by || session.may_still(check_all);
+        self.judged_by = judged_by.filter(|_| is_allowed);
+        is_allowed && (login.is_none() || known.are_users_current())
+    }
 }
 
 impl Drop for Subscriber<'_> {
@@ -36,15 +54,19 @@ impl Drop for Subscriber<'_> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
-    /// Moves the messages that have come into the outbox. An error means that some have been lost, or would be.
+    /// Moves the messages that have come into the outbox. An error means that some have been lost, or would be, or
+    /// that its user may no longer hear them.
     #[inline]
     pub(super) fn take_messages(&mut self) -> io::Result<()> {
-        let Some(subscriber) = &self.subscriber else { return Ok(()) };
+        let Some(subscriber) = &mut self.subscriber else { return Ok(()) };
+        let (session, known) = (self.connection.session(), &self.worker.gateway.passwords.known);
         let is_behind = self.socket.outbox.remaining() > UNSENT_BYTES_MAX;
         match subscriber.mailbox.take() {
             // `RESET` has ended its subscriptions.
-            _ if !self.connection.session().is_subscribed() => self.subscriber = None,
-            Some(messages) if messages.is_empty() || !is_behind => {
+            _ if !session.is_subscribed() => self.subscriber = None,
+            Some(messages)
+                if (messages.is_empty() || !is_behind) && subscriber.is_allowed(session, known) =>
+            {
                 messages.into_iter().for_each(|message| self.socket.outbox.reply(message));
             }
             _ => return Err(io::ErrorKind::ConnectionAborted.into()),
@@ -101,7 +123,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
         let subscriber = self.subscriber.get_or_insert_with(|| {
             let (mailbox, topics) = (Mailbox::new(record.clone()), Default::default());
-            Box::new(Subscriber { channels: &gateway.channels, mailbox, topics })
+            Box::new(Subscriber { channels: &gateway.channels, mailbox, topics, judged_by: None })
         });
         let own = &mut subscriber.topics[usize::from(kind == TopicKind::Shard)];
         if subscribes && own.len() + topics.len() > TOPICS_MAX {
@@ -117,13 +139,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let last =
             confirmations.pop().unwrap_or_else(|| confirmation(kind, false, None, own.len()));
         let is_subscribed = subscriber.topics.iter().any(|topics| !topics.is_empty());
-        subscriber.mailbox.set_login(task.settings.login.clone());
+        subscriber.judged_by = None;
         let answer = gateway.channels.change(&subscriber.mailbox, topics.clone(), subscribes);
         if !subscribes {
             self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
-        } else if let Some(users) = gateway.passwords.known.users() {
-            // They may have changed since the command was judged.
-            topics.iter().for_each(|topic| subscriber.mailbox.close_if_forbidden(topic, &users));
         }
         self.hear(answer, Failure::Unavailable).await.inspect_err(|_| {
             self.subscriber = None;

@@ -1,7 +1,9 @@
 //! The gateway's HTTP port.
 //!
-//! `/health` and `/ready` are open to all. With a password, anything that says more needs it as a
-//! bearer token. The page and its files say nothing of the cluster, and a browser can't send a
+//! `/health` and `/ready` are open to all. Anything that says more is for a user who may run `INFO`,
+//! and who logs in with a bearer token.
+//!
+//! The page and its files say nothing of the cluster, and a browser can't send a
 //! token for them, so a client that hasn't logged in gets the page too, marked as refused, and it
 //! asks for the password. Without a password, loopback is the only guard, so a request must also
 //! be addressed to this machine by a name that no web page can have.
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use huddle_net::Listener;
 use huddle_net::http::{self, Request, Response};
+use huddle_redis::Login;
 use huddle_wire::coordination::Overview;
 use serde_json::json;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
@@ -18,7 +21,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use super::history::History;
 use super::{Status, metrics};
 use crate::gateway::Gateway;
-use huddle_redis::Right;
+use crate::known::USERS_IN_DOUBT;
 
 /// How often the history gains a point, and the most often that servers are asked for the page.
 /// Guessed.
@@ -88,11 +91,6 @@ impl Site {
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let passwords = &self.gateway.passwords;
-        let right = match request.token().is_some_and(|token| passwords.admits_observer(token)) {
-            true => Right::Client,
-            false => passwords.right(|password| request.bears(password)),
-        };
         if let Some(&(_, content_type, text)) = FILES.iter().find(|file| file.0 == request.path) {
             return Response { status: 200, content_type, body: text.into() };
         }
@@ -103,14 +101,29 @@ impl Site {
             _ if self.is_misaddressed(&request) => {
                 Response::text(403, "without a password, use localhost or an IP address")
             }
+            _ => self.answer_guarded(request).await,
+        }
+    }
+
+    async fn answer_guarded(self: Arc<Self>, request: Request) -> Response {
+        let passwords = &self.gateway.passwords;
+        let is_operator = passwords.operator.as_ref().is_some_and(|it| request.bears(it));
+        let can_judge = is_operator || passwords.known.await_current_users().await;
+        let user = passwords.user_of(request.token()).filter(|_| can_judge);
+        let may_run = |command| {
+            let allows = |it: &Login| it.access.iter().all(|it| it.check_command(command).is_ok());
+            is_operator || user.as_deref().is_some_and(allows)
+        };
+        match &*request.path {
             "/" => Response {
-                status: if right == Right::Unauthenticated { 401 } else { 200 },
+                status: if may_run("info") { 200 } else { 401 },
                 content_type: "text/html; charset=utf-8",
                 body: PAGE.into(),
             },
-            _ if right == Right::Unauthenticated => Response::unauthorized(),
+            _ if !can_judge => Response::text(503, USERS_IN_DOUBT),
+            _ if !may_run("info") => Response::unauthorized(),
             "/metrics" => self.metrics().await,
-            "/dashboard.json" => self.dashboard().await,
+            "/dashboard.json" => self.dashboard(may_run("huddle.hotkeys")).await,
             _ => Response::text(404, "there is /, /metrics, /health and /ready"),
         }
     }
@@ -146,7 +159,7 @@ impl Site {
         }
     }
 
-    async fn dashboard(&self) -> Response {
+    async fn dashboard(&self, names_keys: bool) -> Response {
         let Some(client) = self.gateway.clients[0].get() else {
             return Response::text(503, "not connected to the cluster");
         };
@@ -158,7 +171,7 @@ impl Site {
             "version": env!("CARGO_PKG_VERSION"),
             "status": status,
             "history": history,
-            "shared": self.gateway.sharing.most_shared(),
+            "shared": if names_keys { self.gateway.sharing.most_shared() } else { Vec::new() },
         });
         Response { status: 200, content_type: "application/json", body: body.to_string().into() }
     }

@@ -7,6 +7,7 @@
 //! | `sizes` | learns how large batches and their replies should be |
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
 //! | `refusing` | turns refusals into errors |
+//! | `rights` | judges queued commands again when the users change |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
 //! | `fanout` | counts each query's servers, however many batches it takes |
 //! | `quirks` | the errors that two client libraries would misread |
@@ -23,12 +24,14 @@ mod doubts;
 mod fanout;
 mod quirks;
 mod refusing;
+mod rights;
 mod runs;
 mod sizes;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +44,7 @@ use crate::failure;
 use crate::request::{Form, Member, Request};
 use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words, reply_bytes};
 use crate::session::{Host, Session, TRANSACTION_BYTES_MAX, held_bytes_of};
+use crate::settings::Login;
 use crate::table::{Spec, TaskKind};
 use doubts::Doubts;
 use fanout::Fanout;
@@ -89,6 +93,8 @@ pub struct Connection {
     fanout: Fanout,
     quirk: Quirk,
     is_broken: bool,
+    /// That of the users by which the queue was last judged.
+    reviewed_version: u64,
 }
 
 /// How much waits for its reply.
@@ -117,6 +123,8 @@ struct Entry {
     request: Request,
     /// As the client wrote it.
     name: Bytes,
+    /// Whom it was sent as, if it needs work and rules bind it.
+    login: Option<Arc<Login>>,
     /// That of its reply.
     protocol: Protocol,
     /// Reads with the same number are one query.
@@ -176,6 +184,7 @@ impl Connection {
             fanout: Fanout::default(),
             quirk: Quirk::None,
             is_broken: false,
+            reviewed_version: 0,
         }
     }
 
@@ -288,7 +297,8 @@ impl Connection {
         let query = self.fanout.number(&request, self.pipeline.is_backlog);
         let (protocol, held_bytes) =
             (self.session.settings.protocol, word_bytes + request.reply_bytes());
-        let mut entry = Entry { request, name, protocol, query, run: None, held_bytes };
+        let login = self.session.settings.login.as_ref().filter(|_| !request.is_ready()).cloned();
+        let mut entry = Entry { request, name, login, protocol, query, run: None, held_bytes };
         self.join_run(&mut entry);
         self.queue.push_back(entry);
         self.queued =
@@ -298,6 +308,7 @@ impl Connection {
 
     /// Answers the oldest commands that need no more work, and gives the work for the next, if there are any.
     pub fn next_batch(&mut self, now: Time, outbox: &mut Outbox) -> Option<Batch> {
+        self.review_rights();
         loop {
             self.answer_ready(outbox);
             self.queue.front()?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_commands::words::is;
-use huddle_commands::{Error, Reply};
+use huddle_commands::{Access, Error, Reply};
 
 use super::{NO_AUTHENTICATION, Session, handshake};
 use crate::resp::Protocol;
@@ -80,10 +80,15 @@ impl Session {
         }
     }
 
-    /// Whether its user has been deleted, for a connection that sends no more commands.
-    pub fn has_lost_its_user(&self) -> bool {
-        let users = self.host.logins.users().unwrap_or_default();
-        self.settings.login.as_ref().is_some_and(|login| users.renewed(login).is_none())
+    /// Whether its user still exists and passes `check`, for what goes on without further commands.
+    pub fn may_still(&self, check: impl FnOnce(&Access) -> Result<(), Error>) -> bool {
+        let Some(login) = &self.settings.login else { return true };
+        let renewed = self.host.logins.users().unwrap_or_default().renewed(login);
+        renewed.is_some_and(|it| it.access.as_deref().is_none_or(|access| check(access).is_ok()))
+    }
+
+    pub(crate) fn logins(&self) -> &dyn Logins {
+        &*self.host.logins
     }
 
     /// A refused `WATCH` or `SELECT` has failed, as far as later commands are concerned.
@@ -120,13 +125,15 @@ impl Session {
             Some(right) => users.usual().map(|login| (right, Some(login))),
             None => users.log_in(name, Some(password)).map(|login| (own_right, Some(login))),
         };
-        self.wrong_passwords = self.wrong_passwords.saturating_add(earned.is_none().into());
         // As in Redis, a user who needs no password is let in with any.
         let unearned = match is_default {
             true => (words.len() == 2 && free.right > Right::Unauthenticated)
                 .then_some((free.right, free.login)),
             false => users.log_in(name, None).map(|login| (own_right, Some(login))),
         };
+        // For `default`, even a login that succeeds may have been a guess at the operator's password.
+        let was_wrong = earned.is_none() && (is_default || unearned.is_none());
+        self.wrong_passwords = self.wrong_passwords.saturating_add(was_wrong.into());
         if let Some(admitted) = earned.or(unearned) {
             (self.settings.right, self.settings.login) = admitted;
             self.settings.users_version = free.users_version;

@@ -6,6 +6,8 @@
 //! Invariants: a transaction that can't be run so is aborted before any of it has run. One whose `EXEC` gives
 //! nil or an error leaves the session as it was.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use huddle_commands::words::is;
 use huddle_commands::{Error, Limit, Reply};
@@ -19,6 +21,7 @@ use super::{Meaning, NO_DATABASE, Session};
 use crate::failure::EXEC_ERROR_BYTES_MAX;
 use crate::request::{Data, Member, Request, Task, Unit};
 use crate::resp::{Protocol, Words, reply_bytes};
+use crate::settings::Login;
 use crate::table::{Action, Own, Spec, TaskKind};
 
 /// The most memory for the commands of one transaction. Guessed: twice the longest command.
@@ -119,14 +122,15 @@ impl Session {
                 return Err("EXECABORT Transaction discarded because its WATCH failed.".into());
             }
         };
-        let before = self.settings.clone();
-        let meanings = self.interpret_all(commands, held_bytes);
+        let (before, mut logins) = (self.settings.clone(), Vec::new());
+        let meanings = self.interpret_all(commands, held_bytes, &mut logins);
         let after = std::mem::replace(&mut self.settings, before);
         let mut unit = meanings.and_then(assemble).map_err(aborted)?;
         if !expected.is_empty() {
             unit.data.get_or_insert(Data::Steps(Vec::new()));
         }
         (unit.expected, unit.settings) = (expected, (after != self.settings).then(|| after.into()));
+        unit.logins = logins;
         Ok(Request::Unit(Box::new(unit)))
     }
 
@@ -134,10 +138,13 @@ impl Session {
         &mut self,
         commands: Vec<(&'static Spec, Words)>,
         mut held_bytes: usize,
+        logins: &mut Vec<Arc<Login>>,
     ) -> Result<Vec<(Protocol, Meaning)>, Error> {
         let interpret = |(spec, words): (_, Words)| {
             // Its user may have changed since it was queued.
             self.check_access(spec, &words)?;
+            let login = self.settings.login.as_ref();
+            logins.extend(login.filter(|_| login != logins.last()).cloned());
             let meaning = match self.meaning(spec, words) {
                 Ok(meaning) => meaning,
                 // Redis would have run it, so the transaction must not run without it.

@@ -69,7 +69,7 @@ impl Users {
     }
 
     /// `default`, unless it is off.
-    pub(crate) fn usual(&self) -> Option<Arc<Login>> {
+    pub fn usual(&self) -> Option<Arc<Login>> {
         self.logins
             .get(DEFAULT)
             .map_or(Some(Arc::default()), |(rules, it)| rules.is_on.then(|| it.clone()))

@@ -1,12 +1,16 @@
 //! Sessions under users' rules, without a cluster.
 
 use std::sync::Mutex;
+use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_script::Part;
 use huddle_wire::service::Service;
 
 use super::*;
 use crate::request::Request;
 use crate::session::{Host, Logins, Session};
+use crate::{Bounds, Connection, Work};
 
 /// A gateway whose clients' password is `shared`, and whose operators' is `root`.
 #[derive(Default)]
@@ -38,6 +42,18 @@ impl Logins for Gateway {
     }
 }
 
+impl Gateway {
+    fn change_users(&self, words: &[Bytes]) {
+        let (_, changes) = self.users().unwrap().carry_out(words).unwrap();
+        let (version, service) = &mut *self.0.lock().unwrap();
+        (*version, *service) = (*version + 1, service.changed(&changes, *version + 1).unwrap());
+    }
+}
+
+fn words_of(command: &str) -> Vec<Bytes> {
+    command.split_whitespace().map(|it| Bytes::from(it.to_owned())).collect()
+}
+
 /// Checks each `command -> start of its error`, or `-> ok`. A line that begins with `!` is an operator's `ACL`.
 #[track_caller]
 fn check_session(script: &str) {
@@ -47,11 +63,9 @@ fn check_session(script: &str) {
     let mut session = Session::new(host);
     for line in script.lines() {
         let (command, expected) = line.split_once(" -> ").unwrap_or((line, ""));
-        let words = Vec::from_iter(command.split_whitespace().map(|it| Bytes::from(it.to_owned())));
+        let words = words_of(command);
         if words[0] == "!" {
-            let (_, changes) = gateway.users().unwrap().carry_out(&words[1..]).unwrap();
-            let (version, service) = &mut *gateway.0.lock().unwrap();
-            (*version, *service) = (*version + 1, service.changed(&changes, *version + 1).unwrap());
+            gateway.change_users(&words[1..]);
             continue;
         }
         let outcome = match session.interpret(Spec::find(&words[0]), &words[0], words[1..].into()) {
@@ -158,4 +172,78 @@ fn any_rules_are_refused_or_kept_as_they_are() {
         assert_eq!(Rules::of(&rules.to_string()).to_string(), rules.to_string());
         true
     });
+}
+
+/// Queues the commands as `app`, changes the users, and gives the first work that the connection then asks for.
+fn work_after(commands: &str, change: &str) -> Option<Work> {
+    let gateway = Arc::new(Gateway::default());
+    for name in ["app", "other"] {
+        gateway.change_users(&words_of(&format!("SETUSER {name} on nopass ~a ~b &news +@all")));
+    }
+    let host =
+        Host { connection_id: 0, logins: gateway.clone(), cluster_node: None, has_tls: false };
+    let bounds = Bounds {
+        deadline: Duration::from_secs(3),
+        reply_bytes_max: 1 << 20,
+        run_bytes_max: 1 << 20,
+    };
+    let mut connection = Connection::new(host, bounds);
+    for words in format!("AUTH app any, {commands}").split(", ").map(words_of) {
+        connection.push(Spec::find(&words[0]), words[0].clone(), words[1..].into(), false);
+    }
+    gateway.change_users(&words_of(change));
+    connection.next_batch(Time::ZERO, &mut Default::default()).map(|batch| batch.work)
+}
+
+#[test]
+fn a_queued_command_runs_only_if_its_user_still_has_the_right() {
+    for (commands, change, runs) in [
+        ("GET a", "DELUSER app", false),
+        ("GET a", "DELUSER other", true),
+        ("GET a", "SETUSER app -get", false),
+        ("GET a", "SETUSER app -set", true),
+        ("MSET a 1 b 1", "SETUSER app resetkeys ~a %R~b", false),
+        ("MGET a b", "SETUSER app resetkeys ~a %R~b", true),
+        ("SELECT 3, SET a 1", "SETUSER app resetkeys ~a", true),
+        ("WATCH a", "SETUSER app resetkeys", false),
+        ("PUBLISH news tea", "SETUSER app resetchannels", false),
+        ("FLUSHALL", "SETUSER app -@dangerous", false),
+        ("SET a 1, AUTH other any", "DELUSER app", false),
+        ("AUTH root, SET a 1", "DELUSER app", true),
+        ("MULTI, SET a 1, EXEC", "SETUSER app -set", false),
+        ("MULTI, SET a 1, EXEC", "SETUSER app ~c &more", true),
+        ("MULTI, AUTH other any, SET a 1, EXEC", "DELUSER other", false),
+    ] {
+        assert_eq!(work_after(commands, change).is_some(), runs, "{commands} after {change}");
+    }
+}
+
+#[test]
+fn a_queued_scripts_calls_are_judged_by_the_new_rules() {
+    let work = work_after("EVAL return 0", "SETUSER app -set");
+    let Some(Work::Program { parts, .. }) = work else { panic!("it doesn't run") };
+    let [Part::Eval(eval)] = &parts[..] else { panic!("it is no script") };
+    assert!(eval.access.as_ref().unwrap().check_command("set").is_err());
+}
+
+#[test]
+fn every_command_that_names_keys_keeps_to_the_users_patterns() {
+    let access = Rules::of("on nopass ~own +@all").access("app").unwrap();
+    let names_keys = |spec: &&Spec| match spec.action {
+        Action::Task(kind) => kind.needs_database() && !kind.may_touch_any_key(),
+        Action::Own(_) => spec.flag == "readonly" || spec.name == "watch",
+        Action::Data(_) | Action::Eval { .. } => true,
+    };
+    for spec in crate::table::specs().iter().filter(names_keys) {
+        let count = if spec.arity < 0 { 1 - spec.arity } else { spec.arity - 1 };
+        let words = vec![Bytes::from("1"); count as usize];
+        assert!(check(&access, spec, &words).is_err(), "{} takes any key", spec.name);
+    }
+}
+
+#[test]
+fn logins_that_need_no_password_are_not_counted_as_wrong() {
+    let users = "! SETUSER guest on nopass\n! SETUSER app on >word\n";
+    let logins = "AUTH guest any -> ok\n".repeat(20);
+    check_session(&format!("{users}{logins}AUTH app word -> ok"));
 }
