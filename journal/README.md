@@ -152,6 +152,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [whole-imports](whole-imports.md) | How does an import know that it has everything? |
 | [following](following.md) | How does a Redis that is in use move in, and how does its data go back? |
 | [tools-that-overwrite](tools-that-overwrite.md) | How are a backup, a restore and the benchmark kept from destroying data? |
+| [tools-that-know](tools-that-know.md) | How does a tool know that its source is the same, and that its copy will stay? |
 | [recovery](recovery.md) | How are keys mended after a cell is lost, and what did the three tools of 0.5 do? |
 | [generations](generations.md) | What is the one way back from losing disks, a cell or the coordinator? |
 | [the-guard](the-guard.md) | Who keeps a cell that a recovery gave up from serving? |

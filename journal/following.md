@@ -44,7 +44,7 @@ Requiring an empty cluster would have needed no memory, but protects nothing aft
 
 The first version of this guard stopped a sound run: a key existed when it was watched, had expired when it was read, and so matched nothing.
 
-It doesn't notice a `DEL` of most keys, one by one. Nor does it save the keys of the one round during which a flush comes.
+It doesn't notice a `DEL` of most keys, one by one. Counting keys also lost data, and [proofs have replaced it](tools-that-know.md).
 
 ## Verify and export
 

@@ -17,6 +17,7 @@ from cluster_clients import ClusterClients, LostGateways  # noqa: F401 (unittest
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
+from test_doubtful_copies import DoubtfulCopies  # noqa: F401 (unittest finds it here)
 from test_first_day import FirstDay  # noqa: F401 (unittest finds it here)
 from test_following import FollowRedis7, FollowRedis8, FollowValkey  # noqa: F401 (unittest finds them here)
 from test_import_sources import ImportFromRedis7, ImportFromRedis8, ImportFromValkey  # noqa: F401 (unittest finds them here)

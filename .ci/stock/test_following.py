@@ -61,7 +61,7 @@ def await_agreement(*primaries):
     wait_until(lambda: len(set(map(view, primaries))) == 1, "the nodes to agree")
 
 
-class FollowRedis7(BesideRedis):
+class WithTools(BesideRedis):
     def command(self, name, source, *options, login=""):
         words = [PROGRAM, name, "--to" if name == "export" else "--from", f"redis://{login}127.0.0.1:{source.port}"]
         words += ["--gateway", f"127.0.0.1:{self.port}", "--password-file", self.password_file, "--json"]
@@ -148,6 +148,8 @@ class FollowRedis7(BesideRedis):
         self.assertGreater(len(expected), 50)
         self.assertTrue(contents(self.connect()) == expected)
 
+
+class FollowRedis7(WithTools):
     def test_a_cluster_under_writes_is_followed_through_a_resharding_and_a_failover(self):
         nodes = self.start_cluster(replicas=1)
         first, second, third = nodes[:3]
@@ -227,7 +229,8 @@ class FollowRedis7(BesideRedis):
             loss()
             self.assert_fails(follower, "has lost data")
             self.assertEqual(huddle.dbsize(), len(ITEMS))
-        self.assertEqual(self.switch(self.follow(source, "--replace", "--prune"))["deleted"], len(ITEMS))
+        follower = self.follow(source, "--replace", "--prune", "--prune-up-to", len(ITEMS))
+        self.assertEqual(self.switch(follower)["deleted"], len(ITEMS))
         follower = self.follow(source, "--retry-for", 2)
         source.process.kill()
         self.assert_fails(follower, "gave up")

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, UnixMillis};
 use huddle_wire::backup::{
-    BackupId, BackupReply, BackupRequest, GRACE_MAX, Lapse, PAUSE_MAX, SILENCE_MAX,
+    BackupId, BackupReply, BackupRequest, GRACE_MAX, Lapse, PAUSE_MAX, SILENCE_MAX, Standing,
 };
 use huddle_wire::control::Notice;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
@@ -143,6 +143,7 @@ impl BackingUp {
         let is_recovering =
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
         Some(match (&*request, stage) {
+            (Request::Standing, _) => BackupReply::Standing(standing(context, wall_time)),
             (Request::End, Some(Stage::Ended(_)) | None) => BackupReply::Done,
             (Request::End, Some(_)) => {
                 self.end_pause(now, context);
@@ -172,9 +173,7 @@ impl BackingUp {
                 }
                 return None;
             }
-            (Request::Cut, Some(Stage::Cut(Cut { index, .. }))) => {
-                BackupReply::Cut { index, targets: context.state.targets() }
-            }
+            (Request::Cut, Some(Stage::Cut(Cut { index, .. }))) => BackupReply::Cut { index },
             (&Request::Resume { index }, Some(Stage::Cut(cut))) if cut.index == index => {
                 if self.propose(context, id, BackupCommand::Confirm { index }) {
                     self.end_pause(now, context);
@@ -182,7 +181,7 @@ impl BackingUp {
                 return None;
             }
             (&Request::Resume { index }, Some(Stage::Confirmed(cut))) if cut.index == index => {
-                BackupReply::Done
+                BackupReply::Resumed { targets: context.state.targets() }
             }
             (Request::Page { from, to, after }, Some(Stage::Confirmed(cut))) => {
                 if fetch.as_ref().is_some_and(|it| !it.has_ended()) {
@@ -218,6 +217,17 @@ impl BackingUp {
         if self.pause_ends_at.take().is_some() {
             context.read_holds.hold_all(now, now);
         }
+    }
+}
+
+fn standing(context: &Context, wall_time: UnixMillis) -> Standing {
+    let (totals, cells) = (&context.state.totals, context.map.live_cells().count());
+    let limit_bytes = context.map.service.eviction_bytes(totals.capacity_bytes, cells);
+    Standing {
+        wall_time,
+        room_bytes: limit_bytes.saturating_sub(totals.bytes),
+        applied: context.replica.applied(),
+        last_eviction: context.state.removals.last_eviction,
     }
 }
 

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_commands::dump::item_of;
-use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX};
+use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, Standing};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::dump::{Entry, STRING_OVERHEAD_BYTES};
 use huddle_wire::keyspace::{Cursor, Database, unqualified};
@@ -23,6 +24,10 @@ const ANSWER_WAIT: Duration = PAUSE_MAX.saturating_mul(3);
 const STILLING_MAX: Duration = Duration::from_secs(3);
 /// The pause before a cell that isn't ready is asked again. Guessed.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// Guessed: one of them is nearly always up.
+const CLOCKS_ASKED_AT_ONCE: usize = 3;
+/// Every backup's id is lower.
+const NO_BACKUP: BackupId = BackupId(u64::MAX);
 
 /// Why a backup can't go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +63,13 @@ impl Client {
         stilled.into_iter().try_for_each(|reply| reply.map(drop))?;
         let mut resumes = Vec::new();
         for (cell, reply) in self.ask_cells(id, to_all(BackupRequest::Cut)).await? {
-            let BackupReply::Cut { index, targets } = reply else {
+            let BackupReply::Cut { index } = reply else {
+                return Err(BackupError::Unavailable(cell));
+            };
+            resumes.push((cell, BackupRequest::Resume { index }));
+        }
+        for (cell, reply) in self.ask_cells(id, resumes.into_iter()).await? {
+            let BackupReply::Resumed { targets } = reply else {
                 return Err(BackupError::Unavailable(cell));
             };
             // This client's map may be older than a cell that has been added.
@@ -68,9 +79,34 @@ impl Client {
             {
                 return Err(BackupError::Unavailable(unknown));
             }
-            resumes.push((cell, BackupRequest::Resume { index }));
         }
-        self.ask_cells(id, resumes.into_iter()).await.map(drop)
+        Ok(())
+    }
+
+    /// The time by which keys expire, as the first cell to answer has it.
+    pub async fn time_of_cells(&self) -> Option<UnixMillis> {
+        for cells in self.stocked_cells().chunks(CLOCKS_ASKED_AT_ONCE) {
+            let mut asking =
+                self.spawn_all(NO_BACKUP, cells.iter().map(|&it| (it, BackupRequest::Standing)));
+            while let Some(reply) = asking.join_next().await {
+                if let Ok(Ok((_, BackupReply::Standing(standing)))) = reply {
+                    asking.detach_all();
+                    return Some(standing.wall_time);
+                }
+            }
+        }
+        None
+    }
+
+    /// The standing of every cell, or of none if the cluster doesn't evict.
+    pub async fn evicting_cells(&self) -> Result<Vec<(CellId, Standing)>, BackupError> {
+        let cells = self.map().service.policy.map(|_| self.stocked_cells()).unwrap_or_default();
+        let requests = cells.into_iter().map(|cell| (cell, BackupRequest::Standing));
+        let standing = |(cell, reply)| match reply {
+            BackupReply::Standing(standing) => Ok((cell, standing)),
+            _ => Err(BackupError::Unavailable(cell)),
+        };
+        self.ask_cells(NO_BACKUP, requests).await?.into_iter().map(standing).collect()
     }
 
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`

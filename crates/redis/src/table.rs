@@ -179,7 +179,7 @@ const OWN: &[Spec] = &[
     read("huddle.locate", Own::Locate),
     Spec { keys: Keys::At(KeyPlaces::First), ..task("huddle.explain", 2, "readonly", TaskKind::Explain) },
     task("huddle.status", 1, "readonly", TaskKind::Status),
-    task("huddle.cluster", 1, "readonly", TaskKind::Cluster),
+    task("huddle.cluster", -1, "readonly", TaskKind::Cluster),
     task("huddle.backup", -3, "readonly", TaskKind::Backup),
     task("huddle.dump", -4, "readonly", TaskKind::Dump),
     task("huddle.load", -3, "write", TaskKind::Load),

@@ -5,13 +5,14 @@
 //!    the *cut*. From that entry on it keeps the old value of whatever it changes or gives away.
 //! 3. *Resume.* Once all have cut, each lets commits go on, and says whether any came since its cut.
 //!
-//! If none did anywhere, there was an instant at which every cell stood as at its cut, with no
+//! If none did anywhere, and none has given slots to a cell that wasn't asked, there was an instant at which every cell stood as at its cut, with no
 //! transaction and no move half done. Each cell's items are then read by themselves, in any order.
 //! Timers only decide when a cell gives the backup up. Every request may be repeated, or come late.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
@@ -52,6 +53,8 @@ pub enum BackupRequest {
     End,
     /// As `Keep`, but it outlasts a silence of this long, unless another backup or a drain waits.
     KeepFor { seconds: u32 },
+    /// Asks for the cell's [`Standing`]. It needs no backup.
+    Standing,
 }
 
 /// A leader's answer.
@@ -62,9 +65,11 @@ pub enum BackupReply {
     Done,
     /// Ask again.
     NotYet,
-    /// The entry at `index` made the cut. Only founding cells and the `targets` of some cell's moves
-    /// can hold items.
-    Cut { index: u64, targets: Vec<CellId> },
+    /// The entry at `index` made the cut.
+    Cut { index: u64 },
+    /// The cut is confirmed. Only founding cells and the `targets` of some cell's moves can hold items.
+    /// A cell that has cut still hands slots over, so an earlier list would be too short.
+    Resumed { targets: Vec<CellId> },
     /// Qualified keys with their stored values, and the key to go on after unless the range has ended.
     Page {
         #[serde(deserialize_with = "crate::sharing::pairs")]
@@ -73,6 +78,21 @@ pub enum BackupReply {
     },
     /// The cell doesn't have this backup.
     Refused(Lapse),
+    /// What was asked for.
+    Standing(Standing),
+}
+
+/// What a tool must know of a cell, to tell whether the items that it copies will stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The time by which its keys expire.
+    pub wall_time: UnixMillis,
+    /// It evicts nothing while it grows by no more than this.
+    pub room_bytes: u64,
+    /// The last log index that it has applied.
+    pub applied: u64,
+    /// That of the latest eviction that this server has seen since it started, or zero.
+    pub last_eviction: u64,
 }
 
 /// Why a cell doesn't have a backup. A cell stores this.

@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use huddle_net::clock;
 use huddle_wire::dump::entries;
 use indicatif::HumanBytes;
 
@@ -120,12 +119,13 @@ fn parse_snapshot(text: &str) -> Result<Origin, &'static str> {
 }
 
 fn origin_now(cluster: &Cluster) -> anyhow::Result<Origin> {
-    let Losses { lost_cells, generation, .. } = cluster.link().status()?;
+    let mut link = cluster.link();
+    let Losses { lost_cells, generation, .. } = link.status()?;
     Ok(Origin {
         cluster_id: cluster.id.clone(),
         lost_cells,
         generation: Some(generation),
-        started_unix_millis: clock::wall_clock().at(clock::now()).0,
+        started_unix_millis: link.clock()?.earliest().0,
         ..Origin::default()
     })
 }
@@ -179,7 +179,13 @@ fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied>
         };
         let snapshot = origin.snapshot.as_ref().expect("all three have one");
         let resumed_items = writer.items();
-        let copy = || copy(cluster, snapshot, &plan, &draft.file, writer);
+        let copy = || {
+            // A draft that has every page would else be saved however old it is.
+            if given.is_none() && resumed_items > 0 {
+                snapshot.check_kept(cluster)?;
+            }
+            copy(cluster, snapshot, &plan, &draft.file, writer)
+        };
         let copied = snapshot.keep_during(cluster, |taken| taken + GRACE_MIN, copy);
         let is_resumable =
             |error: &anyhow::Error| !error.is::<Lapsed>() && !error.is::<Unwritten>();

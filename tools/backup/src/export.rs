@@ -1,28 +1,36 @@
 //! `huddle export`: every item of a cluster, as it was at one instant, into a Redis or a Redis Cluster.
 //!
 //! Each key is written by one transaction of ordinary commands, which every version of Redis takes.
+//!
+//! Invariant: it succeeds only if no node has evicted, been flushed or been replaced meanwhile. It sends
+//! nothing for which one might have to evict.
 
 use std::collections::HashMap;
 use std::fmt::{self, Display};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_launch::convert;
-use huddle_net::clock;
 use huddle_wire::dump::{Entry, entries};
 use huddle_wire::item::Contents;
-use redis::{Cmd, Value, cmd};
+use redis::{Cmd, InfoDict, Value, cmd};
 
+use crate::clock::Clock;
+use crate::headroom::Headroom;
 use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
 use crate::progress;
-use crate::redis_side::{Found, Layout, RESHARDED, Source, Sources, ToOptions};
+use crate::redis_side::{Found, Layout, RESHARDED, Source, Sources, ToOptions, Use, while_steady};
 use crate::snapshot::{Bookmark, Plan, Snapshot};
 
 /// One command adds at most this many elements. Guessed: far below Redis's limit on a command's words.
 const COMMAND_ELEMENTS: usize = 10_000;
+/// What Redis may take for a key or an element, beside twice its bytes. Derived: a sorted set's member.
+const ELEMENT_BYTES: usize = 128;
+const CURE: &str = "Raise its maxmemory, or set its maxmemory-policy to noeviction";
 
 /// The options of `huddle export`.
 #[derive(clap::Args)]
@@ -50,21 +58,35 @@ struct Export {
     layout: Layout,
     mode: Mode,
     totals: Mutex<Totals>,
+    memories: Vec<Memory>,
+}
+
+/// One node's room.
+#[derive(Default)]
+struct Memory {
+    headroom: Headroom,
+    /// The keys that it had evicted before the first write.
+    evicted: OnceLock<u64>,
 }
 
 /// Copies the items, and returns once Redis has them all.
 pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
     let (started, address) = (Instant::now(), to.address()?);
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
-    let export = &Export { layout, mode, totals: Mutex::default() };
+    let memories = layout.nodes().map(|_| Memory::default()).collect();
+    let export = &Export { layout, mode, totals: Mutex::default(), memories };
     let visitor = || {
-        let mut sources = Sources::default();
-        move |page, _: &Bookmark| export.write_page(&mut sources, page)
+        let (mut sources, mut link) = (Sources::default(), cluster.link());
+        move |page, _: &Bookmark| export.write_page(&mut sources, page, link.clock()?)
     };
-    let snapshot = Snapshot::take(&cluster)?;
-    let read = || snapshot.read(&cluster, "exporting", &Plan::default(), visitor);
-    let copied = snapshot.keep_during(&cluster, |_| Duration::ZERO, read);
-    snapshot.end(&cluster);
+    let copied = while_steady(&export.layout, Use::Write, || {
+        export.check_memories()?;
+        let snapshot = Snapshot::take(&cluster)?;
+        let read = || snapshot.read(&cluster, "exporting", &Plan::default(), visitor);
+        let copied = snapshot.keep_during(&cluster, |_| Duration::ZERO, read);
+        snapshot.end(&cluster);
+        copied.and_then(|()| export.check_memories())
+    });
     copied.context("the export is incomplete, and can be run again")?;
     let totals = std::mem::take(&mut *export.totals.lock().expect("no thread panics")).checked()?;
     let (nodes, seconds) = (export.layout.nodes().len(), started.elapsed().as_secs_f64());
@@ -72,24 +94,38 @@ pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
 }
 
 impl Export {
-    fn write_page(&self, sources: &mut Sources, page: Bytes) -> anyhow::Result<()> {
+    fn check_memories(&self) -> anyhow::Result<()> {
+        let check = |node: usize| self.memories[node].check(&self.layout.connect_unchanged(node)?);
+        (self.layout.nodes())
+            .try_for_each(|it| check(it).map(drop).context(self.layout.address(it).refusal()))
+    }
+
+    fn write_page(&self, sources: &mut Sources, page: Bytes, clock: Clock) -> anyhow::Result<()> {
         let page = entries(page).collect::<Result<Vec<_>, _>>()?;
         for ((node, database), page) in
             self.layout.group(page, |it| (it.database.number(), &it.key))
         {
             if self.layout.entry.database.is_none_or(|only| only == database) {
-                let written = self.write(sources.of(&self.layout, node)?, database, page);
+                let redis = sources.of(&self.layout, node)?;
+                let written = self.write(redis, &self.memories[node], database, page, clock);
                 written.with_context(|| self.layout.address(node).refusal())?;
             }
         }
         Ok(())
     }
 
-    fn write(&self, redis: &mut Source, database: usize, page: Vec<Entry>) -> anyhow::Result<()> {
+    fn write(
+        &self,
+        redis: &mut Source,
+        memory: &Memory,
+        database: usize,
+        page: Vec<Entry>,
+        clock: Clock,
+    ) -> anyhow::Result<()> {
         // This also selects the database. A key that Huddle couldn't hold has no digest.
         let keys = page.iter().filter(|_| !self.mode.replace).map(|it| it.key.clone()).collect();
         let mut existing = HashMap::new();
-        redis.read(database, keys, &mut |found| {
+        redis.read(database, keys, clock, &mut |found| {
             match found {
                 Found::Entry(entry) => {
                     existing.insert(entry.key.clone(), Some(entry.into_digest()))
@@ -99,7 +135,13 @@ impl Export {
             };
             Ok(())
         })?;
-        let (now, mut due) = (clock::wall_clock().at(clock::now()), Vec::new());
+        if page.iter().any(|it| it.item.expires_at.is_some()) {
+            clock.check(|| {
+                let (seconds, micros): (i64, i64) = redis.connection().call(&cmd("TIME"))?;
+                Ok(Some(UnixMillis(seconds * 1000 + micros / 1000)))
+            })?;
+        }
+        let (now, mut due) = (clock.earliest(), Vec::new());
         let mut totals = self.totals.lock().expect("no thread panics");
         for entry in page {
             match (existing.get(&entry.key), entry.key.clone()) {
@@ -115,12 +157,46 @@ impl Export {
         }
         totals.written += due.len() as u64;
         drop(totals);
+        let bytes = due.iter().map(memory_bytes).sum::<usize>() as u64;
+        let _room = (memory.headroom.reserve(bytes, || memory.check(redis))?)
+            .with_context(|| format!("it is full, and would evict keys to take more. {CURE}"))?;
         let replies = redis.connection().pipeline(due.iter().flat_map(transaction))?;
         replies.into_iter().try_for_each(|reply| match reply {
             Value::Array(results) => results.into_iter().try_for_each(convert),
             other => convert(other),
         })
     }
+}
+
+impl Memory {
+    /// Fails if it has evicted since the first call. It gives the room that it has before it must.
+    fn check(&self, redis: &Source) -> anyhow::Result<u64> {
+        let info: InfoDict =
+            redis.connection().call(&cmd("INFO")).context("its user needs +info")?;
+        let number = |name| info.get::<u64>(name).with_context(|| format!("INFO lacks {name}"));
+        let evicted = number("evicted_keys")?;
+        ensure!(
+            evicted == *self.evicted.get_or_init(|| evicted),
+            "it has evicted keys meanwhile, so some may be missing. {CURE}"
+        );
+        let refuses = info.get("maxmemory_policy") == Some("noeviction".to_owned());
+        Ok(match number("maxmemory")? {
+            limit if limit == 0 || refuses => u64::MAX,
+            limit => limit.saturating_sub(number("used_memory")?),
+        })
+    }
+}
+
+/// About the most that Redis takes for an entry, while it also holds its commands.
+fn memory_bytes(Entry { key, item, .. }: &Entry) -> usize {
+    let of = |string: &Bytes| 2 * string.len() + ELEMENT_BYTES;
+    of(key)
+        + match &item.contents {
+            Contents::String(value) => of(value),
+            Contents::Hash(pairs) => pairs.iter().map(|it| of(&it.0) + of(&it.1)).sum(),
+            Contents::List(all) | Contents::Set(all) => all.iter().map(of).sum(),
+            Contents::SortedSet(members) => members.iter().map(|it| 2 * of(&it.0)).sum(),
+        }
 }
 
 fn transaction(Entry { key, item, .. }: &Entry) -> Vec<Cmd> {

@@ -12,10 +12,12 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 
 use crate::follow::{self, Rights};
-use crate::link::{Cluster, Options};
+use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
-use crate::redis_side::{Found, FromOptions, Layout, RESHARDED, Skipped, Source};
+use crate::redis_side::{
+    Found, FromOptions, Layout, RESHARDED, Skipped, Source, Use, while_steady,
+};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -29,7 +31,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     from: FromOptions,
-    // Gains a switch that stops writers for under a second. Off because it never ends by itself, and
+    // Gains a switch that stops writers for one comparison. Off because it never ends by itself, and
     // needs more rights. Turn it on to move a store that is in use. See journal/following.md.
     /// Go on copying Redis's changes. Ctrl-C or SIGTERM copies the last of them, and ends it
     #[arg(long, conflicts_with_all = ["one_node", "only_missing"])]
@@ -39,6 +41,11 @@ pub struct Args {
     /// Delete every key that Redis lacks [default: only those that this run has copied]
     #[arg(long, requires_all = ["follow", "replace"])]
     prune: bool,
+    // Gains an exact copy of a Redis that has shrunk much. Off because the other keys may be another
+    // Redis's. Turn it on once `verify` shows none that matters. See journal/tools-that-know.md.
+    /// Let --prune delete so many keys [default: a fifth of each database]
+    #[arg(long, value_name = "KEYS", requires = "prune")]
+    prune_up_to: Option<u64>,
     // Gains a copy from a cluster that can't be checked as a whole; no speed was measured. Off
     // because it leaves out the other nodes' keys. Turn it on when the whole import is refused,
     // once for each primary. See journal/bugs/26-partial-import.md.
@@ -67,19 +74,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (started, address) = (Instant::now(), args.from.address()?);
     let (cluster, skip) = (Cluster::find(&args.options)?, args.from.allow_skipped);
     if args.follow {
-        let rights = Rights { replace: args.mode.replace, prune: args.prune, skip };
+        let Args { prune, prune_up_to, .. } = args;
+        let rights = Rights { replace: args.mode.replace, prune, prune_up_to, skip };
         return follow::run(&cluster, address, &rights, args.options.json);
     }
     let layout = if args.one_node { Layout::single(&address) } else { Layout::settled(&address)? };
     let mut skipped = Skipped::default();
-    let copy_all = |sink: &mut Sink| {
+    let mut copy_all = |sink: &mut Sink| {
         for node in layout.nodes() {
-            copy(&mut layout.connect_unchanged(node)?, address.database, sink, &mut skipped)
+            let source = &mut layout.connect_unchanged(node)?;
+            copy(source, address.database, &mut cluster.link(), sink, &mut skipped)
                 .with_context(|| layout.address(node).host_and_port)?;
         }
-        layout.check_unchanged()
+        Ok(())
     };
-    let ((), totals) = loader::load(&cluster, &args.mode, copy_all)
+    let produce = |sink: &mut Sink| while_steady(&layout, Use::Read, || copy_all(sink));
+    let ((), totals) = (cluster.without_evictions(|| loader::load(&cluster, &args.mode, produce)))
         .context("the import is incomplete, and can be run again")?;
     let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());
     let report = Report { totals, skipped, nodes, seconds };
@@ -90,6 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn copy(
     source: &mut Source,
     only: Option<usize>,
+    link: &mut Link,
     sink: &mut Sink,
     skipped: &mut Skipped,
 ) -> anyhow::Result<()> {
@@ -97,7 +108,7 @@ fn copy(
     let databases = source.databases(only).context("Redis")?;
     let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
     for (database, _) in databases {
-        let copied = source.scan(database, &mut |found| {
+        let copied = source.scan(database, || link.clock(), &mut |found| {
             bar.inc(1);
             match found {
                 Found::Entry(entry) => sink.push(&entry)?,

@@ -46,7 +46,10 @@ pub fn store(
     entries: &[(&[u8], Option<Version>)],
 ) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
     let (mut command, count) = (cmd("HUDDLE.LOAD"), entries.len());
-    command.arg(mode).arg(Vec::from_iter(entries.iter().map(|it| it.0)).concat());
+    let encoded = Vec::from_iter(entries.iter().map(|it| it.0)).concat();
+    let growth = if mode == "delete" { &[][..] } else { &encoded };
+    let _room = link.cluster.evicting.reserve(link, growth)?;
+    command.arg(mode).arg(encoded);
     if entries.iter().any(|(_, version)| version.is_some()) {
         command.arg(encode_versions(entries.iter().map(|it| it.1)));
     }

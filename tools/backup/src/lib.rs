@@ -11,11 +11,15 @@
 //! | [`verify`] | compares both sides |
 //! | `redis_side` | finds Redis's nodes, and reads their keys |
 //! | `link`, `items` | a connection to a gateway that outlasts failures, and the calls on it |
+//! | `clock`, `headroom`, `evicting` | tell whether a key that was written will stay |
 
 pub mod backup;
+mod clock;
+mod evicting;
 pub mod export;
 mod file;
 mod follow;
+mod headroom;
 pub mod import;
 mod items;
 mod link;
@@ -25,5 +29,6 @@ mod progress;
 mod redis_side;
 pub mod restore;
 mod shard;
+mod shared_restore;
 mod snapshot;
 pub mod verify;

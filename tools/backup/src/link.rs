@@ -3,13 +3,18 @@
 //! Invariants: it never talks to another cluster than the first; and it gives up once it has got
 //! nowhere for `--retry-for` seconds.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use huddle_base::UnixMillis;
 use huddle_launch::{Connection, Refused, Target, convert, error_code};
 use redis::{Cmd, FromRedisValue, cmd};
 use serde::de::DeserializeOwned;
+
+use crate::clock::Clock;
+use crate::evicting::Evicting;
 
 /// The wait before another try. Guessed: well under an election.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -18,6 +23,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(8);
 /// An error is cut to this many characters, since it may name a thousand keys.
 const ERROR_CHARACTERS_MAX: usize = 200;
+/// The cluster's time is asked for this often. Guessed.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Guessed: while a cell works for one connection, the others' pages are on their way.
 const CONNECTIONS_PER_CELL: usize = 3;
@@ -51,6 +58,8 @@ pub struct Cluster<'a> {
     pub connections: usize,
     /// How many have been opened. Each goes to the next gateway.
     turn: AtomicUsize,
+    clock: Mutex<Option<Clock>>,
+    pub evicting: Evicting,
 }
 
 #[derive(serde::Deserialize)]
@@ -83,11 +92,23 @@ impl<'a> Cluster<'a> {
         };
         let most = CONNECTIONS_PER_GATEWAY_MAX * options.target.gateway_count();
         let usual = (CONNECTIONS_PER_CELL * cells).clamp(CONNECTIONS_MIN, most);
-        Ok(Self { options, id, connections: options.connections.map_or(usual, usize::from), turn })
+        let connections = options.connections.map_or(usual, usize::from);
+        let (clock, evicting) = Default::default();
+        Ok(Self { options, id, connections, turn, clock, evicting })
     }
 
     pub fn link(&self) -> Link<'_> {
         Link { cluster: self, connection: None, is_abandoned: None }
+    }
+
+    /// Runs `work`, which writes items, and fails unless they have all stayed.
+    pub fn without_evictions<T>(
+        &self,
+        work: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.evicting.check(&mut self.link())?;
+        let result = work()?;
+        self.evicting.check(&mut self.link()).map(|_| result)
     }
 
     /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,
@@ -115,7 +136,7 @@ fn connect(options: &Options, turn: &AtomicUsize) -> anyhow::Result<(Connection,
 }
 
 pub struct Link<'a> {
-    cluster: &'a Cluster<'a>,
+    pub cluster: &'a Cluster<'a>,
     connection: Option<Connection>,
     is_abandoned: Option<&'a AtomicBool>,
 }
@@ -154,6 +175,25 @@ impl Link<'_> {
     /// The parts of the cluster's status that `T` names.
     pub fn status<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
         serde_json::from_str(&self.read::<String>(&cmd("HUDDLE.STATUS"))?).context("a bad status")
+    }
+
+    /// The cluster's time.
+    pub fn clock(&mut self) -> anyhow::Result<Clock> {
+        let latest = || self.cluster.clock.lock().expect("no thread panics");
+        let (known, started) = (*latest(), Instant::now());
+        if let Some(clock) = known.filter(|it| it.asked.elapsed() < CLOCK_INTERVAL) {
+            return Ok(clock);
+        }
+        loop {
+            let asked = Instant::now();
+            match self.try_once(cmd("HUDDLE.CLUSTER").arg("TIME"))? {
+                Tried::Done(time) => {
+                    let clock = Clock { time: UnixMillis(time), asked, answered: Instant::now() };
+                    return Ok(*latest().insert(clock));
+                }
+                Tried::Unavailable(error) | Tried::Unknown(error) => self.pause(started, error)?,
+            }
+        }
     }
 
     pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {

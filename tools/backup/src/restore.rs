@@ -20,7 +20,9 @@ use crate::link::{Cluster, Options};
 use crate::loader::{Loader, Mode, Totals};
 use crate::progress;
 use crate::shard::Shard;
+use crate::shared_restore::{SharedRestore, is_note};
 
+const INCOMPLETE: &str = "the restore is incomplete, and can be run again";
 const EXAMPLES: &str = "\
 Examples:
   huddle restore --gateway shop.example:6379 --from shop.backup
@@ -58,6 +60,8 @@ struct Report {
     /// None under `--check`.
     #[serde(flatten)]
     totals: Option<Totals>,
+    /// Those that other machines have yet to restore.
+    shards_left: Vec<Shard>,
     seconds: f64,
 }
 
@@ -75,11 +79,19 @@ pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<(
     let refusal = || format!("can't use {}, and nothing was written", from.display());
     let inputs = open_all(&from, shard).with_context(refusal)?;
     let items = count_items(&inputs, &from).with_context(refusal)?;
-    let totals = cluster.map(|cluster| load(&cluster, &inputs, shard, &mode)).transpose();
-    let totals = totals.context("the restore is incomplete, and can be run again")?;
     let origin = Origin { shard, ..inputs[0].origin.clone() };
+    let (mut totals, mut shards_left) = (None, Vec::new());
+    if let Some(cluster) = &cluster {
+        let join = |shard| SharedRestore::join(&mut cluster.link(), &origin, shard);
+        let shared = shard.map(join).transpose().with_context(refusal)?;
+        let loaded = cluster.without_evictions(|| load(cluster, &inputs, shard, &mode));
+        totals = Some(loaded.context(INCOMPLETE)?);
+        if let Some(shared) = shared {
+            shards_left = shared.finish(&mut cluster.link()).context(INCOMPLETE)?;
+        }
+    }
     let seconds = started.elapsed().as_secs_f64();
-    progress::print(&Report { items, origin, totals, seconds }, options.json)
+    progress::print(&Report { items, origin, totals, shards_left, seconds }, options.json)
 }
 
 /// The files of one whole backup, or else the one that has the `wanted` shard. There is at least one.
@@ -141,7 +153,9 @@ fn load(
         cluster.in_parallel(|link| {
             while let Some((number, page)) = reader.next_page()? {
                 if shard.is_none_or(|shard| shard.has(number)) {
-                    loader.write(link, page.entries()?)?;
+                    let mut entries = page.entries()?;
+                    entries.retain(|it| !is_note(it));
+                    loader.write(link, entries)?;
                 }
             }
             Ok(())
@@ -166,9 +180,11 @@ impl Input {
 
 impl Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { items, origin, totals, seconds } = self;
+        let Self { items, origin, totals, shards_left, seconds } = self;
         let what = if origin.shard.is_some() { "file" } else { "backup" };
         write!(output, "the {what} is whole: {items} items of cluster {}", origin.cluster_id)?;
-        totals.iter().try_for_each(|totals| write!(output, "\n{totals}, in {seconds:.1} s"))
+        totals.iter().try_for_each(|totals| write!(output, "\n{totals}, in {seconds:.1} s"))?;
+        let left = Vec::from_iter(shards_left.iter().map(Shard::to_string)).join(", ");
+        if left.is_empty() { Ok(()) } else { write!(output, "\nstill to be restored: {left}") }
     }
 }

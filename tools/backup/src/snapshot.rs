@@ -29,7 +29,7 @@ pub const ATTEMPT_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    id: u64,
+    pub id: u64,
     cells: Vec<u16>,
 }
 
@@ -74,6 +74,12 @@ impl Snapshot {
 
     pub fn end(&self, cluster: &Cluster) {
         let _cells_also_end_it_unasked = cluster.link().try_once::<()>(&self.command("END"));
+    }
+
+    /// Fails with [`Lapsed`] unless every cell still keeps it.
+    pub fn check_kept(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let mut link = cluster.link();
+        self.cells.iter().try_for_each(|it| link.read(self.command("PAGE").arg(it).arg(0).arg(1)))
     }
 
     /// Has the cells keep it during `work`. If that is interrupted, they go on for `grace` of the time

@@ -15,11 +15,14 @@ use huddle_wire::dump::{ABSENT, Digest, Entry};
 use huddle_wire::keyspace::{Cursor, Database};
 use huddle_wire::limits::KEY_BYTES_MAX;
 
+use crate::clock::Clock;
 use crate::items::{Dump, digests, stub};
 use crate::link::{Cluster, Link, Options};
 use crate::named::Named;
 use crate::progress;
-use crate::redis_side::{Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources};
+use crate::redis_side::{
+    Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources, Use, while_steady,
+};
 
 /// The cluster is read in this many ranges. Guessed: several for each connection.
 const RANGES: u64 = 256;
@@ -86,9 +89,10 @@ pub fn run(Args { from, options }: Args) -> anyhow::Result<()> {
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
     Sources::default().of(&layout, 0)?.establish()?;
     let comparison = Comparison { layout, findings: Mutex::default() };
-    comparison.compare_all(&cluster)?;
-    comparison.look_again(&cluster)?;
-    comparison.layout.check_unchanged()?;
+    while_steady(&comparison.layout, Use::Read, || {
+        comparison.compare_all(&cluster)?;
+        comparison.look_again(&cluster)
+    })?;
 
     let Findings { equal, suspects, certain: mut differences, skipped } =
         std::mem::take(&mut *comparison.findings());
@@ -128,7 +132,7 @@ impl Comparison {
                 let mut dump = Dump::new(place * width..(place + 1) * width);
                 while let Some(page) = dump.next(link, self.layout.entry.database)? {
                     bar.inc(page.len() as u64);
-                    self.look_up(&mut sources, page)?;
+                    self.look_up(&mut sources, page, link.clock()?)?;
                 }
             }
             while let Some((database, keys)) = next_names()? {
@@ -143,7 +147,7 @@ impl Comparison {
     }
 
     /// Compares the cluster's items with what Redis has under their keys.
-    fn look_up(&self, sources: &mut Sources, page: Vec<Entry>) -> anyhow::Result<()> {
+    fn look_up(&self, sources: &mut Sources, page: Vec<Entry>, clock: Clock) -> anyhow::Result<()> {
         for ((node, database), page) in
             self.layout.group(page, |it| (it.database.number(), &it.key))
         {
@@ -160,7 +164,7 @@ impl Comparison {
                 }
             };
             let held = page.into_iter().map(|it| (it.key.to_vec().into(), it.into_digest()));
-            self.judge(source, database, held.collect(), round)?;
+            self.judge(source, database, held.collect(), clock, round)?;
         }
         Ok(())
     }
@@ -187,7 +191,8 @@ impl Comparison {
         for ((node, database), keys) in self.layout.group(keys, |it| (it.0, &it.1)) {
             for keys in Vec::from_iter(keys.into_iter().map(|it| it.1)).chunks(CHUNK_KEYS) {
                 let held = keys.iter().cloned().zip(held(link, database, keys)?).collect();
-                self.judge(sources.of(&self.layout, node)?, database, held, |_| {})?;
+                let source = sources.of(&self.layout, node)?;
+                self.judge(source, database, held, link.clock()?, |_| {})?;
             }
         }
         Ok(())
@@ -199,9 +204,10 @@ impl Comparison {
         source: &mut Source,
         database: usize,
         mut held: HashMap<Bytes, Digest>,
+        clock: Clock,
         round: impl Fn(&mut Entry),
     ) -> anyhow::Result<()> {
-        source.read(database, held.keys().cloned().collect(), &mut |found| {
+        source.read(database, held.keys().cloned().collect(), clock, &mut |found| {
             match found {
                 Found::Elsewhere(_) => bail!(RESHARDED),
                 Found::Skipped(key, reason) => match held.remove(&key) {

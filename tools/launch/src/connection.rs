@@ -1,7 +1,7 @@
 //! A blocking connection that speaks the Redis protocol, to a gateway or to Redis. It never retries.
 
 use std::borrow::Borrow;
-use std::io::{BufReader, Read, Write};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
 
 use anyhow::{Context, bail};
 use redis::{Cmd, FromRedisValue, Parser, Value};
@@ -15,16 +15,33 @@ const READ_BYTES: usize = 128 << 10;
 pub trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
+/// A read with a timeout fails if the process is paused meanwhile, and the parser doesn't repeat it.
+struct Uninterrupted(Box<dyn Stream>);
+
+impl Read for Uninterrupted {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => return result,
+            }
+        }
+    }
+}
+
 /// A stream, with what has been read of its replies.
 pub struct Connection {
-    stream: BufReader<Box<dyn Stream>>,
+    stream: BufReader<Uninterrupted>,
     parser: Parser,
 }
 
 impl Connection {
     /// Nothing must have been sent on `stream`.
     pub fn new(stream: Box<dyn Stream>) -> Self {
-        Self { stream: BufReader::with_capacity(READ_BYTES, stream), parser: Parser::new() }
+        Self {
+            stream: BufReader::with_capacity(READ_BYTES, Uninterrupted(stream)),
+            parser: Parser::new(),
+        }
     }
 
     /// Sends commands together. An error reply is one of the values. After `Err` the connection is
@@ -39,7 +56,7 @@ impl Connection {
             command.borrow().write_packed_command(&mut request);
             count += 1;
         }
-        let stream = self.stream.get_mut();
+        let Uninterrupted(stream) = self.stream.get_mut();
         stream.write_all(&request).and_then(|()| stream.flush()).context("can't send")?;
         let mut replies = (&mut self.stream).take(REPLIES_BYTES_MAX);
         (0..count).map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()

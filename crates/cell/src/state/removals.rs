@@ -46,6 +46,8 @@ impl LoggedRules {
 pub(crate) struct Removals {
     pub wanted: Events,
     pub unsent: Vec<Publication>,
+    /// The log index at which an item was last evicted, which a restore asks for.
+    pub last_eviction: u64,
 }
 
 impl Removals {
@@ -91,6 +93,7 @@ impl Applier<'_> {
                 && !self.state.shares.locks().has(name)
             {
                 probe::hit("cell: an item was evicted");
+                self.state.removals.last_eviction = self.index;
                 self.state.changes.note_joint(self.index, key.hash);
                 self.store(key, item, None, None);
                 if self.state.removals.wanted.evicted {

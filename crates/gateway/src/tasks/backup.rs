@@ -6,6 +6,8 @@
 //! | `HUDDLE.BACKUP BEGIN id` | the cells to read. It fixes the instant of a backup, whose `id` is a new random number below 2^63. An error that begins with `LAPSED`, here or from `PAGE`, means that the backup must begin again |
 //! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 450 KiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
+//! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
+//! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`] |
 //!
 //! [`huddle_wire::dump`] has the format of entries.
 
@@ -48,6 +50,25 @@ pub async fn run(words: &[Bytes], client: &Client) -> Replied {
         _ => return Err(Error::Syntax),
     }
     Ok(Reply::Status("OK".into()))
+}
+
+/// `HUDDLE.CLUSTER TIME|ROOM`
+pub async fn standing(words: &[Bytes], client: &Client) -> Replied {
+    match words {
+        [word] if is(word, "time") => {
+            let time = client.time_of_cells().await;
+            Ok(Reply::Integer(time.ok_or("UNAVAILABLE no cell has a leader that answers")?.0))
+        }
+        [word] if is(word, "room") => {
+            let cells = client.evicting_cells().await.map_err(describe)?.into_iter();
+            let rows = cells.map(|(cell, it)| {
+                let row = [cell.0.into(), it.room_bytes, it.applied, it.last_eviction];
+                Reply::Array(row.map(|it| Reply::Integer(it.try_into().unwrap_or(i64::MAX))).into())
+            });
+            Ok(Reply::Array(rows.collect()))
+        }
+        _ => Err(Error::Syntax),
+    }
 }
 
 fn describe(error: BackupError) -> Error {

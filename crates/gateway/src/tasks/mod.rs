@@ -163,6 +163,7 @@ async fn ask_cluster(task: &Task, setting: &Setting<'_>, client: &Client) -> Rep
         TaskKind::Status => json(json!(Status::new(
             huddle_admin::status(client, &setting.worker.gateway.move_counts).await
         ))),
+        TaskKind::Cluster if !words.is_empty() => backup::standing(words, client).await,
         TaskKind::Cluster => json(cluster(&setting.worker.gateway, client)),
         TaskKind::Explain => {
             check_keys(words)?;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::Stored;
-use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, SILENCE_MAX};
+use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, SILENCE_MAX};
 use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::Cursor;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, RequestId, Settings};
 
 use crate::commits::{is_decide, is_settle, on_all, step};
@@ -40,14 +41,14 @@ fn cut(shop: &mut Shop) -> [BackupRequest; 3] {
         assert_eq!(ask(shop, cell, BackupRequest::Still), BackupReply::Done);
     }
     CELLS.map(|cell| match ask(shop, cell, BackupRequest::Cut) {
-        BackupReply::Cut { index, .. } => BackupRequest::Resume { index },
+        BackupReply::Cut { index } => BackupRequest::Resume { index },
         other => panic!("{other:?}"),
     })
 }
 
 fn begin(shop: &mut Shop) {
     for (cell, resume) in CELLS.into_iter().zip(cut(shop)) {
-        assert_eq!(ask(shop, cell, resume), BackupReply::Done);
+        assert!(matches!(ask(shop, cell, resume), BackupReply::Resumed { .. }));
     }
 }
 
@@ -222,4 +223,29 @@ fn it_ends_before_its_old_values_take_the_room_that_writes_need() {
     begin(&mut shop);
     assert_eq!(write(&mut shop, &keys[..60]), BackupReply::Done);
     assert!(matches!(write(&mut shop, &keys[60..]), BackupReply::Refused(_)));
+}
+
+/// The new cell is neither held nor read, so the backup must learn of it.
+#[test]
+fn a_cell_that_gets_slots_between_a_cut_and_its_confirmation_is_named() {
+    let (mut shop, new) = (Shop::open_with(12, 9, hashed()), CellId(3));
+    shop.order(Order::AddCell).unwrap();
+    let is_staged = |packet: &Packet| match packet {
+        Packet::Peer {
+            message: PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. },
+            ..
+        } => messages.iter().any(|it| matches!(it, MoveMessage::Staged { .. })),
+        _ => false,
+    };
+    shop.wait_until("it has room for slots", |cluster| cluster.network.iter().any(is_staged));
+    let staged = Vec::from_iter(shop.network.iter().filter(|it| is_staged(it)).cloned());
+    shop.network.retain(|it| !is_staged(it));
+    shop.loses = Box::new(is_staged);
+    let resumes = cut(&mut shop);
+    shop.loses = Box::new(|_| false);
+    shop.network.extend(staged);
+    shop.run(PAUSE_MAX / 4);
+    let replies = CELLS.into_iter().zip(resumes).map(|(cell, it)| ask(&mut shop, cell, it));
+    let replies = Vec::from_iter(replies);
+    assert!(replies.contains(&BackupReply::Resumed { targets: vec![new] }), "{replies:?}");
 }

@@ -62,3 +62,14 @@ fn it_keeps_its_first_instant_if_it_can_and_never_mixes_two() {
     assert_eq!(report(&cluster, "backup --resume --to", &path)["resumed_items"], 0);
     assert_eq!(rounds(), [2; 2000]);
 }
+
+#[test]
+fn a_draft_with_every_page_is_not_saved_once_its_instant_has_lapsed() {
+    let cluster = TestCluster::start(3);
+    let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
+    fill(&mut redis, &keys("item", 3000));
+    report(&cluster, "backup --to", &path);
+    fs::rename(&path, partial(&path)).unwrap();
+    let () = redis.set("order", "paid").unwrap();
+    assert_eq!(report(&cluster, "backup --resume --to", &path)["items"], 3001);
+}

@@ -39,6 +39,13 @@ fn shards_share_an_instant_and_are_restored_together_or_apart_but_never_mixed() 
     assert!(restored(&apart, &monday) == expected);
     assert!(restored(&apart, &whole) == later);
 
+    wait_until("it is empty", || cmd("FLUSHALL").exec(&mut redis).is_ok());
+    assert_eq!(report(&cluster, "restore --shard 1/2 --from", &tuesday)["shards_left"][0], "2/2");
+    let half = everything(&mut redis);
+    let mixing = cluster.command(&format!("restore --shard 2/2 --from {}", monday.display()));
+    fails_saying(mixing, "different backups");
+    assert!(everything(&mut redis) == half);
+
     let check = |from: &Path| huddle(&format!("restore --check --from {}", from.display()));
     fails_saying(check(&tuesday), "shard 2/2 is missing");
     fails_saying(check(&monday.join("2-of-2.backup")), "shard 1/2 is missing");

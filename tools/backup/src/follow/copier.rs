@@ -9,35 +9,30 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded};
 use huddle_wire::keyspace::{DATABASES, Database};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::reading::{Node, Task};
+use super::survey::Survey;
+use crate::clock::{Clock, SKEW_MILLIS_MAX};
 use crate::items::{encoded, store, stub, try_digests, watch};
 use crate::link::Link;
 use crate::named::Named;
-use crate::redis_side::{Found, Skip, Source};
+use crate::redis_side::{Found, Skip, Source, Upheaval};
 
 /// Marks an error that another look at Redis won't mend.
 #[derive(Debug, thiserror::Error)]
 #[error("the import is incomplete")]
 pub struct Fatal;
 
-/// A key to look at.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Task {
-    pub database: usize,
-    pub key: Bytes,
-    /// Whether the cluster was seen to have it.
-    pub is_in_huddle: bool,
-}
-
 /// What all connections share.
 #[derive(Default)]
 pub struct Copier {
     pub may_replace: bool,
-    pub may_prune: bool,
+    pub prune_up_to: Option<u64>,
     pub seed: u64,
     pub record: Mutex<Record>,
 }
@@ -53,13 +48,33 @@ pub struct Record {
     pub extra: Named,
     pub written: u64,
     pub deleted: u64,
+    /// Whether keys that only the cluster has are still to be deleted. One pass does that.
+    pub is_pruning: bool,
+    /// The worst that may have happened to Redis since the last survey.
+    pub upheaval: Option<Upheaval>,
+    pub survey: Survey,
 }
 
 /// Enough of an item to notice that somebody else has changed it.
 #[derive(Clone, Copy)]
 pub struct Trace {
-    digest: [u8; 3],
-    may_expire: bool,
+    digest: [u8; 4],
+    expiry: Expiry,
+}
+
+/// In seconds since 1970, rounded down. The highest stands for never.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Expiry(u32);
+
+impl Expiry {
+    fn of(time: Option<UnixMillis>) -> Self {
+        Self(time.and_then(|at| (at.0.max(0) / 1000).try_into().ok()).unwrap_or(u32::MAX))
+    }
+
+    /// On either side, and in any cell.
+    fn may_have_passed(self, clock: Clock) -> bool {
+        self <= Self::of(Some(clock.latest().plus(SKEW_MILLIS_MAX)))
+    }
 }
 
 /// What a key is to hold.
@@ -70,19 +85,19 @@ struct Change {
     /// None for a delete.
     entry: Option<Vec<u8>>,
     digest: Digest,
-    may_expire: bool,
+    expiry: Expiry,
 }
 
 impl Change {
     fn delete(database: Database, key: Bytes) -> Self {
         let stub = stub(database, &key);
-        Self { database, key, stub, entry: None, digest: ABSENT, may_expire: false }
+        Self { database, key, stub, entry: None, digest: ABSENT, expiry: Expiry::of(None) }
     }
 
     fn put(entry: Entry) -> Self {
         let bare = Self::delete(entry.database, entry.key.clone());
-        let may_expire = entry.item.expires_at.is_some();
-        Self { entry: Some(encoded(&entry)), digest: entry.into_digest(), may_expire, ..bare }
+        let expiry = Expiry::of(entry.item.expires_at);
+        Self { entry: Some(encoded(&entry)), digest: entry.into_digest(), expiry, ..bare }
     }
 }
 
@@ -91,28 +106,68 @@ impl Copier {
         self.record.lock().expect("no thread panics")
     }
 
+    /// Counts what copying would do to these keys of the cluster.
+    pub fn survey(
+        &self,
+        (node, source): (&Node, &mut Source),
+        link: &mut Link,
+        tasks: &[Task],
+    ) -> anyhow::Result<()> {
+        let (number, clock, mut held) = (tasks[0].database, link.clock().context(Fatal)?, vec![]);
+        let absent = node.read(source, tasks, clock, |found| {
+            match found {
+                Found::Elsewhere(_) => {}
+                Found::Skipped(key, _) => held.push((key, ABSENT)),
+                Found::Entry(entry) => held.push((entry.key.clone(), entry.into_digest())),
+            }
+            Ok(())
+        })?;
+        node.confirm()?;
+        held.extend(absent.into_iter().map(|it| (it.key.clone(), ABSENT)));
+        let Record { copied, survey, .. } = &mut *self.record();
+        let tally = survey.0.entry((number, node.number)).or_default();
+        for (key, digest) in held {
+            let is_absent = digest == ABSENT;
+            match copied[number].get(&self.hash(&key)) {
+                Some(trace) if trace.expiry.may_have_passed(clock) => {}
+                Some(trace) => {
+                    tally.copied += 1;
+                    tally.missing += u64::from(is_absent);
+                    tally.changed += u64::from(!is_absent && !digest.starts_with(&trace.digest));
+                }
+                None => {
+                    tally.others += 1;
+                    tally.extra += u64::from(is_absent);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The tasks must be of one database, and of different keys. It returns those whose keys are on
     /// their way to another node.
     pub fn copy(
         &self,
-        source: &mut Source,
+        (node, source): (&Node, &mut Source),
         link: &mut Link,
         tasks: &[Task],
     ) -> anyhow::Result<Vec<Task>> {
-        let (number, keys) = (tasks[0].database, tasks.iter().map(|it| it.key.clone()).collect());
-        let (mut present, mut elsewhere, mut skipped) =
-            (HashSet::new(), HashSet::new(), HashMap::new());
+        let (number, clock) = (tasks[0].database, link.clock().context(Fatal)?);
+        let (mut elsewhere, mut skipped) = (HashSet::new(), HashMap::new());
         let (mut changes, mut bytes) = (Vec::new(), 0);
-        source.read(number, keys, &mut |found| {
+        let mut apply = |changes: Vec<Change>| match changes.is_empty() {
+            true => Ok(()),
+            false => node.confirm().and_then(|()| self.apply(link, changes).context(Fatal)),
+        };
+        let mut gone = node.read(source, tasks, clock, |found| {
             match found {
                 Found::Elsewhere(key) => _ = elsewhere.insert(key),
                 Found::Skipped(key, reason) => _ = skipped.insert(key, reason),
                 Found::Entry(entry) => {
-                    present.insert(entry.key.clone());
                     let change = Change::put(entry);
                     let more = change.entry.as_ref().map_or(0, Vec::len);
                     if bytes + more > SHARE_BYTES_MAX {
-                        self.apply(link, std::mem::take(&mut changes)).context(Fatal)?;
+                        apply(std::mem::take(&mut changes))?;
                         bytes = 0;
                     }
                     bytes += more;
@@ -121,26 +176,28 @@ impl Copier {
             }
             Ok(())
         })?;
+        // A key that has outgrown Huddle is deleted too, so that no old value stays.
+        gone.extend(tasks.iter().filter(|it| skipped.contains_key(&it.key)));
         let mut record = self.record();
         record.databases.insert(number);
-        for Task { key, is_in_huddle, .. } in tasks.iter().filter(|it| !elsewhere.contains(&it.key))
-        {
+        for Task { key, .. } in tasks.iter().filter(|it| !elsewhere.contains(&it.key)) {
             match skipped.remove(key) {
                 Some(reason) => record.skipped.insert((number, key.clone()), reason),
                 None => record.skipped.remove(&(number, key.clone())),
             };
-            // A key that has outgrown Huddle is deleted too, so that no old value stays.
-            if let Some(database) = Database::new(number).filter(|_| !present.contains(key)) {
-                let is_ours = record.copied[number].contains_key(&self.hash(key));
-                if is_ours || *is_in_huddle && self.may_prune {
-                    changes.push(Change::delete(database, key.clone()));
-                } else if *is_in_huddle {
-                    record.extra.add(number, key);
-                }
+        }
+        for (Task { key, is_in_huddle, .. }, database) in
+            gone.into_iter().filter_map(|task| Some((task, Database::new(number)?)))
+        {
+            let is_ours = record.copied[number].contains_key(&self.hash(key));
+            if is_ours || *is_in_huddle && record.is_pruning {
+                changes.push(Change::delete(database, key.clone()));
+            } else if *is_in_huddle {
+                record.extra.add(number, key);
             }
         }
         drop(record);
-        self.apply(link, changes).context(Fatal)?;
+        apply(changes)?;
         Ok(tasks.iter().filter(|it| elsewhere.contains(&it.key)).cloned().collect())
     }
 
@@ -172,7 +229,7 @@ impl Copier {
             Ok(held) => held.into_iter(),
             Err(reason) => return Ok(reason),
         };
-        let mut is_full = versions.contains(&Err(Loaded::Full));
+        let (mut is_full, clock) = (versions.contains(&Err(Loaded::Full)), link.clock()?);
         let (mut record, mut foreign, mut due) = (self.record(), Named::default(), Vec::new());
         for (change, version) in std::mem::take(left).into_iter().zip(versions) {
             let held =
@@ -180,7 +237,7 @@ impl Copier {
             match version {
                 Err(_) => left.push(change),
                 Ok(_) if held == change.digest => self.note(&mut record, &change),
-                Ok(version) if self.may_change(&record, &change, held) => {
+                Ok(version) if self.may_change(&record, &change, held, clock) => {
                     due.push((change, version))
                 }
                 Ok(_) => foreign.add(change.database.number(), &change.key),
@@ -211,9 +268,10 @@ impl Copier {
                     Loaded::Expired => left.push(Change::delete(change.database, change.key)),
                     Loaded::TooLarge => bail!("the cluster refused an item as too large"),
                     // It may have been written, and be gone by the next look.
-                    Loaded::Unknown if change.may_expire => {
+                    Loaded::Unknown => {
                         let copied = &mut record.copied[change.database.number()];
-                        copied.entry(self.hash(&change.key)).and_modify(|it| it.may_expire = true);
+                        let trace = copied.entry(self.hash(&change.key));
+                        trace.and_modify(|it| it.expiry = it.expiry.min(change.expiry));
                         left.push(change);
                     }
                     _ => left.push(change),
@@ -228,18 +286,22 @@ impl Copier {
     }
 
     /// A key that existed when it was watched may have expired before it was read.
-    fn may_change(&self, record: &Record, change: &Change, held: Digest) -> bool {
+    fn may_change(&self, record: &Record, change: &Change, held: Digest, clock: Clock) -> bool {
         match (record.copied[change.database.number()].get(&self.hash(&change.key)), held) {
-            _ if self.may_replace => true,
-            (Some(trace), ABSENT) => trace.may_expire,
+            // A pass also comes to keys that Redis hasn't changed.
+            (Some(trace), _) if self.may_replace && !change.digest.starts_with(&trace.digest) => {
+                true
+            }
+            (Some(trace), ABSENT) => trace.expiry.may_have_passed(clock),
             (Some(trace), held) => held.starts_with(&trace.digest),
-            (None, held) => held == ABSENT,
+            (None, held) => held == ABSENT || self.may_replace,
         }
     }
 
     fn note(&self, record: &mut Record, change: &Change) {
-        let (copied, [a, b, c, ..]) = (&mut record.copied[change.database.number()], change.digest);
-        let trace = Trace { digest: [a, b, c], may_expire: change.may_expire };
+        let (copied, [a, b, c, d, ..]) =
+            (&mut record.copied[change.database.number()], change.digest);
+        let trace = Trace { digest: [a, b, c, d], expiry: change.expiry };
         match change.entry {
             Some(_) => copied.insert(self.hash(&change.key), trace),
             None => copied.remove(&self.hash(&change.key)),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use huddle_launch::{Connection, convert};
 use redis::{Value, cmd};
 
-use crate::redis_side::Address;
+use crate::redis_side::{Address, Upheaval};
 
 /// Guessed: a small part of the lag that anybody would notice.
 const PING_INTERVAL: Duration = Duration::from_millis(20);
@@ -19,11 +19,6 @@ const PING_INTERVAL: Duration = Duration::from_millis(20);
 const CHANGED_BYTES_MAX: usize = 256 << 20;
 /// What a name takes beside its bytes. Derived: a `Bytes` in a half-empty table.
 const NAME_BYTES: usize = 64;
-
-/// Marks the end of a listener whose Redis was flushed.
-#[derive(Debug, thiserror::Error)]
-#[error("a database was flushed or swapped")]
-pub struct Flushed;
 
 /// Its thread ends when it is dropped.
 pub struct Listener(Arc<Mutex<Heard>>);
@@ -100,7 +95,7 @@ fn changed_keys(message: Value) -> anyhow::Result<Option<Vec<Vec<u8>>>> {
     let mut parts: Vec<Value> = convert(message)?;
     match &parts[..] {
         [Value::BulkString(kind), _] if kind == b"pong" => Ok(None),
-        [_, _, Value::Nil] => bail!(Flushed),
+        [_, _, Value::Nil] => bail!(Upheaval::Flushed),
         [_, _, Value::Array(_)] => convert(parts.remove(2)).map(Some),
         _ => bail!("Redis sent a message that names no keys"),
     }

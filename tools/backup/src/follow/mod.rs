@@ -4,11 +4,14 @@
 //! copying a key twice does no harm. Whenever a change may have gone unheard, as in a failover, a new
 //! session compares all keys of both sides. `journal/following.md` has the reasons.
 //!
-//! Invariant: it succeeds only once the cluster has every change that Redis made before the signal.
+//! Invariants: it succeeds only once the cluster has every change that Redis made before the signal.
+//! And it changes nothing on the word of a Redis that may have lost keys, before a `survey` has passed.
 
 mod copier;
 mod listener;
+mod reading;
 mod session;
+mod survey;
 
 use std::fmt::{self, Display};
 use std::hash::{BuildHasher, RandomState};
@@ -16,15 +19,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::copier::{Copier, Fatal};
-use self::listener::Flushed;
 use self::session::Session;
+use crate::clock::Skewed;
 use crate::link::Cluster;
 use crate::progress::{self, StatusLine};
-use crate::redis_side::{Address, Layout, Skipped};
+use crate::redis_side::{Address, HALF_MOVED, Heirs, History, Layout, Skipped};
 use crate::snapshot::repeat_during;
 
 /// The least time for a round, once the pass is over. Guessed: a busy key is copied no more often.
@@ -32,19 +35,14 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// Guessed: far longer than a usual slot takes to move.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
-const STUCK: &str = "some keys wait for a slot of the Redis Cluster that is half moved, or has no \
-    node. If a resharding was interrupted, run `redis-cli --cluster fix`";
 /// After this many passes in a row were broken off, another counts as no progress. Guessed.
 const BROKEN_PASSES_MAX: u32 = 3;
-/// Redis may come back from a break with this much fewer keys. Guessed: above ordinary deletes.
-const LOSS_PERCENT_MAX: u64 = 20;
-/// Unless it was flushed, so few don't count. Guessed.
-const FEW_KEYS: u64 = 100;
 
 /// What the user allows.
 pub struct Rights {
     pub replace: bool,
     pub prune: bool,
+    pub prune_up_to: Option<u64>,
     pub skip: bool,
 }
 
@@ -94,13 +92,15 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
         signal_hook::flag::register_conditional_shutdown(signal, 1, is_stopping.clone())?;
         signal_hook::flag::register(signal, is_stopping.clone())?;
     }
-    let (may_replace, may_prune) = (rights.replace, rights.prune);
+    let (may_replace, prune_up_to) = (rights.replace, rights.prune_up_to);
     let seed = RandomState::new().hash_one(0);
-    let copier = Copier { may_replace, may_prune, seed, ..Copier::default() };
+    let copier = Copier { may_replace, prune_up_to, seed, ..Copier::default() };
+    copier.record().is_pruning = rights.prune;
     let follower = Follower { cluster, copier, standing: Mutex::default(), is_stopping };
     let line = StatusLine::new(as_json);
     let show = || line.show(&follower.status());
-    let nodes = repeat_during(STATUS_INTERVAL, show, || follower.follow(from, &line))?;
+    let follow = || cluster.without_evictions(|| follower.follow(from, &line));
+    let nodes = repeat_during(STATUS_INTERVAL, show, follow)?;
     drop(line);
 
     let (Status { written, deleted, extra, passes, .. }, mut skipped) =
@@ -115,12 +115,16 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
 impl Follower<'_> {
     /// Runs one session after another, and says how many nodes the last one had.
     fn follow(&self, from: Address, line: &StatusLine) -> anyhow::Result<usize> {
-        let mut session = Session::start(self.cluster, &self.copier, Layout::present(&from)?)?;
+        let mut session = Session::start(self.cluster, &self.copier, Layout::present(&from)?, &[])?;
+        let mut heirs = Heirs::default();
         let (mut broken_passes, mut lost_at) = (0, Instant::now());
         loop {
-            let error = match self.run_session(&mut session, line) {
-                Ok(()) => return Ok(session.layout.nodes().len()),
-                Err(error) if error.is::<Fatal>() => return Err(error),
+            let error = match self.run_session(&mut session, &mut heirs, line) {
+                Ok(()) if session.layout.is_cluster() => return Ok(session.layout.nodes().len()),
+                Ok(()) => {
+                    return heirs.check(&from, &session.histories()[0]).context(Fatal).and(Ok(1));
+                }
+                Err(error) if error.is::<Fatal>() || error.is::<Skewed>() => return Err(error),
                 Err(error) if format!("{error:#}").contains("NOPERM") => return Err(error),
                 Err(error) => error,
             };
@@ -132,67 +136,59 @@ impl Follower<'_> {
             line.say(&format!("lost track of Redis, so all keys are compared again: {error:#}"));
             let mut entries = vec![from.clone()];
             entries.extend(session.layout.nodes().map(|node| session.layout.address(node)));
+            let earlier = session.histories();
             drop(session);
-            session = self.reconnect(&entries, lost_at, error)?;
+            session = self.reconnect(&entries, &earlier, lost_at, error)?;
         }
     }
 
     fn reconnect(
         &self,
         entries: &[Address],
+        earlier: &[History],
         lost_at: Instant,
         mut why: anyhow::Error,
     ) -> anyhow::Result<Session<'_>> {
-        let few = if why.is::<Flushed>() { 0 } else { FEW_KEYS };
         for entry in entries.iter().cycle() {
             self.cluster.link().pause(lost_at, why.context("Redis")).context(Fatal)?;
-            let start = || {
-                let mut session =
-                    Session::start(self.cluster, &self.copier, Layout::present(entry)?)?;
-                anyhow::Ok((session.key_counts()?, session))
-            };
-            let (counts, session) = match start() {
-                Ok(started) => started,
-                Err(error) => {
-                    why = error;
-                    continue;
-                }
-            };
-            // A Redis that was emptied, or restarted without its data, mustn't take the only copy along.
-            for (database, copied) in self.copier.record().copied.iter().enumerate() {
-                let (copied, left) = (copied.len() as u64, *counts.get(&database).unwrap_or(&0));
-                let lost = copied.saturating_sub(left);
-                ensure!(
-                    self.copier.may_prune || lost <= few || lost * 100 <= copied * LOSS_PERCENT_MAX,
-                    "Redis was flushed, or has lost data: database {database} has only {left} of its \
-                     {copied} keys. Huddle keeps them, and follows no more. To delete them there too, \
-                     give --replace --prune"
-                );
+            let start = |layout| Session::start(self.cluster, &self.copier, layout, earlier);
+            match Layout::present(entry).and_then(start) {
+                Ok(session) => return Ok(session),
+                Err(error) => why = error,
             }
-            return Ok(session);
         }
         unreachable!("there is an entry")
     }
 
     /// Returns once all that came before a signal has been copied.
-    fn run_session(&self, session: &mut Session, line: &StatusLine) -> anyhow::Result<()> {
+    fn run_session(
+        &self,
+        session: &mut Session,
+        heirs: &mut Heirs,
+        line: &StatusLine,
+    ) -> anyhow::Result<()> {
         let (passes, mut stopped_at, mut was_stuck) = (self.status().passes + 1, None, false);
         loop {
             let started = Instant::now();
-            stopped_at = stopped_at.or(self.is_stopping.load(Relaxed).then_some(started));
+            if stopped_at.is_none() && self.is_stopping.load(Relaxed) {
+                stopped_at = Some(Instant::now());
+                session.compare_again()?;
+            }
+            heirs.note(&session.histories()[0]);
             let is_passing = session.round()?;
             let (passed, through) = (session.passed, session.copied_through());
             *self.standing.lock().expect("no thread panics") = Standing { passes, passed, through };
             if stopped_at.is_some() && through >= stopped_at {
                 return Ok(());
             }
-            // A large slot may take long, so only a user who waits for the end is given up on.
+            // A large slot may take long, so it waits for one that is on its way, unless told to end.
             let is_stuck = session.progressed_at.elapsed() > STUCK_AFTER;
-            if is_stuck && stopped_at.is_some() {
-                self.cluster.link().pause(session.progressed_at, anyhow!(STUCK)).context(Fatal)?;
+            let since = stopped_at.and(Some(session.progressed_at)).or(session.layout.abandoned_at);
+            if let (true, Some(since)) = (is_stuck, since) {
+                self.cluster.link().pause(since, anyhow!(HALF_MOVED)).context(Fatal)?;
             }
             if !std::mem::replace(&mut was_stuck, is_stuck) && is_stuck {
-                line.say(STUCK);
+                line.say(HALF_MOVED);
             }
             if !is_passing {
                 std::thread::sleep(ROUND_INTERVAL.saturating_sub(started.elapsed()));
@@ -225,7 +221,7 @@ impl Display for Status {
         }
         write!(output, "; wrote {written} items, deleted {deleted}")?;
         match (self.is_stopping, self.lag_seconds) {
-            (true, _) => write!(output, "; finishing (Ctrl-C again gives up)"),
+            (true, _) => write!(output, "; comparing all keys to finish (Ctrl-C again gives up)"),
             (false, Some(_)) => write!(output, "; to switch, stop the writers and press Ctrl-C"),
             (false, None) => Ok(()),
         }

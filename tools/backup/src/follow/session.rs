@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use huddle_wire::keyspace::Cursor;
-use redis::{InfoDict, cmd};
 
-use super::copier::{Copier, Fatal, Task};
-use super::listener::{Flushed, Listener};
+use super::copier::{Copier, Fatal};
+use super::listener::Listener;
+use super::reading::{Node, Task};
 use crate::items::Dump;
 use crate::link::{Cluster, Link};
-use crate::redis_side::{Layout, Listing, Sources};
+use crate::redis_side::{History, Layout, Listing, Source, Sources};
 
 /// The keys that a connection copies at once. Guessed: about one write request.
 const CHUNK_KEYS: usize = 500;
@@ -29,8 +29,8 @@ pub struct Session<'a> {
     listeners: Vec<Listener>,
     /// The first also serves between rounds.
     connections: Vec<(Link<'a>, Sources)>,
-    /// Each node's count of `SWAPDB`, of which it tells no listener.
-    swaps: Vec<Option<String>>,
+    /// Each node's latest.
+    histories: Vec<Mutex<History>>,
     pass: Pass,
     /// The keys that the pass has come to.
     pub passed: u64,
@@ -43,6 +43,8 @@ pub struct Session<'a> {
 }
 
 enum Pass {
+    /// Those of the cluster, only to count what Redis lacks.
+    Survey(Dump),
     /// Those of the cluster, to find what Redis has deleted unheard.
     Huddle(Dump),
     /// Those of Redis, and each slot's node when that listing began.
@@ -51,7 +53,13 @@ enum Pass {
 }
 
 impl<'a> Session<'a> {
-    pub fn start(cluster: &'a Cluster, copier: &'a Copier, layout: Layout) -> anyhow::Result<Self> {
+    /// `earlier` has what the session before it last heard from each node.
+    pub fn start(
+        cluster: &'a Cluster,
+        copier: &'a Copier,
+        layout: Layout,
+        earlier: &[History],
+    ) -> anyhow::Result<Self> {
         let listeners = layout.nodes().map(|node| Listener::start(&layout.address(node)));
         let connect = |_| (cluster.link(), Sources::default());
         let mut this = Self {
@@ -59,17 +67,37 @@ impl<'a> Session<'a> {
             listeners: listeners.collect::<Result<_, _>>()?,
             layout,
             connections: (0..cluster.connections).map(connect).collect(),
-            swaps: Vec::new(),
-            pass: Pass::Huddle(Dump::new(0..Cursor::END.0)),
+            histories: Vec::new(),
+            pass: Pass::Huddle(whole_cluster()),
             passed: 0,
             deferred: BTreeMap::new(),
             through: None,
             progressed_at: Instant::now(),
         };
-        this.swaps = this.count_swaps()?;
+        for node in this.layout.nodes() {
+            let source = this.connections[0].1.of(&this.layout, node)?;
+            this.histories.push(History::demand(source.connection())?.into());
+        }
         this.layout.refresh(&mut this.connections[0].1)?;
-        copier.record().extra = Default::default();
+        let record = &mut *copier.record();
+        (record.extra, record.skipped, record.survey) = Default::default();
+        record.upheaval = record.upheaval.max(History::all_since(&this.histories(), earlier));
+        if record.upheaval.is_some() || record.is_pruning {
+            this.pass = Pass::Survey(whole_cluster());
+        }
         Ok(this)
+    }
+
+    pub fn histories(&self) -> Vec<History> {
+        self.histories.iter().map(|it| it.lock().expect("no thread panics").clone()).collect()
+    }
+
+    /// Sees that each of Redis's keys is compared from now on, since it leaves some changes unannounced.
+    pub fn compare_again(&mut self) -> anyhow::Result<()> {
+        if matches!(self.pass, Pass::Redis(..) | Pass::Done) {
+            self.pass = Pass::of_redis(&self.layout)?;
+        }
+        Ok(())
     }
 
     /// The cluster has every change that Redis made before this time. None during the pass.
@@ -78,7 +106,7 @@ impl<'a> Session<'a> {
     }
 
     /// How many keys each database has that has any.
-    pub fn key_counts(&mut self) -> anyhow::Result<BTreeMap<usize, u64>> {
+    fn key_counts(&mut self) -> anyhow::Result<BTreeMap<usize, u64>> {
         let mut counts = BTreeMap::new();
         for node in self.layout.nodes() {
             let source = self.connections[0].1.of(&self.layout, node)?;
@@ -94,7 +122,14 @@ impl<'a> Session<'a> {
         let heard = self.listeners.iter().map(Listener::take).collect::<Result<Vec<_>, _>>()?;
         let through = heard.iter().map(|(_, through)| *through).min();
         let is_whole = self.layout.refresh(&mut self.connections[0].1)?;
-        ensure!(self.count_swaps()? == self.swaps, Flushed);
+        for number in self.layout.nodes() {
+            let source = self.connections[0].1.of(&self.layout, number)?;
+            node(&self.layout, &self.histories, number, source).confirm()?;
+        }
+        // The passes that follow it come to the keys that were heard of.
+        if let Pass::Survey(_) = self.pass {
+            return self.survey().map(|()| true);
+        }
 
         // A listener hears no database, so the key may be in any that has keys, or had some.
         let mut databases = BTreeSet::from_iter(self.key_counts()?.into_keys());
@@ -113,6 +148,10 @@ impl<'a> Session<'a> {
         let (left, earlier) = (self.copy(tasks)?, std::mem::take(&mut self.deferred));
         let since = |task: &Task| earlier.get(task).copied().unwrap_or(self.through);
         self.deferred = left.into_iter().map(|task| (task.clone(), since(&task))).collect();
+        if !matches!(self.pass, Pass::Huddle(_)) && !self.deferred.keys().any(|it| it.is_in_huddle)
+        {
+            self.copier.record().is_pruning = false;
+        }
         if is_whole && !is_passing {
             self.through = through;
         }
@@ -122,12 +161,31 @@ impl<'a> Session<'a> {
         Ok(is_passing)
     }
 
+    /// One round of the survey. The last judges it.
+    fn survey(&mut self) -> anyhow::Result<()> {
+        let tasks = self.next_of_pass()?;
+        if tasks.is_empty() {
+            let mut record = self.copier.record();
+            if let Some(upheaval) = record.upheaval.take() {
+                record.survey.check_losses(upheaval).context(Fatal)?;
+            }
+            if record.is_pruning {
+                record.survey.check_pruning(self.copier.prune_up_to).context(Fatal)?;
+            }
+            self.pass = Pass::Huddle(whole_cluster());
+        }
+        self.copy(tasks)?;
+        self.progressed_at = Instant::now();
+        Ok(())
+    }
+
     fn next_of_pass(&mut self) -> anyhow::Result<Vec<Task>> {
         let (mut tasks, layout) = (Vec::new(), &self.layout);
-        let list_redis = || anyhow::Ok(Pass::Redis(Listing::new(layout)?, layout.owners().into()));
+        let (list_redis, is_survey) =
+            (|| Pass::of_redis(layout), matches!(self.pass, Pass::Survey(_)));
         while tasks.len() < self.connections.len() * CHUNKS_PER_ROUND * CHUNK_KEYS {
             match &mut self.pass {
-                Pass::Huddle(dump) => {
+                Pass::Survey(dump) | Pass::Huddle(dump) => {
                     let page = dump.next(&mut self.connections[0].0, layout.entry.database);
                     match page.context(Fatal)? {
                         Some(page) => tasks.extend(page.iter().map(|entry| Task {
@@ -135,6 +193,7 @@ impl<'a> Session<'a> {
                             key: entry.key.to_vec().into(),
                             is_in_huddle: true,
                         })),
+                        None if is_survey => break,
                         None => self.pass = list_redis()?,
                     }
                 }
@@ -159,7 +218,8 @@ impl<'a> Session<'a> {
 
     /// Returns the tasks that must wait for another round.
     fn copy(&mut self, tasks: Vec<Task>) -> anyhow::Result<Vec<Task>> {
-        let (layout, copier) = (&self.layout, self.copier);
+        let (layout, copier, histories) = (&self.layout, self.copier, &self.histories);
+        let is_survey = matches!(self.pass, Pass::Survey(_));
         let groups = layout.group(tasks, |task| (task.database, &task.key));
         let chunks = groups
             .iter()
@@ -168,8 +228,14 @@ impl<'a> Session<'a> {
         let chunks = || chunks.lock().expect("no thread panics");
         let work = |(link, sources): &mut (Link, Sources)| {
             let mut left = Vec::new();
-            for (node, chunk) in std::iter::from_fn(|| chunks().pop()) {
-                let copied = sources.of(layout, node).and_then(|it| copier.copy(it, link, chunk));
+            for (number, chunk) in std::iter::from_fn(|| chunks().pop()) {
+                let copied = sources.of(layout, number).and_then(|source| {
+                    let from = (&node(layout, histories, number, source), source);
+                    match is_survey {
+                        true => copier.survey(from, link, chunk).map(|()| Vec::new()),
+                        false => copier.copy(from, link, chunk),
+                    }
+                });
                 left.extend(copied.inspect_err(|_| chunks().clear())?);
             }
             anyhow::Ok(left)
@@ -182,13 +248,23 @@ impl<'a> Session<'a> {
         results.sort_by_key(|it| !it.as_ref().is_err_and(|error| error.is::<Fatal>()));
         Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
     }
+}
 
-    fn count_swaps(&mut self) -> anyhow::Result<Vec<Option<String>>> {
-        let count = |node| {
-            let connection = self.connections[0].1.of(&self.layout, node)?.connection();
-            let info = connection.call::<InfoDict>(cmd("INFO").arg("commandstats"));
-            Ok(info.context("can't ask for INFO")?.get("cmdstat_swapdb"))
-        };
-        self.layout.nodes().map(count).collect()
+impl Pass {
+    fn of_redis(layout: &Layout) -> anyhow::Result<Self> {
+        Ok(Self::Redis(Listing::new(layout)?, layout.owners().into()))
     }
+}
+
+fn whole_cluster() -> Dump {
+    Dump::new(0..Cursor::END.0)
+}
+
+fn node<'a>(
+    layout: &'a Layout,
+    histories: &'a [Mutex<History>],
+    number: usize,
+    source: &Source,
+) -> Node<'a> {
+    Node { number, layout, history: &histories[number], connection: source.connection().clone() }
 }

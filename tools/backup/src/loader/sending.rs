@@ -1,7 +1,7 @@
 //! One try at writing a batch: it asks for the keys' versions, and then sends the entries.
 
 use anyhow::ensure;
-use huddle_net::clock;
+use huddle_base::UnixMillis;
 use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded};
 use huddle_wire::guard::Version;
 
@@ -68,16 +68,19 @@ fn prepare(
         Ok(digests) => digests.into_iter(),
         Err(error) => return Ok((unsent, Some(error))),
     };
+    let time = (if_exists == IfExists::Keep).then(|| link.clock()).transpose()?;
+    let kept_at = time.map(|clock| clock.earliest());
     let plans = batch.iter_mut().zip(versions).map(|(entry, version)| {
         let digest = is_read(entry, version).then(|| digests.next()).flatten().unwrap_or(ABSENT);
-        plan(entry, version.map_err(Some)?, digest, if_exists)
+        plan(entry, version.map_err(Some)?, digest, kept_at)
     });
     Ok((plans.collect(), None))
 }
 
 /// What to do with an entry whose key has this version `now`. Its `digest` matters only in doubt.
-fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) -> Plan {
-    let is_kept = now.exists && if_exists == IfExists::Keep;
+/// `kept_at` is the cluster's time, if keys that exist are kept.
+fn plan(entry: &mut Unsaved, now: Version, digest: Digest, kept_at: Option<UnixMillis>) -> Plan {
+    let is_kept = now.exists && kept_at.is_some();
     if let Some(sent) = entry.version.filter(|_| entry.is_in_doubt) {
         match judge(entry.entry(), sent, now, digest) {
             Verdict::Untouched => return Ok(Some(now)),
@@ -87,9 +90,7 @@ fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) 
         }
     }
     if is_kept {
-        // Nothing is written either way, so our own clock may judge this. Cells judge the rest.
-        let time = clock::wall_clock().at(clock::now());
-        let has_expired = entry.entry().item.expires_at.is_some_and(|at| at <= time);
+        let has_expired = entry.entry().item.expires_at.is_some_and(|at| Some(at) <= kept_at);
         return Err(Some(if has_expired { Loaded::Expired } else { Loaded::Kept }));
     }
     entry.version = Some(now);

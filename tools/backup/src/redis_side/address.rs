@@ -1,5 +1,6 @@
 //! Where a Redis is, and how to log in, from a `redis://` URL. That may hold a password, so no error quotes it.
 
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -128,6 +129,15 @@ impl Address {
             anyhow::Ok(connection)
         };
         log_in().with_context(|| self.refusal())
+    }
+
+    /// The same, or none if its machine says that nothing listens there.
+    pub fn connect_if_running(&self) -> anyhow::Result<Option<Connection>> {
+        let is_refusal = |error: &io::Error| error.kind() == ErrorKind::ConnectionRefused;
+        match self.connect() {
+            Err(error) if error.downcast_ref().is_some_and(is_refusal) => Ok(None),
+            connection => connection.map(Some),
+        }
     }
 
     pub fn refusal(&self) -> String {

@@ -16,6 +16,7 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(250);
 /// It holds the reason, once the connection has failed.
 type Shared = Mutex<Result<Connection, String>>;
 
+#[derive(Clone)]
 pub struct KeptAlive(Arc<Shared>);
 
 impl KeptAlive {

@@ -1,7 +1,8 @@
 //! Which server has which keys. A single Redis is a layout of one *node*, and a cluster has a node
 //! for each primary.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -17,12 +18,17 @@ pub struct Layout {
     primaries: Vec<Primary>,
     /// Each slot's node. If this is out of date, the node says so.
     owners: Vec<usize>,
+    /// The slots that some node is taking. It may have keys that their owner says are absent.
+    taken: BTreeSet<usize>,
+    /// Since when one of those isn't being given, as after its owner has failed over.
+    pub abandoned_at: Option<Instant>,
 }
 
 impl Layout {
     /// Only the server at `entry`, whatever it is a part of.
     pub fn single(entry: &Address) -> Self {
-        Self { entry: entry.clone(), primaries: Vec::new(), owners: vec![0; SLOTS] }
+        let (primaries, taken, abandoned_at) = Default::default();
+        Self { entry: entry.clone(), primaries, owners: vec![0; SLOTS], taken, abandoned_at }
     }
 
     /// It fails while a cluster is being resharded.
@@ -32,7 +38,7 @@ impl Layout {
 
     /// As the node at `entry` sees it now. Only [`Self::refresh`] shows that it is whole.
     pub fn present(entry: &Address) -> anyhow::Result<Self> {
-        Self::find(entry, |source| nodes::serving(source, entry))
+        Self::find(entry, |source| Ok(nodes::list(source, entry)?.0))
     }
 
     fn find(
@@ -46,7 +52,16 @@ impl Layout {
         for (node, primary) in primaries.iter().enumerate() {
             primary.own_slots().for_each(|slot| owners[slot] = node);
         }
-        Ok(Self { entry: entry.clone(), primaries, owners })
+        Ok(Self { primaries, owners, ..Self::single(entry) })
+    }
+
+    pub fn is_cluster(&self) -> bool {
+        !self.primaries.is_empty()
+    }
+
+    /// Whether a node other than its owner may have this key.
+    pub fn is_half_moved(&self, key: &[u8]) -> bool {
+        self.taken.contains(&redis_slot(key).into())
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
@@ -97,15 +112,24 @@ impl Layout {
             return Ok(true);
         }
         let (mut is_claimed, mut is_closed) = (vec![false; SLOTS], true);
+        let (mut given, mut taken) = (BTreeSet::new(), BTreeSet::new());
         for node in self.nodes() {
-            let theirs = nodes::serving(sources.of(self, node)?, &self.address(node))?;
+            let (theirs, others) = nodes::list(sources.of(self, node)?, &self.address(node))?;
             let is_node = |id: &str| self.primaries.iter().any(|it| it.id == id);
             ensure!(theirs.iter().all(|it| is_node(&it.id)), RESHARDED);
             let own = theirs.iter().find(|it| it.is_myself).context(RESHARDED)?;
-            is_closed &= own.recipients().all(is_node);
+            is_closed &= own.recipients().all(|(_, id)| is_node(id));
+            given.extend(own.recipients().map(|(slot, _)| slot));
+            taken.extend(own.taken_slots());
+            if node == 0 {
+                taken.extend(nodes::taken_by(&others, &self.entry)?);
+            }
             own.own_slots().for_each(|slot| (self.owners[slot], is_claimed[slot]) = (node, true));
         }
-        Ok(is_closed && !is_claimed.contains(&false))
+        let is_abandoned = !taken.is_subset(&given);
+        self.abandoned_at = is_abandoned.then(|| self.abandoned_at.unwrap_or_else(Instant::now));
+        self.taken = taken;
+        Ok(is_closed && !is_abandoned && !is_claimed.contains(&false))
     }
 
     pub fn owners(&self) -> &[usize] {

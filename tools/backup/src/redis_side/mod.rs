@@ -1,18 +1,26 @@
 //! The Redis, Valkey or Redis Cluster that is imported, compared or exported to.
 
 mod address;
+mod heirs;
+mod history;
 mod identity;
 mod kept_alive;
+mod landmarks;
 mod layout;
 mod nodes;
 mod recent_keys;
 mod skipped;
 mod source;
+mod steady;
 #[cfg(test)]
 mod tests;
 
 pub use address::{Address, FromOptions, ToOptions};
+pub use heirs::Heirs;
+pub use history::{History, Upheaval};
+pub use kept_alive::KeptAlive;
 pub use layout::{Layout, Listing, Sources};
-pub use nodes::RESHARDED;
+pub use nodes::{HALF_MOVED, RESHARDED};
 pub use skipped::Skipped;
 pub use source::{Found, Skip, Source};
+pub use steady::{Use, while_steady};

@@ -16,10 +16,13 @@ use super::address::Address;
 use super::source::Source;
 
 pub const RESHARDED: &str = "the Redis Cluster is being resharded, or has failed over";
+pub const HALF_MOVED: &str = "a slot of the Redis Cluster is half moved, or has no node. If a \
+    resharding was interrupted, run `redis-cli --cluster fix`";
+const BAD_LISTING: &str = "a bad reply to CLUSTER NODES";
 const ONE_BY_ONE: &str = "or import from each primary with --one-node";
 pub const SLOTS: usize = 16_384;
 
-/// A node that has slots.
+/// A node that has slots, or is a primary that isn't known to be down.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Primary {
     pub host_and_port: String,
@@ -32,7 +35,7 @@ pub struct Primary {
 
 /// The primaries that the node at `address` knows of, once each has confirmed its slots.
 pub fn primaries(address: &Address) -> anyhow::Result<Vec<Primary>> {
-    let primaries = list(&Source::connect(address)?, address)?;
+    let (primaries, others) = list(&Source::connect(address)?, address)?;
     for primary in &primaries {
         let (_, theirs) = primary.reach_unchanged(address)?;
         // One may not have heard of another yet, but none may know of a different owner.
@@ -47,17 +50,25 @@ pub fn primaries(address: &Address) -> anyhow::Result<Vec<Primary>> {
          node, {ONE_BY_ONE}",
         address.host_and_port
     );
+    ensure!(taken_by(&others, address)?.is_empty(), HALF_MOVED);
     Ok(primaries)
 }
 
-/// The nodes that have slots of their own, as `source` sees them now.
-pub fn serving(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
-    let mut all = list(source, address)?;
-    all.retain(|primary| primary.own_slots().next().is_some());
-    Ok(all)
+/// The slots that these nodes are taking. Only each one's own listing shows that.
+pub fn taken_by(nodes: &[Primary], entry: &Address) -> anyhow::Result<Vec<usize>> {
+    let mut slots = Vec::new();
+    for address in nodes.iter().map(|it| it.address(entry)) {
+        let Some(mut connection) = address.connect_if_running()? else { continue };
+        let listing: String =
+            connection.call(cmd("CLUSTER").arg("NODES")).with_context(|| address.refusal())?;
+        let all = parse(&listing, &HashMap::new(), &address).context(BAD_LISTING)?;
+        slots.extend(all.iter().flat_map(Primary::taken_slots));
+    }
+    Ok(slots)
 }
 
-fn list(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
+/// The primaries that have slots of their own, and the others, as `source` sees them now.
+pub fn list(source: &Source, address: &Address) -> anyhow::Result<(Vec<Primary>, Vec<Primary>)> {
     let listing: String =
         source.connection().call(cmd("CLUSTER").arg("NODES")).with_context(|| {
             format!(
@@ -66,7 +77,8 @@ fn list(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
         })?;
     let has_names = listing.lines().filter_map(|line| line.split(' ').nth(1)).any(has_name);
     let hosts = has_names.then(|| preferred_hosts(source)).transpose()?.unwrap_or_default();
-    parse(&listing, &hosts, address).context("a bad reply to CLUSTER NODES")
+    let all = parse(&listing, &hosts, address).context(BAD_LISTING)?;
+    Ok(all.into_iter().partition(|primary| primary.own_slots().next().is_some()))
 }
 
 fn has_name(endpoint: &str) -> bool {
@@ -127,7 +139,7 @@ impl Primary {
     pub fn reach(&self, entry: &Address) -> anyhow::Result<(Source, Vec<Self>)> {
         let address = self.address(entry);
         let source = Source::connect(&address)?;
-        let theirs = list(&source, &address)?;
+        let (theirs, _) = list(&source, &address)?;
         theirs.iter().find(|it| it.is_myself && it.id == self.id).with_context(|| {
             let Self { host_and_port, id, .. } = self;
             format!(
@@ -146,9 +158,20 @@ impl Primary {
         self.slots.iter().filter_map(|it| slot_range(it)).flatten()
     }
 
-    /// The ids of the nodes that it is giving slots to.
-    pub fn recipients(&self) -> impl Iterator<Item = &str> {
-        self.slots.iter().filter_map(|it| it.split_once("->-")?.1.strip_suffix(']'))
+    /// The slots that it is giving, each with the id of the node that gets it.
+    pub fn recipients(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.notes("->-")
+    }
+
+    pub fn taken_slots(&self) -> impl Iterator<Item = usize> {
+        self.notes("-<-").map(|(slot, _)| slot)
+    }
+
+    fn notes(&self, arrow: &str) -> impl Iterator<Item = (usize, &str)> {
+        self.slots.iter().filter_map(move |it| {
+            let (slot, node) = it.trim_matches(['[', ']']).split_once(arrow)?;
+            Some((slot.parse().ok()?, node))
+        })
     }
 
     fn has_same_slots(&self, other: &Self) -> bool {
@@ -162,7 +185,7 @@ fn parse(listing: &str, hosts: &HashMap<String, String>, asked: &Address) -> Opt
     for line in listing.lines() {
         let words: Vec<_> = line.split_whitespace().collect();
         let [id, endpoint, flags, _, _, _, epoch, _, slots @ ..] = &words[..] else { return None };
-        if slots.is_empty() {
+        if slots.is_empty() && !flags.ends_with("master") && !flags.ends_with("master,nofailover") {
             continue;
         }
         let is_myself = flags.contains("myself");

@@ -12,7 +12,6 @@ use huddle_base::UnixMillis;
 use huddle_commands::dump::can_be_stored;
 use huddle_commands::type_named;
 use huddle_launch::{convert, error_code};
-use huddle_net::clock;
 use huddle_wire::dump::Entry;
 use huddle_wire::item::{Contents, Item, Kind, Score};
 use huddle_wire::keyspace::Database;
@@ -23,6 +22,7 @@ use super::address::Address;
 use super::identity::{Identity, await_catching_up};
 use super::kept_alive::KeptAlive;
 use super::recent_keys::RecentKeys;
+use crate::clock::Clock;
 
 /// The keys asked of each `SCAN`. Guessed: about a millisecond of Redis's time.
 const SCAN_KEYS: usize = 1000;
@@ -45,6 +45,13 @@ pub enum Found {
     Skipped(Bytes, Skip),
     /// Its slot has gone to another node of the cluster, or is on its way.
     Elsewhere(Bytes),
+}
+
+impl Found {
+    pub fn key(&self) -> &Bytes {
+        let (Self::Entry(Entry { key, .. }) | Self::Skipped(key, _) | Self::Elsewhere(key)) = self;
+        key
+    }
 }
 
 /// Why Huddle can't hold a key.
@@ -90,7 +97,7 @@ impl Source {
         Ok(Self {
             connection,
             address: address.clone(),
-            has_expiry_times: matches!(error_code(&expiry_time), None | Some("MOVED" | "ASK")),
+            has_expiry_times: is_allowed(expiry_time),
             has_field_expiries: error_code(&field_expiry) != Some("ERR"),
             is_full: false,
         })
@@ -138,13 +145,18 @@ impl Source {
     }
 
     /// Visits every key that exists throughout, once.
-    pub fn scan(&mut self, number: usize, visit: Visit) -> anyhow::Result<()> {
+    pub fn scan(
+        &mut self,
+        number: usize,
+        mut clock: impl FnMut() -> anyhow::Result<Clock>,
+        visit: Visit,
+    ) -> anyhow::Result<()> {
         let (mut cursor, mut recent) = (0, RecentKeys::default());
         loop {
             let mut keys;
             (cursor, keys) = self.list(number, cursor)?;
             keys.retain(|key| recent.insert(key));
-            self.read(number, keys, visit)?;
+            self.read(number, keys, clock()?, visit)?;
             if cursor == 0 {
                 return Ok(());
             }
@@ -159,11 +171,18 @@ impl Source {
         Ok((cursor, keys.into_iter().map(Bytes::from).collect()))
     }
 
-    /// Selects a database, and visits those of the keys that exist.
-    pub fn read(&mut self, number: usize, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<()> {
+    /// Selects a database, and visits those of the keys that exist. If any has an expiry, Redis must
+    /// agree with the cluster's `clock`.
+    pub fn read(
+        &mut self,
+        number: usize,
+        keys: Vec<Bytes>,
+        clock: Clock,
+        visit: Visit,
+    ) -> anyhow::Result<()> {
         self.select(number)?;
         if let Some(database) = Database::new(number) {
-            return self.read_page(database, keys, visit);
+            return self.read_page(database, keys, clock, visit);
         }
         let skip = |key| Found::Skipped(key, Skip::DatabaseAbove15);
         let existing = self.learn_types(keys, &mut |found| match found {
@@ -173,7 +192,7 @@ impl Source {
         existing.into_iter().try_for_each(|it| visit(skip(it.key)))
     }
 
-    fn select(&mut self, number: usize) -> anyhow::Result<()> {
+    pub fn select(&mut self, number: usize) -> anyhow::Result<()> {
         let selected = self.connection.call::<()>(cmd("SELECT").arg(number));
         selected.with_context(|| format!("can't select database {number}"))
     }
@@ -182,6 +201,7 @@ impl Source {
         &mut self,
         database: Database,
         mut keys: Vec<Bytes>,
+        clock: Clock,
         visit: Visit,
     ) -> anyhow::Result<()> {
         for _ in 0..CHANGES_MAX {
@@ -194,7 +214,8 @@ impl Source {
                     bytes > PIPELINE_BYTES
                 };
                 let count = wanted.iter().position(is_full).unwrap_or(wanted.len()).max(1);
-                keys.extend(self.read_values(database, wanted.drain(..count).collect(), visit)?);
+                let some = wanted.drain(..count).collect();
+                keys.extend(self.read_values(database, some, clock, visit)?);
             }
             if keys.is_empty() {
                 return Ok(());
@@ -257,14 +278,18 @@ impl Source {
         &mut self,
         database: Database,
         wanted: Vec<Wanted>,
+        clock: Clock,
         visit: Visit,
     ) -> anyhow::Result<Vec<Bytes>> {
-        let now = clock::wall_clock().at(clock::now());
-        let expiries_from = if self.has_expiry_times { UnixMillis(0) } else { now };
+        let expiries_from = if self.has_expiry_times { UnixMillis(0) } else { clock.latest() };
         let readings = match self.is_full {
             false => self.read_in_transactions(&wanted)?,
             true => self.read_between_expiries(&wanted)?,
         };
+        let expiries = wanted.iter().zip(&readings).filter_map(|it| Some((it.1.as_ref()?.1, it.0)));
+        if let (true, Some((0.., last))) = (self.has_expiry_times, expiries.max_by_key(|it| it.0)) {
+            clock.check(|| self.time_by(&last.key))?;
+        }
         let (mut changed, mut hashes) = (Vec::new(), Vec::new());
         for (Wanted { key, kind, .. }, reading) in wanted.into_iter().zip(readings) {
             let is_same_type = |(value, _): &Reading| error_code(value) != Some("WRONGTYPE");
@@ -288,6 +313,17 @@ impl Source {
         }
         changed.extend(self.check_field_expiries(hashes, visit)?);
         Ok(changed)
+    }
+
+    /// Redis's time, as a key's expiry shows it, since a user who may only read is refused `TIME`.
+    fn time_by(&self, key: &[u8]) -> anyhow::Result<Option<UnixMillis>> {
+        let commands = ["PEXPIRETIME", "PTTL", "PEXPIRETIME"].map(|name| on_key(name, key));
+        Ok(match self.connection.pipeline(commands)?[..] {
+            [Value::Int(at), Value::Int(left @ 1..), Value::Int(again)] if at == again => {
+                Some(UnixMillis(at - left))
+            }
+            _ => None,
+        })
     }
 
     /// Skips the hashes in which a field has an expiry. It returns the keys of those that have lost
@@ -370,6 +406,14 @@ impl Wanted {
 
     fn expiry(&self, has_expiry_times: bool) -> Cmd {
         on_key(if has_expiry_times { "PEXPIRETIME" } else { "PTTL" }, &self.key)
+    }
+}
+
+/// Whether a reply shows that the user may give that command, if not for that key.
+fn is_allowed(reply: Value) -> bool {
+    match error_code(&reply) {
+        Some("NOPERM") => convert::<()>(reply).is_err_and(|it| !it.to_string().contains("to run")),
+        code => code != Some("ERR"),
     }
 }
 

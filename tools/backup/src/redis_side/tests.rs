@@ -74,7 +74,9 @@ fn no_field_is_copied_without_its_expiry_and_no_key_twice() {
         });
         Ok(())
     };
-    connect().scan(0, &mut note).unwrap();
+    let now = std::time::Instant::now();
+    let clock = crate::clock::Clock { time: huddle_base::UnixMillis(0), asked: now, answered: now };
+    connect().scan(0, || Ok(clock), &mut note).unwrap();
     let pairs = [("a".into(), "1".into()), ("b".into(), "2".into())];
     let hash = |count| Ok(huddle_wire::item::Contents::Hash(pairs[..count].to_vec()));
     let skipped = Err("field_expiry".to_owned());

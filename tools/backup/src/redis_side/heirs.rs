@@ -1,0 +1,79 @@
+//! Whether another server has taken a single Redis's place.
+//!
+//! A Sentinel promotes a replica at once, and tells the old primary only seconds later, or never if it
+//! can't reach it. So that one's own word doesn't count: its replicas and its Sentinels are asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use huddle_launch::{Connection, convert};
+use redis::cmd;
+
+use super::address::Address;
+use super::history::History;
+use super::kept_alive::KeptAlive;
+
+const SENTINELS_CHANNEL: &str = "__sentinel__:hello";
+/// Derived: each Sentinel announces its view every two seconds.
+const LISTENING_MAX: Duration = Duration::from_secs(3);
+const LISTENING_PAUSE: Duration = Duration::from_millis(20);
+
+type Place = (String, u16);
+
+/// Every replica that a Redis was seen to have.
+#[derive(Default)]
+pub struct Heirs(BTreeSet<Place>);
+
+impl Heirs {
+    pub fn note(&mut self, history: &History) {
+        self.0.extend(history.replicas.iter().map(|it| it.place.clone()));
+    }
+
+    /// Fails unless the Redis at `address`, which has just given its `history`, is still the one in use.
+    pub fn check(&self, address: &Address, history: &History) -> anyhow::Result<()> {
+        let mut suspects = self.0.clone();
+        for replica in history.replicas.iter().filter(|it| it.is_following) {
+            suspects.remove(&replica.place);
+        }
+        suspects.extend(named_by_sentinels(&mut address.connect()?)?);
+        let (id, own) = (|it: &Option<(String, u64)>| it.clone().map(|it| it.0), &history.stream);
+        for other in suspects.iter().map(|(host, port)| address.at(host, *port)) {
+            let (old, new) = (&address.host_and_port, &other.host_and_port);
+            let ask = |connection| History::demand(&KeptAlive::new(connection));
+            let theirs = (other.connect_if_running().and_then(|it| it.map(ask).transpose()))
+                .with_context(|| format!("can't tell whether {new} has taken over from {old}"))?;
+            let has_taken_over = |it: History| {
+                id(&it.stream) != id(own) && (it.is_primary || id(&it.parent) == id(own))
+            };
+            ensure!(
+                !theirs.is_some_and(has_taken_over),
+                "Redis has failed over: {new} no longer follows {old}. Name the new primary"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The primary in the newest view of the Sentinels that watch this Redis, if its user may hear them.
+fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<Place>> {
+    let counted = connection.call(cmd("PUBSUB").arg("NUMSUB").arg(SENTINELS_CHANNEL));
+    let sentinels = counted.map_or(0, |(_, count): (String, usize)| count);
+    if sentinels == 0 || connection.call::<()>(cmd("SUBSCRIBE").arg(SENTINELS_CHANNEL)).is_err() {
+        return Ok(None);
+    }
+    let (mut views, started) = (BTreeMap::new(), Instant::now());
+    while views.len() < sentinels && started.elapsed() < LISTENING_MAX {
+        std::thread::sleep(LISTENING_PAUSE);
+        let mut message: Vec<String> = connection.call(&cmd("PING"))?;
+        while let [_, _, text] = &message[..] {
+            if let [_, _, sentinel, _, _, host, port, epoch] = Vec::from_iter(text.split(','))[..]
+                && let (Ok(epoch), Ok(port)) = (epoch.parse::<u64>(), port.parse())
+            {
+                views.insert(sentinel.to_owned(), (epoch, (host.to_owned(), port)));
+            }
+            message = convert(connection.receive()?)?;
+        }
+    }
+    Ok(views.into_values().max().map(|(_, place)| place))
+}

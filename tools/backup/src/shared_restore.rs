@@ -1,0 +1,69 @@
+//! Keeps machines that each restore one shard from restoring different backups.
+//!
+//! They have only the cluster in common, and may run days apart. So the first notes its backup in a hash
+//! there, each adds its shard when it is done, and the last deletes the hash. A flush ends it too.
+
+use std::collections::HashMap;
+
+use anyhow::ensure;
+use huddle_wire::dump::Entry;
+use redis::cmd;
+
+use crate::file::Origin;
+use crate::link::Link;
+use crate::shard::Shard;
+
+/// It is in database 0.
+const KEY: &str = "huddle:restore-in-shards";
+const BACKUP_FIELD: &str = "backup";
+
+/// One machine's part.
+pub struct SharedRestore {
+    backup: String,
+    shard: Shard,
+}
+
+impl SharedRestore {
+    /// Fails if the shards of another backup are being restored.
+    pub fn join(link: &mut Link, origin: &Origin, shard: Shard) -> anyhow::Result<Self> {
+        let Origin { cluster_id, started_unix_millis, snapshot, .. } = origin;
+        let (id, count) = (snapshot.as_ref().map_or(0, |it| it.id), shard.all().count());
+        let backup = format!(
+            "backup {id} of cluster {cluster_id}, of time {started_unix_millis}, in {count} shards"
+        );
+        let this = Self { backup, shard };
+        this.claim(link).map(|()| this)
+    }
+
+    /// Notes that its shard is restored, and names those that are not yet.
+    pub fn finish(self, link: &mut Link) -> anyhow::Result<Vec<Shard>> {
+        self.claim(link)?;
+        link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg("restored"))?;
+        let noted: HashMap<String, String> = link.read(cmd("HGETALL").arg(KEY))?;
+        // Another machine may just have found them all there, and deleted it.
+        let is_left = |it: &Shard| !noted.is_empty() && !noted.contains_key(&it.to_string());
+        let left = Vec::from_iter(self.shard.all().filter(is_left));
+        if left.is_empty() {
+            link.read::<()>(cmd("DEL").arg(KEY))?;
+        }
+        Ok(left)
+    }
+
+    fn claim(&self, link: &mut Link) -> anyhow::Result<()> {
+        link.read::<()>(cmd("HSETNX").arg(KEY).arg(BACKUP_FIELD).arg(&self.backup))?;
+        let noted: Option<String> = link.read(cmd("HGET").arg(KEY).arg(BACKUP_FIELD))?;
+        let (own, noted) = (&self.backup, noted.unwrap_or_else(|| self.backup.clone()));
+        ensure!(
+            noted == *own,
+            "the shards are of different backups: this is {own}, but a restore of {noted}, has \
+             begun. Shards that a later backup has replaced are kept as *.kept-TIME. Run FLUSHALL, \
+             or DEL {KEY} and give --replace, and restore all the shards of one backup"
+        );
+        Ok(())
+    }
+}
+
+/// A backup that was made during such a restore has its note, which is none of the user's data.
+pub fn is_note(entry: &Entry) -> bool {
+    entry.database.number() == 0 && entry.key == KEY
+}
