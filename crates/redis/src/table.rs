@@ -279,6 +279,12 @@ impl Spec {
         matches!(self.action, Action::Task(kind) if kind.changes_subscriptions())
     }
 
+    /// If it is a scan, which of the words after its name is the cursor.
+    #[inline]
+    pub(crate) fn cursor_place(&self) -> Option<usize> {
+        self.name.ends_with("scan").then_some(usize::from(self.keys != Keys::None))
+    }
+
     pub(crate) fn is(&self, command: Own) -> bool {
         matches!(self.action, Action::Own(own) if own == command)
     }

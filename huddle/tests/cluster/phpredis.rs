@@ -65,7 +65,7 @@ fn or_else_gives_an_empty_page_from_which_the_scan_goes_on() {
     let cursor = page.split(' ').nth(2).unwrap();
     assert_ne!(cursor, "0", "it looks complete");
     let last = eventually("it goes on", || {
-        Some(talk.ask(&format!("SCAN {cursor}"))).filter(|it| *it != page)
+        Some(talk.ask(&format!("SCAN {cursor}"))).filter(|it| !it.starts_with("-UNAVAILABLE"))
     });
     assert_eq!(last, "*2 $1 0 *1 $3 key");
 }

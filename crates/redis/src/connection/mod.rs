@@ -49,7 +49,7 @@ use crate::table::{Spec, TaskKind};
 use doubts::Doubts;
 use fanout::Fanout;
 pub use quirks::INCREMENT_BYTES_MAX;
-use quirks::{Quirk, Telling};
+use quirks::{Awaited, Quirks, Telling};
 use runs::OpenRun;
 use sizes::Sizes;
 
@@ -91,7 +91,7 @@ pub struct Connection {
     sizes: Sizes,
     doubts: Doubts,
     fanout: Fanout,
-    quirk: Quirk,
+    quirks: Quirks,
     is_broken: bool,
     /// That of the users by which the queue was last judged.
     reviewed_version: u64,
@@ -182,7 +182,7 @@ impl Connection {
             sizes: Sizes::default(),
             doubts: Doubts::default(),
             fanout: Fanout::default(),
-            quirk: Quirk::None,
+            quirks: Quirks::default(),
             is_broken: false,
             reviewed_version: 0,
         }
@@ -229,9 +229,10 @@ impl Connection {
         mut words: Words,
         is_alone: bool,
     ) -> Pushed {
-        let is_alone = is_alone && self.queue.is_empty() && self.session.reads_at_once();
+        let is_alone = is_alone && self.queue.is_empty();
         let is_first = !self.pipeline.has_commands;
-        let quirk = Quirk::of(spec, &mut words, &self.session, is_alone, is_first);
+        let awaited =
+            self.quirks.examine((spec, &name), &mut words, &self.session, is_alone, is_first);
         let (held_before, word_bytes) = (self.session.held_bytes(), held_bytes_of(&words));
         let request = self.session.interpret(spec, &name, words);
         // An `EXEC` takes over what its transaction held.
@@ -253,7 +254,7 @@ impl Connection {
             },
         };
         self.enqueue(request, name, word_bytes + taken_bytes);
-        self.quirk = quirk;
+        self.quirks.expect(awaited);
         pushed
     }
 
@@ -303,7 +304,8 @@ impl Connection {
         self.queue.push_back(entry);
         self.queued =
             Queued { commands: self.queue.len(), held_bytes: self.queued.held_bytes + held_bytes };
-        (self.pipeline.has_commands, self.quirk) = (true, Quirk::None);
+        self.pipeline.has_commands = true;
+        self.quirks.expect(Awaited::Other);
     }
 
     /// Answers the oldest commands that need no more work, and gives the work for the next, if there are any.
@@ -356,7 +358,7 @@ impl Connection {
     /// The client has sent more without waiting for the replies of the batch that runs, or has just run.
     pub fn note_backlog(&mut self) {
         self.pipeline.is_backlog = true;
-        self.quirk.note_backlog();
+        self.quirks.note_backlog();
     }
 
     /// The client could now have every reply before it sends more.
@@ -436,8 +438,12 @@ impl Connection {
             },
             _ => unreachable!("it is ready"),
         };
-        match self.quirk.tell(reply, &self.session) {
+        match self.quirks.tell(reply, &self.session) {
             Telling::Reply(reply) => outbox.reply(reply),
+            Telling::LastReply(reply) => {
+                outbox.reply(reply);
+                self.session.end();
+            }
             Telling::Break => self.is_broken = true,
         }
     }

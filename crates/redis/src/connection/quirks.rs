@@ -5,7 +5,8 @@
 //! - django-redis's `incr` takes any error from its script for a number that is too large. It then sends `GET` and
 //!   `SET`, and so overwrites other clients' increments. django-valkey has copied it.
 //! - phpredis takes a scan that fails for one that is complete. Its release 5 also reads only one byte of the error,
-//!   so that each later command gets an earlier one's reply.
+//!   so that each later command gets an earlier one's reply. Its `RedisCluster` is one reply behind after any error of
+//!   `EXEC`.
 //!
 //! Invariant: a connection is broken only for a command that was sent alone, so no other reply is lost.
 
@@ -13,17 +14,19 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use huddle_commands::{Error, Reply};
-use huddle_wire::keyspace::Database;
 use huddle_wire::limits::KEY_BYTES_MAX;
 
 use crate::failure::Failure;
 use crate::session::Session;
-use crate::table::Spec;
+use crate::table::{Action, Own, Spec};
 
 /// No `incr` of django-redis is longer. Derived: its key, and ample room for the rest.
 pub const INCREMENT_BYTES_MAX: usize = KEY_BYTES_MAX + 1024;
 /// A cursor that means a scan's start, where 0 would mean its end. It is exact even as a double.
 const START_AGAIN: &str = "9007199254740991";
+/// It follows the cursor of a page that stands for an error. A client that wants a number raises at once, one that
+/// keeps cursors as text sends it back, and only C's `atol` drops it.
+const MARK: &[u8] = b":UNAVAILABLE";
 
 /// Byte for byte as in django-redis 4.12 to 7.0, django-valkey 0.1 and 0.2, and that package's 0.3 and 0.4.
 /// Another client may resend on a broken connection, and must get its error, so the indentation counts.
@@ -43,75 +46,142 @@ static INCREMENTS: LazyLock<[[String; 2]; 3]> = LazyLock::new(|| {
 const ERRORS_OF_REDIS: [&str; 3] =
     ["ERR value is not an integer", "ERR increment or decrement", "WRONGTYPE "];
 
+/// What a connection has shown of its client.
+#[derive(Default)]
+pub(super) struct Quirks {
+    awaited: Awaited,
+    /// Whether it has sent a `SELECT` or a login, which its client may not repeat on a new connection.
+    has_been_set_up: bool,
+    cursors: Cursors,
+}
+
 /// What the only command that awaits its reply may be.
-pub(super) enum Quirk {
-    None,
+#[derive(Default)]
+pub(super) enum Awaited {
+    #[default]
+    Other,
     Increment,
     /// With its cursor.
     Scan(Bytes),
+    ClusterExec,
+}
+
+/// What the client does with a cursor that ends in [`MARK`].
+#[derive(Default)]
+enum Cursors {
+    #[default]
+    Unknown,
+    /// It has been given this one, with the mark.
+    Asked(Bytes),
+    KeepsMark,
+    /// As phpredis and `redis-cli` do, which both come back with their database and user, or not at all.
+    DropsMark,
 }
 
 pub(super) enum Telling {
     Reply(Reply),
+    /// The connection ends after it.
+    LastReply(Reply),
     Break,
 }
 
-impl Quirk {
-    /// It also turns [`START_AGAIN`] back into 0. `is_first` says that nothing else was sent with the command.
+impl Quirks {
+    /// It also turns a cursor that [`Self::tell`] gave back into the one that it stands for. `is_first` says that
+    /// nothing else was sent with the command.
     #[inline]
-    pub fn of(
-        spec: Option<&Spec>,
+    pub fn examine(
+        &mut self,
+        (spec, name): (Option<&Spec>, &[u8]),
         words: &mut [Bytes],
         session: &Session,
         is_alone: bool,
         is_first: bool,
-    ) -> Self {
+    ) -> Awaited {
+        let Some(spec) = spec else { return Awaited::Other };
         let is_increment = |text: &Bytes| INCREMENTS.iter().flatten().any(|it| text == it);
-        let cursor = match spec.map(|spec| spec.name) {
-            Some("eval") if is_alone && words.first().is_some_and(is_increment) => {
-                return Self::Increment;
-            }
-            Some("scan") => words.get_mut(0),
-            Some("hscan" | "sscan") => words.get_mut(1),
-            _ => None,
+        let may_be_phpredis = || {
+            is_alone
+                && is_first
+                && session.settings.may_be_phpredis()
+                && name.iter().all(u8::is_ascii_uppercase)
         };
-        let Some(cursor) = cursor else { return Self::None };
+        match spec.action {
+            Action::Own(Own::Select | Own::Auth | Own::Hello) => self.has_been_set_up = true,
+            Action::Own(Own::Exec) if session.may_be_of_a_cluster_client() && may_be_phpredis() => {
+                return Awaited::ClusterExec;
+            }
+            Action::Eval { is_digest: false }
+                if is_alone
+                    && session.reads_at_once()
+                    && words.first().is_some_and(is_increment) =>
+            {
+                return Awaited::Increment;
+            }
+            _ => {}
+        }
+        let Some(cursor) = spec.cursor_place().and_then(|place| words.get_mut(place)) else {
+            return Awaited::Other;
+        };
+        self.take_back(cursor);
+        match session.reads_at_once() && may_be_phpredis() {
+            true if cursor == "0" => Awaited::Scan(START_AGAIN.into()),
+            true => Awaited::Scan(Bytes::copy_from_slice(cursor)),
+            false => Awaited::Other,
+        }
+    }
+
+    fn take_back(&mut self, cursor: &mut Bytes) {
+        if let Some(number) = cursor.strip_suffix(MARK) {
+            (*cursor, self.cursors) = (cursor.slice_ref(number), Cursors::KeepsMark);
+        } else if matches!(&self.cursors, Cursors::Asked(number) if number == cursor) {
+            self.cursors = Cursors::DropsMark;
+        }
         if cursor == START_AGAIN {
             *cursor = "0".into();
         }
-        match is_alone && is_first && session.settings.may_be_phpredis() {
-            true if cursor == "0" => Self::Scan(START_AGAIN.into()),
-            true => Self::Scan(cursor.clone()),
-            false => Self::None,
-        }
     }
 
-    /// A scan with more behind it isn't phpredis's.
+    /// Another command has been queued.
+    pub fn expect(&mut self, awaited: Awaited) {
+        self.awaited = awaited;
+    }
+
+    /// A command with more behind it isn't phpredis's.
     pub fn note_backlog(&mut self) {
-        if let Self::Scan(_) = self {
-            *self = Self::None;
+        if !matches!(self.awaited, Awaited::Increment) {
+            self.awaited = Awaited::Other;
         }
     }
 
-    /// What to do in place of giving `reply`. A client that comes back on a new connection may have lost its
-    /// database or its watch, so one that has either gets an empty page, and asks for the same place again.
+    /// What to do in place of giving `reply`.
     #[inline]
     pub fn tell(&mut self, reply: Reply, session: &Session) -> Telling {
         let is_redis =
             |error: &Error| ERRORS_OF_REDIS.iter().any(|it| error.to_string().starts_with(it));
-        match (std::mem::replace(self, Self::None), &reply) {
-            (Self::Increment, Reply::Error(error)) if !is_redis(error) => Telling::Break,
-            (Self::Scan(cursor), Reply::Error(Error::Other(error)))
+        match (std::mem::take(&mut self.awaited), &reply) {
+            (Awaited::Increment, Reply::Error(error)) if !is_redis(error) => Telling::Break,
+            (Awaited::ClusterExec, Reply::Error(_)) => Telling::LastReply(reply),
+            (Awaited::Scan(cursor), Reply::Error(Error::Other(error)))
                 if Failure::of(error).is_some() =>
             {
-                if session.settings.database == Some(Database::default())
-                    && session.watching.is_empty()
-                {
-                    return Telling::Break;
-                }
-                Telling::Reply(Reply::Array(vec![Reply::Bulk(cursor), Reply::Array(Vec::new())]))
+                self.tell_failed_scan(cursor, reply, session)
             }
             _ => Telling::Reply(reply),
+        }
+    }
+
+    /// Where a broken connection might cost another client its database, user or watch, it first finds out which
+    /// client this is, by an empty page that leads to the same place.
+    fn tell_failed_scan(&mut self, cursor: Bytes, error: Reply, session: &Session) -> Telling {
+        match self.cursors {
+            Cursors::KeepsMark => Telling::Reply(error),
+            Cursors::DropsMark => Telling::Break,
+            _ if !self.has_been_set_up && session.watching.is_empty() => Telling::Break,
+            _ => {
+                let marked = Reply::bulk([&cursor, MARK].concat());
+                self.cursors = Cursors::Asked(cursor);
+                Telling::Reply(Reply::Array(vec![marked, Reply::Array(Vec::new())]))
+            }
         }
     }
 }

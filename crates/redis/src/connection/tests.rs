@@ -477,18 +477,26 @@ fn the_error_of_a_wide_transaction_is_short() {
 
 #[test]
 fn a_failed_scan_of_what_may_be_phpredis_never_looks_complete() {
-    for scan in ["SCAN 0", "HSCAN down 0 COUNT 5"] {
+    for scan in ["SCAN 0", "HSCAN down 0 COUNT 5", "SSCAN down 0", "ZSCAN down 0"] {
         let mut bench = Bench::new();
         assert_eq!(bench.ask(scan), "");
         assert!(bench.connection.is_broken());
     }
-    for state in ["SELECT 1", "WATCH a"] {
-        let mut bench = Bench::new();
-        bench.ask(state);
-        assert_eq!(bench.ask("SCAN 0"), "*2 $16 9007199254740991 *0");
-        assert_eq!(bench.ask("SCAN 17"), "*2 $2 17 *0");
-        assert_eq!(bench.ask("SCAN 9007199254740991, PING"), "-UNAVAILABLE (at 0) +PONG");
+    for state in ["SELECT 1", "SELECT 0", "WATCH a", "AUTH default any"] {
+        let [mut phpredis, mut other] = [(); 2].map(|()| {
+            let mut bench = Bench::new();
+            bench.ask(state);
+            assert_eq!(bench.ask("SCAN 17"), "*2 $14 17:UNAVAILABLE *0");
+            assert_eq!(bench.ask("SCAN 0"), "*2 $28 9007199254740991:UNAVAILABLE *0");
+            bench
+        });
+        assert_eq!(phpredis.ask("SCAN 9007199254740991"), "");
+        assert!(phpredis.connection.is_broken());
+        assert_eq!(other.ask("SCAN 9007199254740991:UNAVAILABLE"), "-UNAVAILABLE (at 0)");
+        assert!(!other.connection.is_broken());
     }
+    assert_eq!(Bench::new().ask("SCAN 9007199254740991, PING"), "-UNAVAILABLE (at 0) +PONG");
+    assert_eq!(Bench::new().ask("scan 0"), "-UNAVAILABLE (at 0)");
     for greeting in ["HELLO 3", "CLIENT SETINFO LIB-NAME other"] {
         let mut bench = Bench::new();
         bench.ask(greeting);

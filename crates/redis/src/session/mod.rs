@@ -117,6 +117,11 @@ impl Session {
         !self.is_unauthenticated() && self.queued.is_none() && self.settings.database.is_some()
     }
 
+    /// Such a client has only database 0, and logs in again by itself.
+    pub(crate) fn may_be_of_a_cluster_client(&self) -> bool {
+        self.host.cluster_node.is_some() && self.settings.database == Some(Database::default())
+    }
+
     /// How large its next command may be.
     pub fn limits(&self) -> Limits {
         if self.is_unauthenticated() { UNAUTHENTICATED_LIMITS } else { CLIENT_LIMITS }
