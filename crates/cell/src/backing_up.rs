@@ -143,7 +143,7 @@ impl BackingUp {
         let is_recovering =
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
         Some(match (&*request, stage) {
-            (Request::Standing, _) => BackupReply::Standing(standing(context, wall_time)),
+            (Request::Standing, _) => BackupReply::Standing(standing(now, context, wall_time)),
             (Request::End, Some(Stage::Ended(_)) | None) => BackupReply::Done,
             (Request::End, Some(_)) => {
                 self.end_pause(now, context);
@@ -165,15 +165,19 @@ impl BackingUp {
                 }
             },
             (Request::Still, Some(_)) if context.state.has_staged_items() => BackupReply::NotYet,
-            (Request::Cut, Some(Stage::Stilling)) if is_new || self.pause_ends_at.is_some() => {
-                let until = *self.pause_ends_at.get_or_insert(now + PAUSE_MAX);
+            (&Request::Cut { until }, Some(Stage::Stilling))
+                if is_new && until > now || self.pause_ends_at.is_some() =>
+            {
+                let until = *self.pause_ends_at.get_or_insert(until.min(now + PAUSE_MAX));
                 context.read_holds.hold_all(now, until);
                 if context.state.may_cut() {
-                    self.propose(context, id, BackupCommand::Cut { wall_time });
+                    self.propose(context, id, BackupCommand::CutKeepingPages { wall_time });
                 }
                 return None;
             }
-            (Request::Cut, Some(Stage::Cut(Cut { index, .. }))) => BackupReply::Cut { index },
+            (Request::Cut { .. }, Some(Stage::Cut(Cut { index, .. }))) => {
+                BackupReply::Cut { index }
+            }
             (&Request::Resume { index }, Some(Stage::Cut(cut))) if cut.index == index => {
                 if self.propose(context, id, BackupCommand::Confirm { index }) {
                     self.end_pause(now, context);
@@ -220,10 +224,11 @@ impl BackingUp {
     }
 }
 
-fn standing(context: &Context, wall_time: UnixMillis) -> Standing {
+fn standing(now: Time, context: &Context, wall_time: UnixMillis) -> Standing {
     let (totals, cells) = (&context.state.totals, context.map.live_cells().count());
     let limit_bytes = context.map.service.eviction_bytes(totals.capacity_bytes, cells);
     Standing {
+        now,
         wall_time,
         room_bytes: limit_bytes.saturating_sub(totals.bytes),
         applied: context.replica.applied(),
@@ -247,7 +252,7 @@ fn read_page(context: &Context, PagePlan { items, last }: PagePlan) -> BackupRep
     let read = |(section, key): (_, Bytes)| {
         let (table, item) = (context.replica.table(), ItemKey::new(&key));
         let record = item.within(section, |name| table.get(name));
-        let record = record.map(|record| PageReader::new(table, item).whole_record(record));
+        let record = record.map(|record| PageReader::at_cut(table, item).whole_record(record));
         let value = record.and_then(|record| Record::into_value(record).ok()?);
         (key, value.expect("the plan has just found it"))
     };

@@ -20,6 +20,8 @@ use crate::peer_calls::REQUEST_ID;
 
 /// How long a cell may take to answer. Guessed: a page may come from a busy disk.
 const ANSWER_WAIT: Duration = PAUSE_MAX.saturating_mul(3);
+/// Derived: with its own entries, a commit on several cells then waits less than a second.
+const COMMON_PAUSE_MAX: Duration = Duration::from_millis(850);
 /// How long the moves to a cell may take to end. Guessed: several of a cell's slowest rounds.
 const STILLING_MAX: Duration = Duration::from_secs(3);
 /// The pause before a cell that isn't ready is asked again. Guessed.
@@ -62,7 +64,9 @@ impl Client {
         let stilled = self.spawn_all(id, to_all(BackupRequest::Still)).join_all().await;
         stilled.into_iter().try_for_each(|reply| reply.map(drop))?;
         let mut resumes = Vec::new();
-        for (cell, reply) in self.ask_cells(id, to_all(BackupRequest::Cut)).await? {
+        for (cell, reply) in
+            self.ask_cells(id, self.plan_cuts(id, cells).await?.into_iter()).await?
+        {
             let BackupReply::Cut { index } = reply else {
                 return Err(BackupError::Unavailable(cell));
             };
@@ -81,6 +85,29 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Requests whose pauses all end within [`COMMON_PAUSE_MAX`] of the first one's start, however late
+    /// each arrives.
+    async fn plan_cuts(
+        &self,
+        id: BackupId,
+        cells: &[CellId],
+    ) -> Result<Vec<(CellId, BackupRequest)>, BackupError> {
+        let (started, mut clocks) = (Instant::now(), Vec::new());
+        let mut asking = self.spawn_all(id, cells.iter().map(|&it| (it, BackupRequest::Standing)));
+        while let Some(reply) = asking.join_next().await {
+            match reply.expect("asking doesn't panic")? {
+                (cell, BackupReply::Standing(it)) => clocks.push((cell, it.now, Instant::now())),
+                (cell, _) => return Err(BackupError::Unavailable(cell)),
+            }
+        }
+        // Every reading took half of the shortest round trip to come, and every request takes as long.
+        let span = COMMON_PAUSE_MAX + clocks.first().map_or(Duration::ZERO, |it| it.2 - started);
+        let cuts = clocks.into_iter().map(|(cell, time, heard_at)| {
+            (cell, BackupRequest::Cut { until: time + heard_at.elapsed() + span })
+        });
+        Ok(cuts.collect())
     }
 
     /// The time by which keys expire, as the first cell to answer has it.

@@ -14,7 +14,7 @@ use huddle_net::{Connection, Port};
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::{CellId, Map, RequestId, Seats, ServerEntry, ServerId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::dialer::Dialer;
 use crate::{Client, Error, lock};
@@ -123,13 +123,8 @@ impl AdminConnections {
         wait_max: Duration,
     ) -> Result<Notice, Unanswered> {
         let mut connection = self.connect(server).await.ok_or(Unanswered::NotAsked)?;
-        let exchange = async {
-            connection.writer.send(control).await?;
-            connection.reader.receive().await
-        };
-        let Ok(Ok(notice)) = timeout(wait_max, exchange).await else {
-            return Err(Unanswered::NoAnswer);
-        };
+        let exchanged = exchange(&mut connection, control, wait_max).await;
+        let notice = exchanged.ok_or(Unanswered::NoAnswer)?;
         self.keep(server.id, connection);
         Ok(notice)
     }
@@ -235,5 +230,25 @@ impl AdminConnections {
             }
             (answer, _) => answer.or(Err(Unanswered::NotAsked)),
         }
+    }
+}
+
+/// A backup's page may take any time to arrive, so for that only a silence of `wait_max` counts.
+async fn exchange(
+    connection: &mut Connection,
+    control: &Control,
+    wait_max: Duration,
+) -> Option<Notice> {
+    let (mut deadline, mut arrived_bytes) = (Instant::now() + wait_max, 0);
+    timeout_at(deadline, connection.writer.send(control)).await.ok()?.ok()?;
+    loop {
+        if let Ok(received) = timeout_at(deadline, connection.reader.receive()).await {
+            return received.ok();
+        }
+        let before = std::mem::replace(&mut arrived_bytes, connection.reader.arrived_bytes());
+        if arrived_bytes == before || !matches!(control, Control::Backup { .. }) {
+            return None;
+        }
+        deadline = Instant::now() + wait_max;
     }
 }

@@ -96,6 +96,11 @@ impl FrameReader {
         self.buffer.bytes.capacity() + self.pieces.len()
     }
 
+    /// Bytes that have come, and haven't been handed over.
+    pub fn arrived_bytes(&self) -> usize {
+        self.buffer.bytes.len() + self.pieces.len()
+    }
+
     /// How much has come of a frame that is sent in pieces.
     pub fn piece_bytes(&self) -> usize {
         self.pieces.len()

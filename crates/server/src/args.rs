@@ -92,6 +92,9 @@ pub struct Args {
     /// Threads that answer reads; with 1, the thread that handles writes does [default: the cores, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// The capacity of a cluster that this server founds; unlike --capacity, it is no limit of its own
+    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
+    pub founding_capacity: Option<u64>,
     /// Memory for bundles, which are cached copies of other cells' items; they also count toward the capacity
     #[arg(long, default_value = "1GiB", value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
     pub bundle_memory: u64,
@@ -224,7 +227,8 @@ impl Args {
         config.calls_data_ports = true;
         config.bundles.memory_bytes = self.bundle_memory;
         config.places_by_tag = !self.ignore_tags;
-        config.settings = self.settings.settings();
+        let capacity = self.settings.capacity.or(self.founding_capacity);
+        config.settings = SettingsArgs { capacity, ..self.settings.clone() }.settings();
         config.replace_after =
             (self.replace_after > 0).then(|| Duration::from_secs(self.replace_after));
         Ok(config)

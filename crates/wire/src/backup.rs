@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::UnixMillis;
+use huddle_base::{Time, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
@@ -40,8 +40,9 @@ pub struct BackupId(pub u64);
 pub enum BackupRequest {
     /// Is answered at once, with `Done` if the cell is still.
     Still,
-    /// Is answered once the cut is made.
-    Cut,
+    /// Is answered once the cut is made. Commits wait at most `until` then, by the clock of the
+    /// leader's [`Standing`], so that no commit waits out one cell's pause after another's.
+    Cut { until: Time },
     /// Confirms the cut that the entry at `index` made.
     Resume { index: u64 },
     /// The first items whose cursors are from `from` and below `to`, leaving out the qualified keys
@@ -85,6 +86,8 @@ pub enum BackupReply {
 /// What a tool must know of a cell, to tell whether the items that it copies will stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
+    /// Its leader's monotonic clock.
+    pub now: Time,
     /// The time by which its keys expire.
     pub wall_time: UnixMillis,
     /// It evicts nothing while it grows by no more than this.
@@ -110,4 +113,7 @@ pub enum Lapse {
     /// Items may be missing, or in two cells.
     #[error("a recovery is under way")]
     Recovering,
+    /// To copy them would have stopped the cell's writes.
+    #[error("one write replaced too many large values to keep them all")]
+    Heavy,
 }

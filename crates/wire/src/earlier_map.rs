@@ -24,6 +24,8 @@ pub struct EarlierMap {
 
 impl From<EarlierMap> for Map {
     fn from(map: EarlierMap) -> Self {
+        // It shows neither an order, nor that a successor has served and may assume one.
+        let is_budget_ordered = map.cells.iter().any(|cell| cell.seats.change.is_some());
         Self {
             version: map.version,
             format_version: map.format_version,
@@ -35,7 +37,7 @@ impl From<EarlierMap> for Map {
             capacity_serial: map.capacity_serial,
             promised: map.promised,
             losses: map.losses,
-            is_budget_ordered: false,
+            is_budget_ordered,
             ancestry: Ancestry::default(),
             seating: Default::default(),
             places_by_tag: false,

@@ -53,7 +53,7 @@ spec:
             - --domain={{ $zone }}
             - --coordinators={{ include "huddle.founders" (dict "Release" $.Release "withIds" true) }}
             - --founders={{ mul (len $.Values.zones) $.Values.server.perZone }}
-            - --capacity={{ $.Values.server.capacity }}
+            - --founding-capacity={{ $.Values.server.capacity }}
             - --dir=/var/lib/huddle/data
             - --listen=0.0.0.0:7400
             - --peer-listen=0.0.0.0:7401

@@ -94,3 +94,21 @@ fn an_order_replaces_the_budget_of_a_successor_that_loses_its_folder() {
     });
     assert!(cluster.is_running(successor), "the successor refused");
 }
+
+#[test]
+fn a_new_server_with_the_shipped_settings_joins_once_the_capacity_is_raised() {
+    let mut cluster = TestCluster::start(4);
+    let shipped = include_str!("../../../deploy/server.toml").lines();
+    let path = cluster.scratch.path().join("server.toml");
+    fs::write(&path, Vec::from_iter(shipped.filter(|it| it.contains("capacity"))).join("\n"))
+        .unwrap();
+    succeeds(cluster.command("admin capacity 60GB"));
+    empty(&mut cluster, 3);
+    let command = &mut cluster.manifest.servers[3].command;
+    let id = command.iter().position(|word| word == "--id").unwrap() + 1;
+    command[id] = "4".into();
+    restart_with(&mut cluster, 3, &format!("--config={}", path.display()));
+    let server = Process::Server(3);
+    wait_until("it stops or serves", || !cluster.is_running(server) || cluster.is_ready(server));
+    assert!(cluster.is_running(server), "it refused");
+}

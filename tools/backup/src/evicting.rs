@@ -9,13 +9,14 @@ use std::sync::OnceLock;
 use anyhow::{Context, ensure};
 use huddle_wire::dump::Entry;
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
-use redis::cmd;
 
 use crate::headroom::{Headroom, Reservation};
-use crate::link::Link;
 
 const CURE: &str = "Raise the capacity or maxmemory, add a cell, or set maxmemory-policy to \
     noeviction meanwhile";
+
+/// The reply to `HUDDLE.CLUSTER ROOM`.
+pub type Rooms = Vec<(u16, u64, u64, u64)>;
 
 #[derive(Default)]
 pub struct Evicting {
@@ -26,7 +27,11 @@ pub struct Evicting {
 
 impl Evicting {
     /// Room for these encoded entries, whichever cell they go to.
-    pub fn reserve(&self, link: &mut Link, entries: &[u8]) -> anyhow::Result<Reservation<'_>> {
+    pub fn reserve(
+        &self,
+        entries: &[u8],
+        mut ask: impl FnMut() -> anyhow::Result<Rooms>,
+    ) -> anyhow::Result<Reservation<'_>> {
         let charge = |entry: Entry| {
             let bytes = entry.key.len() + huddle_commands::dump::stored_of(&entry.item).len();
             bytes as u64 + 2 * RECORD_OVERHEAD_BYTES
@@ -35,15 +40,14 @@ impl Evicting {
             Some(cells) if cells.is_empty() => 0,
             _ => huddle_wire::dump::entries(entries.to_vec().into()).flatten().map(charge).sum(),
         };
-        (self.headroom.reserve(bytes, || self.check(link))?)
+        (self.headroom.reserve(bytes, || self.check(&ask()?))?)
             .with_context(|| format!("a cell is FULL, and would evict keys to take more. {CURE}"))
     }
 
     /// Fails if a cell has evicted since the first call. It gives the least room that any has.
-    pub fn check(&self, link: &mut Link) -> anyhow::Result<u64> {
-        let cells: Vec<(u16, u64, u64, u64)> = link.read(cmd("HUDDLE.CLUSTER").arg("ROOM"))?;
+    pub fn check(&self, cells: &Rooms) -> anyhow::Result<u64> {
         let start = self.start.get_or_init(|| cells.iter().map(|it| (it.0, it.2)).collect());
-        for (cell, _, _, last_eviction) in &cells {
+        for (cell, _, _, last_eviction) in cells {
             ensure!(
                 last_eviction <= start.get(cell).unwrap_or(&0),
                 "cell {cell} has evicted keys meanwhile, so some may be missing. {CURE}"

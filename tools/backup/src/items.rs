@@ -48,7 +48,7 @@ pub fn store(
     let (mut command, count) = (cmd("HUDDLE.LOAD"), entries.len());
     let encoded = Vec::from_iter(entries.iter().map(|it| it.0)).concat();
     let growth = if mode == "delete" { &[][..] } else { &encoded };
-    let _room = link.cluster.evicting.reserve(link, growth)?;
+    let _room = link.cluster.evicting.reserve(growth, || link.rooms())?;
     command.arg(mode).arg(encoded);
     if entries.iter().any(|(_, version)| version.is_some()) {
         command.arg(encode_versions(entries.iter().map(|it| it.1)));

@@ -14,7 +14,7 @@ use redis::{Cmd, FromRedisValue, cmd};
 use serde::de::DeserializeOwned;
 
 use crate::clock::Clock;
-use crate::evicting::Evicting;
+use crate::evicting::{Evicting, Rooms};
 
 /// The wait before another try. Guessed: well under an election.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -106,9 +106,9 @@ impl<'a> Cluster<'a> {
         &self,
         work: impl FnOnce() -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.evicting.check(&mut self.link())?;
+        self.evicting.check(&self.link().rooms()?)?;
         let result = work()?;
-        self.evicting.check(&mut self.link()).map(|_| result)
+        self.evicting.check(&self.link().rooms()?).map(|_| result)
     }
 
     /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,
@@ -175,6 +175,10 @@ impl Link<'_> {
     /// The parts of the cluster's status that `T` names.
     pub fn status<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
         serde_json::from_str(&self.read::<String>(&cmd("HUDDLE.STATUS"))?).context("a bad status")
+    }
+
+    pub fn rooms(&mut self) -> anyhow::Result<Rooms> {
+        self.read(cmd("HUDDLE.CLUSTER").arg("ROOM"))
     }
 
     /// The cluster's time.

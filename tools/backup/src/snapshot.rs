@@ -5,8 +5,8 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -26,6 +26,11 @@ const RANGE_BITS: u32 = 6;
 const KEEP_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 6);
 /// The least time between two attempts. Derived: longer than one makes writes wait.
 pub const ATTEMPT_GAP: Duration = Duration::from_secs(1);
+/// A page that fails after so long was still arriving. Derived: a gateway gives a silent cell up sooner.
+const SLOW_PAGE: Duration = Duration::from_secs(20);
+
+/// It is set once pages must be read one at a time, and has the time at which the last one came.
+type Turn = OnceLock<Mutex<Instant>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -114,10 +119,11 @@ impl Snapshot {
         let bar = progress::bar(activity, parts.len() as u64);
         let parts = Mutex::new(parts.into_iter());
         let next_part = || parts.lock().expect("no thread panics").next();
+        let turn = OnceLock::new();
         let read_parts = |link: &mut Link| {
             let mut visit = visitor();
             std::iter::from_fn(next_part).try_for_each(|bookmark| {
-                self.read_part(link, bookmark, &mut visit).map(|()| bar.inc(1))
+                self.read_part(link, &turn, bookmark, &mut visit).map(|()| bar.inc(1))
             })
         };
         cluster.in_parallel(read_parts).map(drop)
@@ -126,6 +132,7 @@ impl Snapshot {
     fn read_part(
         &self,
         link: &mut Link,
+        turn: &Turn,
         mut bookmark: Bookmark,
         mut visit: impl FnMut(Bytes, &Bookmark) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
@@ -133,7 +140,7 @@ impl Snapshot {
         loop {
             let mut command = self.command("PAGE");
             command.arg(self.cells[cell]).arg(range * width).arg((range + 1) * width);
-            let (page, last): (Vec<u8>, Option<_>) = link.read(command.arg(&bookmark.after))?;
+            let (page, last) = read_page(link, turn, command.arg(&bookmark.after))?;
             ensure!(last.is_none() || last != bookmark.after, "the gateway gave a wrong cursor");
             bookmark.after = last;
             if !page.is_empty() {
@@ -162,6 +169,31 @@ impl Snapshot {
 
     fn command(&self, step: &str) -> redis::Cmd {
         redis::cmd("HUDDLE.BACKUP").arg(step).arg(self.id).clone()
+    }
+}
+
+/// Large pages that share a narrow link may all take longer than a gateway is waited for. Then they take turns.
+fn read_page(
+    link: &mut Link,
+    turn: &Turn,
+    command: &redis::Cmd,
+) -> anyhow::Result<(Vec<u8>, Option<Vec<u8>>)> {
+    let started = Instant::now();
+    loop {
+        let own_turn = turn.get().map(|it| it.lock().expect("no thread panics"));
+        let asked = Instant::now();
+        match link.try_once(command)? {
+            Tried::Done(page) => {
+                own_turn.into_iter().for_each(|mut came_at| *came_at = Instant::now());
+                return Ok(page);
+            }
+            Tried::Unavailable(error) | Tried::Unknown(error) => {
+                if asked.elapsed() > SLOW_PAGE {
+                    turn.get_or_init(|| started.into());
+                }
+                link.pause(own_turn.map_or(started, |came_at| started.max(*came_at)), error)?;
+            }
+        }
     }
 }
 

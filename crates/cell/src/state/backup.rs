@@ -2,13 +2,14 @@
 //! `huddle_wire::backup` explains the protocol.
 //!
 //! Invariant: from a cut until the backup ends, each item that the cell owned then either still has a
-//! version that is no later than the cut, or is in the section `Kept` as it was.
+//! version that is no later than the cut, or is in the section `Kept` as it was. Of a large collection
+//! that has only the head, and `pages` keeps the rest.
 //!
 //! Invariant: a cut is confirmed only if no share was prepared and no item staged at it, and none has
 //! been run, staged or released since.
 //!
 //! No write fails for a backup's sake. Old values take the capacity that is free, and
-//! [`EXTRA_BYTES_MAX`]. If they need more, the backup ends.
+//! [`EXTRA_BYTES_MAX`]. If they need more, or one entry would copy too many, the backup ends.
 
 use std::collections::BTreeMap;
 
@@ -22,10 +23,12 @@ use huddle_wire::{CellId, KeyHash};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemHeader, ItemKey, Section, scan_keys, scan_keys_after};
-use super::{Applier, State};
+use super::{Applier, PageReader, State};
 
 /// So that a full cell can be backed up. Guessed: as much as its commits' outcomes may take.
 const EXTRA_BYTES_MAX: u64 = 64 << 20;
+/// The most old values that one entry copies. Guessed: well under the time that starts an election.
+const ENTRY_BYTES_MAX: usize = 128 << 20;
 /// One page looks at this many records of each section, and one entry drops as many old values.
 /// Guessed: it takes as long as a few large queries.
 const RECORDS_AT_ONCE: usize = 1024;
@@ -36,6 +39,9 @@ pub(crate) struct Backup {
     pub stage: BackupStage,
     /// What the old values would count toward capacity.
     pub kept_bytes: u64,
+    /// What the entry that is being applied has copied.
+    #[serde(skip)]
+    copied_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +64,7 @@ pub(crate) struct Cut {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum BackupCommand {
     Still,
+    /// Only logs of format 8 and earlier have it. Every old value is then copied whole.
     Cut {
         wall_time: UnixMillis,
     },
@@ -66,6 +73,9 @@ pub(crate) enum BackupCommand {
     },
     /// Ends it, and drops some old values. It is repeated until none is left.
     End,
+    CutKeepingPages {
+        wall_time: UnixMillis,
+    },
 }
 
 /// Where a page's items are, and the key to go on after unless its range has ended.
@@ -88,6 +98,11 @@ impl State {
 
     pub(super) fn awaits_confirmation(&self) -> bool {
         self.backup.is_some_and(|backup| matches!(backup.stage, BackupStage::Cut(_)))
+    }
+
+    /// Whether it keeps old values. None if it has none, nor any left to drop.
+    pub(super) fn keeps_old_values(&self) -> Option<bool> {
+        self.backup.map(|it| !matches!(it.stage, BackupStage::Ended(_)))
     }
 
     pub fn has_staged_items(&self) -> bool {
@@ -160,9 +175,13 @@ impl Applier<'_> {
     pub(super) fn back_up(&mut self, id: BackupId, command: BackupCommand) {
         let stage = match (command, self.state.stage_of(id)) {
             (BackupCommand::Still, _) if self.state.backup.is_none() => BackupStage::Stilling,
-            (BackupCommand::Cut { wall_time }, Some(BackupStage::Stilling))
-                if self.state.may_cut() =>
-            {
+            (
+                BackupCommand::Cut { wall_time } | BackupCommand::CutKeepingPages { wall_time },
+                Some(BackupStage::Stilling),
+            ) if self.state.may_cut() => {
+                if let BackupCommand::CutKeepingPages { .. } = command {
+                    layout::save(self.table, Section::KeepsPages, (), &true);
+                }
                 BackupStage::Cut(Cut { index: self.index, wall_time })
             }
             (BackupCommand::Confirm { index }, Some(BackupStage::Cut(cut)))
@@ -177,7 +196,7 @@ impl Applier<'_> {
             _ => return,
         };
         let kept_bytes = self.state.backup.map_or(0, |backup| backup.kept_bytes);
-        self.set_backup(Backup { id, stage, kept_bytes });
+        self.set_backup(Backup { id, stage, kept_bytes, copied_bytes: 0 });
     }
 
     fn set_backup(&mut self, backup: Backup) {
@@ -194,6 +213,10 @@ impl Applier<'_> {
     }
 
     fn drop_old_values(&mut self) {
+        // A change looks for a key's kept pages only while its head is kept, so those go first.
+        if self.drop_kept_pages(RECORDS_AT_ONCE) == RECORDS_AT_ONCE {
+            return;
+        }
         let mut keys = Vec::new();
         scan_keys(self.table, Section::Kept, KeyHash(0), |key, _| {
             keys.push(Bytes::copy_from_slice(key.bytes));
@@ -204,6 +227,7 @@ impl Applier<'_> {
         }
         if keys.len() < RECORDS_AT_ONCE {
             layout::remove(self.table, Section::Backup, ());
+            layout::remove(self.table, Section::KeepsPages, ());
             self.state.backup = None;
         }
     }
@@ -222,8 +246,17 @@ impl Applier<'_> {
         if let Some(mut backup) = self.state.backup
             && let BackupStage::Cut(cut) | BackupStage::Confirmed(cut) = backup.stage
             && let Some(old) = old.filter(|old| old.owned().is_some_and(|it| cut.covers(it)))
-            && let Some(record) = State::copy_of_record(self.table, key)
+            && let Some(mut record) = key.within(Section::Records, |name| self.table.get(name))
         {
+            backup.copied_bytes += record.len();
+            if layout::load::<bool>(self.table, Section::KeepsPages, ()).is_none() {
+                record = PageReader::new(self.table, key).whole_record(record);
+            } else if key.within(Section::Kept, |name| self.table.head(name)).is_some() {
+                // It was stored again with its version. The notes of its pages go with the first head.
+                return;
+            } else if backup.copied_bytes > ENTRY_BYTES_MAX {
+                return self.end_backup(Lapse::Heavy);
+            }
             probe::hit("cell: an old value was kept for a backup");
             backup.kept_bytes += old.charge_bytes(key.bytes);
             self.state.work_bytes += record.len();
@@ -234,6 +267,7 @@ impl Applier<'_> {
 
     /// Call it after each entry.
     pub(super) fn bound_old_values(&mut self) {
+        self.state.backup.iter_mut().for_each(|it| it.copied_bytes = 0);
         let totals = &self.state.totals;
         let room_bytes = totals.capacity_bytes.saturating_sub(totals.bytes);
         if self

@@ -58,6 +58,9 @@ pub(crate) enum Section {
     Kept = 37,
     /// What each prepared share has yielded.
     Yields = 38,
+    /// Whether the backup keeps pages apart, and what has become of each that has changed.
+    KeepsPages = 40,
+    KeptPages = 41,
     /// The sessions that may hold copies, and the counters of those that have ended.
     Roster = 48,
     Fences = 49,

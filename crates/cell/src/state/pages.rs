@@ -1,7 +1,10 @@
 //! The pages of large collections, which lie in the table beside their records. `huddle_commands::trees` has their format.
 //!
 //! Invariant: a key has pages exactly while its record is a head, and just those that the head leads to. Nothing but
-//! running a command sees a head. Whatever is offered, kept for a backup or given to a script is whole.
+//! running a command sees a head. Whatever is offered or given to a script is whole.
+//!
+//! A backup keeps a collection's old head, and a note in `KeptPages` for each page that has changed since. So a write
+//! copies no more than it writes. A page that is deleted meanwhile stays where it is, until its note is dropped.
 
 use std::cell::Cell;
 
@@ -13,20 +16,35 @@ use huddle_store::{Lookup, Table};
 use super::Applier;
 use super::layout::{Header, Item, ItemKey, Record, Section};
 
+/// The first byte of a note: the old page follows, or there was none, or it is still in its place.
+const REPLACED: u8 = 0;
+const ADDED: u8 = 1;
+const DELETED: u8 = 2;
+
 /// Reads one item's pages.
 pub(crate) struct PageReader<'a> {
     table: &'a dyn Lookup,
     key: ItemKey<'a>,
     read_bytes: Cell<usize>,
+    is_at_cut: bool,
 }
 
 impl<'a> PageReader<'a> {
     pub fn new(table: &'a dyn Lookup, key: ItemKey<'a>) -> Self {
-        Self { table, key, read_bytes: Cell::new(0) }
+        Self { table, key, read_bytes: Cell::new(0), is_at_cut: false }
+    }
+
+    /// Reads them as they were at the backup's cut.
+    pub fn at_cut(table: &'a dyn Lookup, key: ItemKey<'a>) -> Self {
+        Self { is_at_cut: true, ..Self::new(table, key) }
     }
 
     pub fn get(&self, page: u64) -> Option<Bytes> {
-        let bytes = self.table.get(&table_key(self.key, &page.to_be_bytes()));
+        let name = table_key(self.key, &page.to_be_bytes());
+        let bytes = match self.is_at_cut.then(|| self.table.get(&note_key(&name))).flatten() {
+            Some(note) if note[0] == REPLACED => Some(note.slice(1..)),
+            _ => self.table.get(&name),
+        };
         debug_assert!(bytes.is_some(), "a head leads only to pages that exist");
         bytes.inspect(|bytes| self.read_bytes.update(|sum| sum + bytes.len()))
     }
@@ -59,21 +77,55 @@ impl Applier<'_> {
     ) -> Option<Vec<u8>> {
         let split = value.and_then(split);
         let had_pages = old.and_then(Header::owned).is_some_and(|item| item.has_pages);
+        if !had_pages && split.is_none() {
+            return None;
+        }
+        let is_kept = self.state.keeps_old_values().filter(|_| {
+            let kept = key.within(Section::Kept, |name| self.table.head(name));
+            kept.and_then(|it| Header::decode(it).owned()).is_some_and(|it| it.has_pages)
+        });
         if had_pages && !split.as_ref().is_some_and(|split| split.keeps_pages) {
             self.state.work_bytes += old.map_or(0, Header::value_bytes);
-            let names = names_after(self.table, &table_key(key, &[]));
-            names.iter().for_each(|name| self.table.delete(name));
+            let names = names_after(self.table, &table_key(key, &[]), usize::MAX);
+            names.iter().for_each(|name| self.set_page(name, None, is_kept));
         }
         let Split { head, pages, .. } = split?;
         probe::hit("cell: an item was stored in pages");
         for (page, bytes) in pages {
-            let name = table_key(key, &page.to_be_bytes());
-            match bytes {
-                Some(bytes) => self.table.put(&name, bytes),
-                None => self.table.delete(&name),
-            }
+            self.set_page(&table_key(key, &page.to_be_bytes()), bytes, is_kept);
         }
         Some(head)
+    }
+
+    /// `is_kept` says whether a backup still wants the item's old pages. It is none if they can have no notes.
+    fn set_page(&mut self, name: &[u8], bytes: Option<Vec<u8>>, is_kept: Option<bool>) {
+        if let Some(is_kept) = is_kept {
+            let note = &note_key(name);
+            match (self.table.get(note).map(|it| it[0]), &bytes) {
+                _ if !is_kept => self.table.delete(note),
+                (Some(ADDED), None) => self.table.delete(note),
+                (None | Some(DELETED), None) => return self.table.put(note, vec![DELETED]),
+                (None | Some(DELETED), Some(_)) => {
+                    let old = self.table.get(name).map(|old| [&[REPLACED], &old[..]].concat());
+                    self.table.put(note, old.unwrap_or(vec![ADDED]));
+                }
+                _ => {}
+            }
+        }
+        match bytes {
+            Some(bytes) => self.table.put(name, bytes),
+            None => self.table.delete(name),
+        }
+    }
+
+    /// Drops up to so many notes of a backup that has ended, and says how many.
+    pub(super) fn drop_kept_pages(&mut self, count_max: usize) -> usize {
+        let notes = names_after(self.table, &[Section::KeptPages as u8], count_max);
+        for note in &notes {
+            deleted_page(self.table, note).iter().for_each(|name| self.table.delete(name));
+            self.table.delete(note);
+        }
+        notes.len()
     }
 }
 
@@ -92,15 +144,27 @@ pub(crate) fn pages_are_correct(table: &dyn Table) -> bool {
         let page = |page| reader.get(page).inspect(|_| reached.update(|count| count + 1));
         whole(head, &page).len() == *value_bytes
     };
-    paged.iter().all(has_its_size)
-        && reached.get() == names_after(table, &[Section::Pages as u8]).len()
+    let all = |section: Section| names_after(table, &[section as u8], usize::MAX);
+    let deleted = all(Section::KeptPages).into_iter().filter_map(|it| deleted_page(table, &it));
+    let left = deleted.filter(|name| table.get(name).is_some()).count();
+    paged.iter().all(has_its_size) && reached.get() + left == all(Section::Pages).len()
 }
 
-/// The table keys that begin with `prefix`.
-fn names_after(table: &dyn Table, prefix: &[u8]) -> Vec<Vec<u8>> {
+fn note_key(page: &[u8]) -> Vec<u8> {
+    [&[Section::KeptPages as u8], &page[1..]].concat()
+}
+
+/// The table key of a note's page, if that has stayed only for the backup.
+fn deleted_page(table: &dyn Table, note: &[u8]) -> Option<Vec<u8>> {
+    (table.get(note)?[0] == DELETED).then(|| [&[Section::Pages as u8], &note[1..]].concat())
+}
+
+/// The first table keys that begin with `prefix`.
+fn names_after(table: &dyn Table, prefix: &[u8], count_max: usize) -> Vec<Vec<u8>> {
     let mut names = Vec::new();
     table.scan_heads(prefix, &mut |name, _| {
         name.starts_with(prefix).then(|| names.push(name.to_vec())).is_some()
+            && names.len() < count_max
     });
     names
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::Stored;
 use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, SILENCE_MAX};
@@ -40,7 +41,7 @@ fn cut(shop: &mut Shop) -> [BackupRequest; 3] {
     for cell in CELLS {
         assert_eq!(ask(shop, cell, BackupRequest::Still), BackupReply::Done);
     }
-    CELLS.map(|cell| match ask(shop, cell, BackupRequest::Cut) {
+    CELLS.map(|cell| match ask(shop, cell, BackupRequest::Cut { until: Time::NEVER }) {
         BackupReply::Cut { index } => BackupRequest::Resume { index },
         other => panic!("{other:?}"),
     })
@@ -248,4 +249,81 @@ fn a_cell_that_gets_slots_between_a_cut_and_its_confirmation_is_named() {
     let replies = CELLS.into_iter().zip(resumes).map(|(cell, it)| ask(&mut shop, cell, it));
     let replies = Vec::from_iter(replies);
     assert!(replies.contains(&BackupReply::Resumed { targets: vec![new] }), "{replies:?}");
+}
+
+#[test]
+fn a_cut_that_comes_late_holds_a_write_only_until_the_common_end() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    assert_eq!(ask(&mut shop, CELLS[0], BackupRequest::Still), BackupReply::Done);
+    let BackupReply::Standing(standing) = ask(&mut shop, CELLS[0], BackupRequest::Standing) else {
+        panic!()
+    };
+    let (start, cut) = (shop.now, BackupRequest::Cut { until: standing.now + PAUSE_MAX });
+    shop.run(PAUSE_MAX * 4 / 5);
+    assert!(matches!(ask(&mut shop, CELLS[0], cut), BackupReply::Cut { .. }));
+    shop.commit(on_all("incr", &keys[..1], &[])).unwrap();
+    assert!(shop.now - start < seconds(1));
+}
+
+/// Each list goes through other changes, before its page is read and while old values are dropped.
+#[test]
+fn large_collections_and_their_old_values_stay_whole_through_any_changes() {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let (lists, long) = (shop.keys_of(0, 64), ["x", "y"].map(|it| it.repeat(4000)));
+    let change = |shop: &mut Shop, digit: u32| {
+        for (number, list) in lists.chunks(1).enumerate() {
+            let commit = match number / 4usize.pow(digit) % 4 {
+                0 => on_all("del", list, &[]),
+                1 => on_all("lpush", list, &[long[1].as_str(); 70]),
+                2 => on_all("ltrim", list, &["20", "-1"]),
+                _ => on_all("rpush", list, &["z"]),
+            };
+            shop.commit(commit).unwrap();
+        }
+    };
+    for list in lists.chunks(1) {
+        shop.commit(on_all("rpush", list, &[long[0].as_str(); 60])).unwrap();
+    }
+    for _ in 0..2 {
+        begin(&mut shop);
+        let before = read(&mut shop, |_| {});
+        for digit in 0..3 {
+            change(&mut shop, digit);
+            assert!(read(&mut shop, |_| {}) == before);
+        }
+        CELLS.iter().rev().for_each(|&it| drop(ask(&mut shop, it, BackupRequest::End)));
+        shop.commit(on_all("rpush", &lists[..4], &[long[0].as_str(); 60])).unwrap();
+        change(&mut shop, 0);
+        shop.run(seconds(1));
+        assert!(shop.nodes().filter_map(|it| it.1.cell()).all(|it| it.key_counts_are_correct()));
+    }
+}
+
+#[test]
+fn one_entry_copies_no_large_collection_and_only_so_many_large_strings() {
+    let mut shop = Shop::open_with(3, 3, Settings { capacity_bytes: 1 << 30, ..hashed() });
+    let (keys, element) = (shop.keys_of(0, 20), "x".repeat(1000));
+    let (lists, strings) = keys.split_at(10);
+    for (list, string) in lists.chunks(1).zip(strings.chunks(1)) {
+        for _ in 0..15 {
+            shop.commit(on_all("rpush", list, &[element.as_str(); 1000])).unwrap();
+        }
+        shop.commit(on_all("setrange", string, &["15000000", "x"])).unwrap();
+    }
+    let mut ask_after = |commit: Option<Commit>, request| {
+        commit.into_iter().for_each(|it| drop(shop.commit(it).unwrap()));
+        ask(&mut shop, CELLS[0], request)
+    };
+    ask_after(None, BackupRequest::Still);
+    let BackupReply::Cut { index } = ask_after(None, BackupRequest::Cut { until: Time::NEVER })
+    else {
+        panic!()
+    };
+    ask_after(None, BackupRequest::Resume { index });
+    for commit in [on_all("rpush", lists, &["x"]), on_all("del", lists, &[])] {
+        assert_eq!(ask_after(Some(commit), BackupRequest::Keep), BackupReply::Done);
+    }
+    let last = ask_after(Some(on_all("del", strings, &[])), BackupRequest::Keep);
+    assert!(matches!(last, BackupReply::Refused(_)), "{last:?}");
 }
