@@ -113,6 +113,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [scripts](scripts.md) | How did Lua and `WATCH` work on one item that may move, with no Lua on the servers? |
 | [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
 | [eviction](eviction.md) | How does a cache make room, so that no order fails? |
+| [what-calls-for-eviction](what-calls-for-eviction.md) | How does a cluster know that room is really lacking? |
 | [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
 | [failed-scans](failed-scans.md) | How does every stock client learn that its scan has failed? |
 | [ending-rights](ending-rights.md) | How does a right end for queued commands, open connections and gateways that are cut off? |

@@ -11,7 +11,7 @@ The simulation's `--evicts` lets any item with an expiry vanish, and checks that
 
 | question | chosen | rejected, on paper |
 |---|---|---|
-| When? | In the background, beyond 90%. A write that might not fit is told to try again while anything can be evicted. | Evicting inside the write's own entry. It can't revoke the victims' copies first. Evicting only in the background lets a burst fail an order. |
+| When? | In the background, beyond 90%. A write that doesn't fit is told to try again if eviction can make room. [What calls for eviction](what-calls-for-eviction.md) has the rules. | Evicting inside the write's own entry. It can't revoke the victims' copies first. Evicting only in the background lets a burst fail an order. |
 | Which keys? | If any database is marked as a cache, only those. | Any key with an expiry as well. A lock has one. |
 | How is use known? | Replicas tell the leader the hashes that they served, only while the policy needs it. The leader keeps the log's index at each read, which compares with a version. | A time in each record, which makes reads into writes. The ledger's evidence, which leaves out reads without a summary, and stops under `--placement hash`. |
 | How are victims found? | 1,024 records in the order of their hashes, of which the coldest fifth may go. | A window of the index of expiries. Its neighbours have the same age, so the coldest of them isn't cold. |

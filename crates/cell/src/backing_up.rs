@@ -226,7 +226,10 @@ impl BackingUp {
 
 fn standing(now: Time, context: &Context, wall_time: UnixMillis) -> Standing {
     let (totals, cells) = (&context.state.totals, context.map.live_cells().count());
-    let limit_bytes = context.map.service.eviction_bytes(totals.capacity_bytes, cells);
+    // While each cell is within an even share of `maxmemory`, so is the cluster.
+    let memory_bytes = context.map.service.memory_bytes;
+    let share_bytes = if memory_bytes > 0 { memory_bytes / cells.max(1) as u64 } else { u64::MAX };
+    let limit_bytes = totals.limit_bytes().min(share_bytes);
     Standing {
         now,
         wall_time,

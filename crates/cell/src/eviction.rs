@@ -3,9 +3,9 @@
 //! As with expiry, only a delete in the log evicts an item, and only once its copies are revoked. The leader samples its
 //! records in the order of their hashes, and proposes the coldest few of each sample.
 //!
-//! Invariant: a write isn't refused as full while there are items to evict for it. It is told to try again instead.
+//! Three things call for eviction: writes have filled the cell beyond its limit, a write has found no room
+//! (both in `state::fill`), or the cluster has passed its `maxmemory` (`leader::census`).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,7 +28,7 @@ const SAMPLE_RECORDS: usize = 1024;
 const CANDIDATES_PER_VICTIM: usize = 5;
 /// A sample with fewer candidates also takes this many from the index of expiries. Guessed.
 const CANDIDATES_MIN: usize = 128;
-/// One entry frees this part of the limit more than it must, so that not every write needs one. Guessed.
+/// One entry frees this part of the capacity more than it must, so that not every write needs one. Guessed.
 const SLACK_DIVISOR: u64 = 200;
 /// How long to wait after a sample in which nothing could go, and between a follower's reports of reads. Guessed.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -60,11 +60,10 @@ pub(crate) struct Eviction {
     /// The last entry, until it is applied.
     proposed: Option<Position>,
     retry_at: Option<Time>,
-    /// The most that each write in the log may add, by its index.
-    growth: VecDeque<(u64, u64)>,
-    growth_bytes: u64,
-    /// How full the cell may be for the writes that were told to try again, and until when.
-    wanted: Option<(u64, Time)>,
+    /// The entry whose write waits for room, and until when room is made for it.
+    awaited: Option<(u64, Time)>,
+    /// That in which it last led.
+    term: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,12 +95,20 @@ impl Eviction {
     ) {
         let (policy, applied) = (rules(context).policy, context.replica.applied());
         reads.are_wanted = policy.is_some_and(|policy| policy.first == Victim::LeastRecent);
-        if term.is_some() && policy.is_some() {
+        let term = term.filter(|_| policy.is_some());
+        if term.is_none() || term != self.term {
+            *self = Self { term, ..Self::default() };
+            context.state.removals.lack = None;
+        }
+        if term.is_some() {
             self.note_reads(applied, &std::mem::take(&mut reads.items));
-            self.proposed.take_if(|entry| entry.index <= applied || Some(entry.term) != term);
+            self.proposed.take_if(|entry| entry.index <= applied);
+            context.state.removals.lack.take_if(|lack| {
+                self.awaited.take_if(|(index, _)| *index != lack.index);
+                self.awaited.get_or_insert((lack.index, now + ROOM_KEPT_FOR)).1 <= now
+            });
             return;
         }
-        *self = Self::default();
         if !reads.items.is_empty() && now >= reads.report_at {
             context.send_to_leader(CellMessage::Reads(std::mem::take(&mut reads.items)));
             reads.report_at = now + REPORT_INTERVAL;
@@ -113,38 +120,6 @@ impl Eviction {
             self.last_reads.resize(READ_PLACES, 0);
             self.last_reads[item.0 as usize % READ_PLACES] = fingerprint(*item) | applied;
         }
-    }
-
-    /// Whether a write that may add `bytes` should be the log's next entry, rather than wait for room to be made.
-    pub fn admits(
-        &mut self,
-        now: Time,
-        context: &Context,
-        bytes: impl FnOnce() -> u64,
-        room_bytes: u64,
-    ) -> bool {
-        if rules(context).policy.is_none() {
-            return true;
-        }
-        while let Some((_, bytes)) =
-            self.growth.pop_front_if(|it| it.0 <= context.replica.applied())
-        {
-            self.growth_bytes -= bytes;
-        }
-        let (bytes, held_bytes) = (bytes(), context.state.totals.bytes);
-        if let Some(wanted_bytes) = room_bytes.checked_sub(bytes)
-            && held_bytes + self.growth_bytes > wanted_bytes
-            && (self.growth_bytes > 0 || has_candidates(context))
-        {
-            self.wanted = self
-                .wanted
-                .filter(|it| it.0 < wanted_bytes)
-                .or(Some((wanted_bytes, now + ROOM_KEPT_FOR)));
-            return false;
-        }
-        self.growth.push_back((context.replica.last_index() + 1, bytes));
-        self.growth_bytes += bytes;
-        true
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -160,28 +135,30 @@ impl Eviction {
         leader: &Leader,
     ) {
         self.retry_at.take_if(|at| *at <= now);
-        self.wanted.take_if(|(_, until)| *until <= now);
         let (rules, totals) = (rules(context), &context.state.totals);
         let Some(policy) =
             rules.policy.filter(|_| self.proposed.is_none() && self.retry_at.is_none())
         else {
             return;
         };
-        let limit_bytes = context
-            .map
-            .service
-            .eviction_bytes(totals.capacity_bytes, context.map.live_cells().count());
-        let excess_bytes =
-            totals.bytes.saturating_sub(limit_bytes.min(self.wanted.map_or(u64::MAX, |it| it.0)));
-        if excess_bytes == 0 || !has_candidates(context) {
+        let for_capacity = match context.state.excess_bytes() {
+            0 => 0,
+            bytes => bytes + totals.capacity_bytes / SLACK_DIVISOR,
+        };
+        let bytes = for_capacity.max(leader.census.owed_bytes()).min(REPLY_BYTES_MAX as u64);
+        if bytes == 0 || totals.fill.evictable_bytes(&rules) == 0 {
             return self.chosen.clear();
         }
         let mut earlier = std::mem::take(&mut self.chosen);
         earlier.retain(|it| rules.may_evict(Database::of(&it.key), it.has_expiry));
-        let bytes = (excess_bytes + limit_bytes / SLACK_DIVISOR).min(REPLY_BYTES_MAX as u64);
         let is_second_try = !earlier.is_empty();
-        let chosen =
-            if is_second_try { earlier } else { self.choose(context, copies, policy.first, bytes) };
+        let mut chosen =
+            if is_second_try { earlier } else { self.sample(context, copies, policy.first) };
+        let mut chosen_bytes = 0;
+        chosen.retain(|it| {
+            chosen_bytes += it.bytes;
+            chosen_bytes - it.bytes < bytes
+        });
         let (victims, waiting): (Vec<_>, _) = chosen.into_iter().partition(|it| {
             !context.read_holds.has(&it.key)
                 && !leader.in_flight.is_frozen(now, &it.key)
@@ -196,14 +173,8 @@ impl Eviction {
         self.retry_at = self.proposed.is_none().then_some(now + PAUSE);
     }
 
-    /// The coldest of the next sample, as many as it takes to free `bytes`.
-    fn choose(
-        &mut self,
-        context: &Context,
-        copies: &Copies,
-        first: Victim,
-        mut bytes: u64,
-    ) -> Vec<Candidate> {
+    /// The coldest few of the next sample, in order.
+    fn sample(&mut self, context: &Context, copies: &Copies, first: Victim) -> Vec<Candidate> {
         let (table, state, rules) = (context.replica.table(), &context.state, rules(context));
         let candidate = |key: ItemKey<'_>, header: Header| {
             let item = header
@@ -246,11 +217,6 @@ impl Eviction {
         all.sort_unstable();
         all.dedup();
         all.truncate(all.len().div_ceil(CANDIDATES_PER_VICTIM));
-        all.retain(|it| {
-            let is_needed = bytes > 0;
-            bytes = bytes.saturating_sub(it.bytes);
-            is_needed
-        });
         all
     }
 
@@ -270,12 +236,4 @@ fn rules(context: &Context) -> RemovalRules {
     let logged = &context.state.logged;
     let are_ending = logged.successor(&context.map).is_some_and(|it| it.rules != logged.rules);
     if are_ending { RemovalRules::default() } else { logged.rules }
-}
-
-fn has_candidates(context: &Context) -> bool {
-    let (rules, counts) = (rules(context), &context.state.totals.key_counts);
-    (0..).map_while(Database::new).zip(counts).any(|(database, count)| {
-        count.expiring > 0 && rules.may_evict(database, true)
-            || count.keys > 0 && rules.may_evict(database, false)
-    })
 }

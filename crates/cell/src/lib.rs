@@ -317,7 +317,9 @@ impl Cell {
         context.state.removals.wanted =
             term.map(|_| context.map.service.events).unwrap_or_default();
         self.eviction.follow(now, context, &mut self.traffic.evidence.reads, term);
-        if let Some(leader) = &self.leader {
+        let evicted_bytes = std::mem::take(&mut context.state.removals.evicted_bytes);
+        if let Some(leader) = &mut self.leader {
+            leader.follow_census(now, &context.state, evicted_bytes);
             self.eviction.advance(now, context, &mut self.copies, leader);
         }
     }
@@ -401,7 +403,6 @@ impl Cell {
             context: &mut self.context,
             copies: &mut self.copies,
             backlog: &mut self.backlog,
-            eviction: &mut self.eviction,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),

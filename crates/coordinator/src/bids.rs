@@ -16,6 +16,7 @@ use huddle_wire::{CellId, CellStage, Map, ServerId};
 
 use crate::SILENCE;
 use crate::accounting::Accounting;
+use crate::census::Census;
 use crate::permits::{Account, PermitUpdate, Permits};
 use crate::state::State;
 use crate::{draining, homes};
@@ -36,6 +37,7 @@ struct LatestReport {
 pub(crate) struct Bids {
     latest: BTreeMap<CellId, LatestReport>,
     market: Market,
+    census: Census,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
     /// The items of all cells, as of the last cycle. None until each has reported.
@@ -47,11 +49,16 @@ pub(crate) fn wants_permits(report: &Report) -> bool {
 }
 
 impl Bids {
+    pub fn new(term: u64) -> Self {
+        Self { census: Census::new(term), ..Self::default() }
+    }
+
     pub fn record(&mut self, now: Time, from: ServerId, report: Report) {
         if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
             return;
         }
         self.market.record(&report.demand);
+        self.census.record(report.cell, report.tally);
         self.accounting.record_traffic(report.demand.traffic);
         // A report that was sent before the cell heard of a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
@@ -114,6 +121,15 @@ impl Bids {
             update.accounts.entry(cell).or_insert(permits.account(cell)).granted += count;
         }
         update
+    }
+
+    /// Every cell is owed a directive once a round of the census has begun.
+    pub fn advance_census(&mut self, now: Time, map: &Map) {
+        let is_recent = |latest: &LatestReport| now - latest.at < SILENCE;
+        let awaited = self.latest.iter().filter(|it| is_recent(it.1)).map(|it| *it.0);
+        if self.census.advance(now, map.service.memory_bytes, awaited) {
+            self.latest.values_mut().for_each(|latest| latest.waiting |= is_recent(latest));
+        }
     }
 
     /// Records what the cells have reported of the permits that copies took.
@@ -189,6 +205,7 @@ impl Bids {
             handover: handover.filter(|_| !layout.map.settings.moves_paused),
             prices: Arc::clone(&self.prices),
             drain,
+            census: self.census.call(cell),
         };
         let message = match self.items_total {
             Some(items) => {

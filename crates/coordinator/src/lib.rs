@@ -47,6 +47,7 @@
 
 mod accounting;
 mod bids;
+mod census;
 mod confirming;
 mod data_ports;
 mod domains;

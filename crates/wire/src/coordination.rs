@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::census::{Call, Tally};
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
 use crate::usage::{Accounts, Usage};
@@ -91,6 +92,8 @@ pub struct Report {
     pub capacity_serial: u64,
     /// The same, as of the rules of eviction and events in its log.
     pub rules_serial: u64,
+    /// Its answer to the census, if it has one.
+    pub tally: Option<Tally>,
     /// Items owned, tombstones included.
     pub items: u64,
     /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself
@@ -137,6 +140,8 @@ pub struct Directive {
     pub prices: Arc<ClusterPrices>,
     /// Empty unless the cell is draining.
     pub drain: Drain,
+    /// None unless the cluster has a `maxmemory`.
+    pub census: Option<Call>,
 }
 
 /// What a draining cell needs to know.

@@ -12,6 +12,7 @@
 pub mod ask;
 pub mod backup;
 pub mod bundles;
+pub mod census;
 pub mod channels;
 pub mod codec;
 pub mod commit;

@@ -15,7 +15,7 @@ const USERS_BYTES_MAX: usize = 64 << 10;
 pub struct Service {
     /// None if nothing is ever evicted.
     pub policy: Option<Policy>,
-    /// Unless it is zero, each cell also evicts what it holds beyond an even share of this.
+    /// Unless it is zero, keys are also evicted while those of all cells take more than this: see [`crate::census`].
     pub memory_bytes: u64,
     /// A bit for each database that is a cache. If there is any, only caches lose keys.
     pub caches: u16,
@@ -180,13 +180,6 @@ impl Service {
     /// Whether operators should be warned of a cell. One that evicts is meant to stay fuller. Guessed.
     pub fn is_nearly_full(&self, bytes: u64, capacity_bytes: u64) -> bool {
         bytes > capacity_bytes - capacity_bytes / if self.policy.is_some() { 20 } else { 5 }
-    }
-
-    /// A cell evicts while it holds more than this, if it is one of so many. The last tenth of its capacity
-    /// takes the writes that come meanwhile.
-    pub fn eviction_bytes(&self, capacity_bytes: u64, cells: usize) -> u64 {
-        let share = (self.memory_bytes > 0).then(|| self.memory_bytes / cells.max(1) as u64);
-        share.unwrap_or(u64::MAX).min(capacity_bytes - capacity_bytes / 10)
     }
 }
 

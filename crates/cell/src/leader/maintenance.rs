@@ -15,7 +15,7 @@ use huddle_wire::moves::Decision;
 use super::Leader;
 use crate::context::Context;
 use crate::proposal::Purpose;
-use crate::state::{Capacity, Command, Phase, Reconciling, Recovery, Slots};
+use crate::state::{Capacity, Command, Phase, Reconciling, Recovery, Slots, State};
 
 /// The usual time between reports. Guessed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,12 +55,24 @@ impl Maintenance {
         }
     }
 
+    fn report_soon(&mut self) {
+        self.report_at = self.report_at.min(self.urgent_report_at);
+    }
+
     pub fn poll_timeout(&self) -> Time {
         self.report_at
     }
 }
 
 impl Leader {
+    /// The next round of the census waits for this cell's answer.
+    pub fn follow_census(&mut self, now: Time, state: &State, evicted_bytes: u64) {
+        self.census.note_evicted(evicted_bytes);
+        if self.census.follow(now, state) {
+            self.maintenance.report_soon();
+        }
+    }
+
     pub(super) fn maintain(&mut self, now: Time, context: &mut Context, has_work: bool) {
         let idle_since = self.maintenance.permits_idle_since.unwrap_or(now);
         self.maintenance.permits_idle_since =
@@ -77,8 +89,7 @@ impl Leader {
         let has_news = (phase, serial, slots) != (reported.0, reported.1, &reported.2)
             || recovery != self.maintenance.reported_recovery;
         if has_news || (has_work && self.free_permits(context) == 0) {
-            self.maintenance.report_at =
-                self.maintenance.report_at.min(self.maintenance.urgent_report_at);
+            self.maintenance.report_soon();
         }
         if now >= self.maintenance.report_at {
             self.maintenance.report = Some(self.report(now, context));
@@ -145,6 +156,7 @@ impl Leader {
             peak_bytes: totals.peak_bytes,
             capacity_serial: totals.capacity_serial,
             rules_serial: context.state.logged.serial,
+            tally: self.census.tally(&context.state),
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),

@@ -5,6 +5,7 @@
 //! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
 
 mod backpressure;
+mod census;
 mod copying;
 mod homing;
 mod incoming;
@@ -49,6 +50,7 @@ pub(crate) struct Leader {
     pub term: u64,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
+    pub census: census::Census,
     /// The most items that one turn of spending may start for each purpose.
     turn_items_max: usize,
     prices: Arc<ClusterPrices>,
@@ -75,6 +77,7 @@ impl Leader {
             term,
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),
+            census: Default::default(),
             turn_items_max: 0,
             prices: Arc::default(),
             granted_total: 0,
@@ -112,6 +115,7 @@ impl Leader {
             self.granted_total = directive.granted_total;
             self.spend_at = now;
         }
+        directive.census.into_iter().for_each(|call| self.census.hear(now, call));
         self.handover = directive.handover;
         self.homing.drain = directive.drain;
         self.prices = directive.prices;

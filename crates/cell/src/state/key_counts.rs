@@ -117,6 +117,7 @@ impl State {
         counts == self.totals.key_counts
             && indexed == expiries
             && is_above_floor
+            && self.totals.fill.is_correct(table)
             && super::pages::pages_are_correct(table)
     }
 }
@@ -124,6 +125,7 @@ impl State {
 impl Applier<'_> {
     /// Takes note that the record under `key` has been replaced.
     pub(super) fn recount(&mut self, key: ItemKey<'_>, old: Option<Header>, new: Option<Header>) {
+        self.state.totals.fill.replace(key, old, new);
         let (old, new) = (Counted::of(key, old), Counted::of(key, new));
         if old == new {
             return;

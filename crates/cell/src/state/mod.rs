@@ -16,6 +16,7 @@ mod command;
 mod commits;
 #[cfg(test)]
 mod damage_tests;
+mod fill;
 mod home;
 mod items;
 mod key_counts;
@@ -132,6 +133,8 @@ pub(crate) struct Totals {
     pub moves_staged: u64,
     /// Moves from this cell whose decision released nothing.
     pub moves_cancelled: u64,
+    #[serde(skip)]
+    pub fill: fill::Fill,
 }
 
 /// A cell's phase, as its own log records it.
@@ -165,7 +168,7 @@ impl State {
     pub fn load(id: CellId, table: &dyn Table) -> Self {
         Self {
             id,
-            totals: layout::load(table, Section::Totals, ()).unwrap_or_default(),
+            totals: Totals::load(table),
             slots: layout::load(table, Section::Slots, ()).unwrap_or_default(),
             reconciling: layout::load(table, Section::Reconciling, ()).unwrap_or_default(),
             outgoing: layout::load_all(table, Section::Outgoing),
@@ -197,13 +200,15 @@ impl State {
         arrived: &mut Vec<(KeyHash, PlacementTag)>,
     ) -> Applied {
         let before = self.totals.clone();
+        let is_commit = matches!(command, Command::Commit(_));
         self.changes.begin_entry(index);
         let mut applier = Applier { state: self, table, index, arrived };
         let applied = applier.run(command);
         applier.bound_old_values();
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
+        self.totals.excuse(&before, is_commit, &self.logged.rules);
         if self.totals != before {
-            layout::save(table, Section::Totals, (), &self.totals);
+            self.totals.save(table);
         }
         assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
         applied

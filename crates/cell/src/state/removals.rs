@@ -10,6 +10,7 @@ use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::service::{Events, RemovalRules};
 use serde::{Deserialize, Serialize};
 
+use super::fill::Lack;
 use super::layout::{self, Header, ItemKey, Section};
 use super::{Applier, State};
 
@@ -41,13 +42,18 @@ impl LoggedRules {
     }
 }
 
-/// The events that a leader has yet to send to the hub. Nothing here is stored.
+/// What entries leave for the leader to act on. Nothing here is stored.
 #[derive(Debug, Default)]
 pub(crate) struct Removals {
     pub wanted: Events,
+    /// The events that it has yet to send to the hub.
     pub unsent: Vec<Publication>,
     /// The log index at which an item was last evicted, which a restore asks for.
     pub last_eviction: u64,
+    /// Of the writes that wait for room, the one that needs most.
+    pub lack: Option<Lack>,
+    /// Since this was last reset.
+    pub evicted_bytes: u64,
 }
 
 impl Removals {
@@ -96,6 +102,8 @@ impl Applier<'_> {
                 self.state.removals.last_eviction = self.index;
                 self.state.changes.note_joint(self.index, key.hash);
                 self.store(key, item, None, None);
+                self.state.removals.evicted_bytes +=
+                    item.map_or(0, |it| Header::Owned(it).charge_bytes(name));
                 if self.state.removals.wanted.evicted {
                     self.state.removals.note(name, "evicted");
                 }

@@ -6,13 +6,12 @@
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_commands::{growth_bytes_max, is_blind};
+use huddle_commands::is_blind;
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareMessage};
 use huddle_wire::data::Refusal;
-use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
@@ -150,11 +149,10 @@ impl Writing<'_> {
         else {
             return;
         };
-        let steps = share.commit.steps.iter();
-        let growth_bytes =
-            || steps.map(|it| growth_bytes_max(it) as u64 + RECORD_OVERHEAD_BYTES).sum();
-        if !self.eviction.admits(now, self.context, growth_bytes, setting.room_bytes) {
-            probe::hit("cell: a write waited for items to be evicted");
+        // This keeps a large write from being logged again and again, while room is being made for it.
+        let state = &self.context.state;
+        let lack = state.removals.lack.filter(|lack| items.first() == Some(&lack.item));
+        if lack.is_some_and(|lack| state.lacking_bytes(lack) > 0) {
             return self.context.refuse(requester, Refusal::Overloaded);
         }
         // A script that only watches a key goes on afterwards.

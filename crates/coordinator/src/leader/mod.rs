@@ -24,7 +24,7 @@ use crate::pending_orders::PendingOrders;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::successions::Vacating;
-use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
+use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, census, layout, upgrading};
 
 /// The least time between cycles. Whatever arrives meanwhile shares one entry. Guessed.
 const CYCLE_GAP_MIN: Duration = Duration::from_millis(100);
@@ -101,7 +101,7 @@ impl Leader {
                 now,
                 config.calls_data_ports.then(|| DataPorts::new(config.me)),
             ),
-            bids: Bids::default(),
+            bids: Bids::new(term),
             pending_orders: PendingOrders::default(),
             vacating: Vacating::new(),
             spread: Spread::default(),
@@ -272,6 +272,10 @@ impl Leader {
         let draft = self.update_layout(context, committed);
         let clock = self.clock(now);
         let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);
+        self.bids.advance_census(now, &committed.map);
+        if committed.map.service.memory_bytes > 0 {
+            self.next_cycle = self.next_cycle.min(now + census::ROUND_MIN);
+        }
         let logged = state.permits.clock();
         let clock_is_due =
             state.permits.cooling(logged) > 0 && clock - logged >= CLOCK_LOG_INTERVAL;

@@ -302,6 +302,7 @@ impl World {
                 peak_bytes: fake_cell.bytes,
                 capacity_serial: map.capacity_serial,
                 rules_serial: map.capacity_serial,
+                tally: None,
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,

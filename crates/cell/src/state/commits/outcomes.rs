@@ -194,7 +194,9 @@ impl Applier<'_> {
             return Err(Outcome::Late);
         }
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
-        self.check_room(&run, setting.room_bytes, growth)?;
+        let growth_bytes = run.keys.iter().map(growth).sum::<i64>().max(0) as u64;
+        let fits = self.check_room(&run, setting.room_bytes, growth);
+        self.or_await_room(fits, id, &run, growth_bytes, setting.room_bytes)?;
         let changed_bytes = run.changed_bytes();
         let done = Outcome::Done { yielded: run.yielded, index: self.index, changed_bytes, times };
         if !self.has_room_for(id, &done) {

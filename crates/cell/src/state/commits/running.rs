@@ -386,6 +386,25 @@ impl Applier<'_> {
         self.replace_known(key, old.map(Header::Owned), Some(Record::Owned(item)));
     }
 
+    /// Has a run that doesn't fit tried again, in place of refusing it, if eviction can make room for it.
+    pub(super) fn or_await_room(
+        &mut self,
+        fits: Result<(), Outcome>,
+        id: CommitId,
+        run: &Run<'_>,
+        growth_bytes: u64,
+        room_bytes: u64,
+    ) -> Result<(), Outcome> {
+        if fits.is_ok() {
+            let first = run.keys.first().map(|key| key.key.hash);
+            self.state.removals.lack.take_if(|lack| Some(lack.item) == first);
+            return fits;
+        }
+        let keys = run.keys.iter().map(|key| (key.key, key.old));
+        let growth_bytes = growth_bytes + self.state.shares.reserved_by(id);
+        if self.ask_for_room(keys, growth_bytes, room_bytes) { Err(Outcome::Busy) } else { fits }
+    }
+
     /// Refuses growth that doesn't fit, and names the first key at which the room runs out.
     pub(super) fn check_room(
         &self,

@@ -16,7 +16,7 @@ use huddle_base::{SeededSet, UnixMillis, probe};
 use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
 use huddle_store::Table;
-use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
+use huddle_wire::commit::shares::{CommitId, Outcome, Share, ShareId, Verdict};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank, Times};
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, SlotRange};
@@ -168,6 +168,16 @@ impl Shares {
             + self.claims.reserved_bytes()
     }
 
+    /// What those of one commit would count by themselves.
+    pub fn reserved_by(&self, commit: CommitId) -> u64 {
+        let reserved = |share: &PreparedShare| {
+            let claims =
+                share.claims().map(|(_, record_bytes, bytes)| bytes.saturating_sub(record_bytes));
+            share.reserved_bytes + claims.sum::<u64>()
+        };
+        self.prepared.iter().filter(|it| it.0.commit == commit).map(|it| reserved(it.1)).sum()
+    }
+
     fn insert(&mut self, totals: &mut Totals, id: ShareId, share: PreparedShare) {
         for (key, record_bytes, bytes) in share.claims() {
             self.claims.add(totals, key, record_bytes, bytes);
@@ -234,10 +244,11 @@ impl Applier<'_> {
             Some(_) => key.new_bytes(),
             None => 0,
         };
+        let growth_bytes = run.keys.iter().map(growth).sum();
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
             Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
-            fits => fits?,
+            fits => self.or_await_room(fits, id.commit, &run, growth_bytes, setting.room_bytes)?,
         }
         let change = |key: RunKey<'_>| {
             let (replaces, record_bytes) = (replaces(&key), key.old_bytes());
@@ -251,7 +262,7 @@ impl Applier<'_> {
             index: self.index,
             sharing,
             times: run.times,
-            reserved_bytes: if has_claims { 0 } else { run.keys.iter().map(growth).sum() },
+            reserved_bytes: if has_claims { 0 } else { growth_bytes },
             changed_bytes: run.changed_bytes(),
             keys: run.keys.into_iter().map(change).collect(),
             yielded: run.yielded,

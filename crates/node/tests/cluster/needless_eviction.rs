@@ -1,0 +1,154 @@
+//! A key is evicted only for room that is really lacking, and a write that eviction can make room for fits.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use huddle_router::Uncommitted;
+use huddle_wire::commit::Commit;
+use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::service::{Change, Policy, Victim};
+use huddle_wire::{CellId, Settings};
+
+use crate::commits::{is_decide, on_all, step};
+use crate::eviction::{exists, key, set};
+use crate::shop::{self, Shop, hashed};
+use crate::{seconds, share_of_slots};
+
+const SESSION_BYTES: usize = 10_000;
+/// The room of a hundred sessions, of which the shop's own items take one.
+const HUNDRED: u64 = 100 * (SESSION_BYTES as u64 + 30);
+
+fn cache(mut shop: Shop, memory_bytes: u64, sessions: i64) -> Shop {
+    let policy = Some(Policy { first: Victim::LeastRecent, takes_lasting_keys: false });
+    let changes = vec![Change::Policy(policy), Change::MemoryBytes(memory_bytes)];
+    assert_eq!(shop.order(Order::Configure(changes)), Ok(Effect::Done));
+    add(&mut shop, 0..sessions);
+    shop
+}
+
+fn small_cells(servers: u32) -> Shop {
+    Shop::open_with(servers, servers, Settings { capacity_bytes: HUNDRED, ..hashed() })
+}
+
+fn add(shop: &mut Shop, mut sessions: Range<i64>) {
+    assert!(sessions.all(|number| set(shop, key(0, number), SESSION_BYTES, Some(1))));
+}
+
+fn left(shop: &mut Shop) -> usize {
+    shop.run(seconds(5));
+    (0..300).filter(|&number| exists(shop, key(0, number))).count()
+}
+
+/// Items without an expiry, each as large as a session.
+fn add_products(shop: &mut Shop, mut items: Range<u32>) {
+    assert!(items.all(|item| set(shop, shop::key(item), SESSION_BYTES, None)));
+}
+
+fn set_bits(offset: &str, count: usize) -> Commit {
+    Commit::of(vec![step("SETBIT", &"seen".into(), &[offset, "1"]); count])
+}
+
+#[test]
+fn writes_that_add_nothing_evict_nothing() {
+    let shop = &mut cache(small_cells(3), 0, 50);
+    shop.commit(set_bits("800000", 1)).unwrap();
+    shop.commit(set_bits("800000", 9)).unwrap();
+    shop.commit(on_all("SET", &["seen".into()], &[&"x".repeat(800_000), "NX"])).unwrap();
+    assert_eq!(left(shop), 50);
+}
+
+#[test]
+fn a_large_write_gets_its_room_and_no_more() {
+    for count in [1, 6] {
+        let shop = &mut cache(small_cells(3), 0, 85);
+        shop.commit(set_bits("3200000", count)).unwrap();
+        assert!((48..=50).contains(&left(shop)));
+    }
+}
+
+#[test]
+fn a_commit_of_several_shares_gets_room_for_all() {
+    let settings = Settings { capacity_bytes: 100 << 20, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 0);
+    assert!((0..88).all(|number| set(shop, key(0, number), 1 << 20, Some(1))));
+    let keys = shop.keys_of(0, 30);
+    shop.commit(on_all("SETRANGE", &keys, &["1048575", "x"])).unwrap();
+    assert!((58..=60).contains(&left(shop)));
+}
+
+#[test]
+fn a_write_that_can_never_fit_evicts_nothing() {
+    let shop = &mut cache(small_cells(3), 0, 20);
+    add_products(shop, 1000..1060);
+    let ended = shop.commit(set_bits("4000000", 1));
+    assert!(matches!(ended, Err(Uncommitted::Full { .. })), "{ended:?}");
+    assert_eq!(left(shop), 20);
+}
+
+#[test]
+fn a_share_that_is_never_committed_evicts_nothing() {
+    let shop = &mut cache(small_cells(6), 3 * HUNDRED / 2, 100);
+    let free_bytes = HUNDRED * 97 / 100 - shop.status_of(CellId(0)).bytes;
+    let [large, small] = [0, 1].map(|cell| shop.keys_of(cell, 1).remove(0));
+    let steps = [(large, "x".repeat(free_bytes as usize)), (small, "x".into())];
+    shop.loses = Box::new(is_decide);
+    let ticket = shop.begin(Commit::of(steps.map(|(key, it)| step("SET", &key, &[&it])).into()));
+    shop.run(seconds(1) / 10);
+    assert!(shop.status_of(CellId(0)).staged_bytes >= free_bytes);
+    assert!(shop.end(ticket).is_err());
+    assert_eq!(left(shop), 100);
+}
+
+#[test]
+fn moves_evict_nothing_and_later_writes_only_what_they_add() {
+    for shop in &mut [cache(Shop::open(6, 6), 2 * HUNDRED, 80), cache(small_cells(6), 0, 80)] {
+        add_products(shop, 1000..1070);
+        shop.gather(1000..1070, CellId(0));
+        assert_eq!(left(shop), 80);
+        assert!(shop.status_of(CellId(0)).bytes > HUNDRED * 97 / 100);
+        let own = shop.keys_of(0, 1).remove(0);
+        assert!(set(shop, own, SESSION_BYTES, None));
+        assert!(left(shop) >= 76);
+    }
+}
+
+#[test]
+fn reads_of_absent_keys_evict_nothing() {
+    let shop = &mut cache(Shop::open_with(6, 6, Settings::default()), HUNDRED, 80);
+    let absent = Vec::from_iter((0..1000).map(|number| Bytes::from(format!("{number:400}"))));
+    for keys in absent.chunks(100).cycle().take(400) {
+        shop.values(keys);
+        shop.run(seconds(1) / 50);
+    }
+    assert_eq!(left(shop), 80);
+    assert!(shop.status_of(CellId(0)).bytes + shop.status_of(CellId(1)).bytes > HUNDRED);
+}
+
+#[test]
+fn adding_and_draining_a_cell_evict_nothing() {
+    let shop = &mut cache(Shop::open(6, 3), HUNDRED, 98);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("it has its slots", |shop| share_of_slots(shop, CellId(1)) > 30_000);
+    assert_eq!(left(shop), 98);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("it is gone", |shop| shop.is_removed(CellId(1)));
+    assert_eq!(left(shop), 98);
+}
+
+#[test]
+fn a_cluster_is_kept_at_its_limit_through_changes_of_leaders() {
+    let shop = &mut cache(Shop::open(9, 9), HUNDRED, 0);
+    for turn in 0..30 {
+        add(shop, 10 * turn..10 * turn + 10);
+        shop.run(seconds(1) / 3);
+        if turn % 10 == 9 {
+            let leader =
+                [shop.leader_of(CellId(1)), shop.coordinator_leader()][turn as usize / 10 % 2];
+            shop.kill(leader.unwrap());
+            shop.run(seconds(3));
+            assert!((96..=99).contains(&left(shop)));
+            shop.start(leader.unwrap());
+            shop.wait_until_ready();
+        }
+    }
+}

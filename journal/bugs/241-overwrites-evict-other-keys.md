@@ -1,0 +1,13 @@
+# 241. Overwriting the same keys makes a half-empty cell evict all others
+
+**Fixed.** A model testing mixtures of features found it.
+
+**How it showed.** Sixteen clients repeated one `MSET` across two cells, with values of unchanged size. Within 10 s one cell had evicted all of its 1,600 other keys.
+
+**Cause.** Each prepared share reserved the whole size of its values, again for the same keys. Eviction took reservations for stored bytes.
+
+**Fix.** A key that overwriters share [is now reserved once](../overwriters.md). And no reservation counts toward eviction, since its share may yet be aborted. A write that only other commits' reservations keep out waits for them.
+
+**Test.** In the node's `needless_eviction::`, `a_share_that_is_never_committed_evicts_nothing`.
+
+**Cost.** While a dead cell leaves shares undecided that have reserved all the free room, writes to a full cache get `UNAVAILABLE`.
