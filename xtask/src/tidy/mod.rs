@@ -59,7 +59,11 @@ fn check_index(files: &Files, folder: &str) -> Vec<String> {
 fn check_words(files: &Files) -> Vec<String> {
     let is_page =
         |path: &str| path.ends_with(".md") && !path.trim_start_matches("docs/").contains('/');
-    let words = |path: &str| files[path].split_whitespace().count();
+    // No limit may keep a bug out of the known issues.
+    let words = |path: &str| {
+        let sections = files[path].split("\n## ").filter(|it| !it.starts_with("Known issues\n"));
+        sections.flat_map(str::split_whitespace).count()
+    };
     let all = files.keys().map(String::as_str).filter(|path| is_page(path)).map(words).sum();
     [("README.md", words("README.md"), README_WORDS_MAX), ("the manual", all, MANUAL_WORDS_MAX)]
         .into_iter()
