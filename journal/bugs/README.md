@@ -1,20 +1,20 @@
 # The bugs of 0.4, and those found since
 
 One file for each: how it showed, what caused it, the fix, its test and its cost. Numbers up to 80 were known when work on 0.5 began.
-[The known issues](../../docs/known-issues.md) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
+[The known issues](../../README.md#known-issues) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
 The cases that the files name are in [checks/faults](../../checks/README.md).
 
 | bug | what happens | state |
 |---|---|---|
 | [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
-| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | fixed, but for an assumption |
+| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | fixed |
 | [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | fixed |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
 | [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
 | [8](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
-| [9](09-two-old-disks.md) | Two old disks overrule a sound one, and reads alternate for good | fixed |
+| [9](09-two-old-disks.md) | Two old disks overrule a sound one, and reads alternate for good | **fixed in part** |
 | [10](10-two-empty-disks-after-a-replace.md) | Two empty disks go unnoticed after a `REPLACE` | fixed |
 | [11](11-flipped-bit-in-the-log.md) | A flipped bit in the log passes for a torn write | fixed |
 | [12](12-kill-and-then-power-cut.md) | A kill and then a power cut leave a sound disk "damaged" | fixed |
@@ -34,7 +34,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
 | [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
-| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | fixed, but for an assumption |
+| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | **fixed in part** |
 | [30](30-override-reuses-numbers.md) | After the override, reused numbers of moves give a new key two owners | fixed |
 | [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | fixed |
 | [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
@@ -67,7 +67,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [59](59-exclusion-on-slow-disks.md) | On slow disks a dead server is never excluded, and a hung, idle leader excludes one for good | fixed |
 | [60](60-death-while-a-seat-moves.md) | One death while a seat moves leaves the cell down | fixed |
 | [61](61-replace-beside-an-unsound-server.md) | `REPLACE` is accepted beside a server that isn't sound | fixed |
-| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | fixed, but for a limit |
+| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | **fixed in part** |
 | [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | fixed |
 | [64](64-failed-watch-spoils-its-connection.md) | One failed `WATCH` spoils its connection for good | fixed |
 | [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
@@ -85,7 +85,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | fixed |
 | [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **fixed in part** |
 | [79](79-damaged-header-ends-a-server.md) | Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED` | fixed |
-| [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | fixed |
+| [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | **fixed in part** |
 | [81](81-ttl-by-a-followers-clock.md) | A `TTL` can be above what was set | fixed |
 | [82](82-xpcall-handler-gets-a-string.md) | An `xpcall` handler gets a string where Redis gives a table | fixed |
 | [83](83-cjson-refuses-loose-numbers.md) | `pcall(cjson.decode)` fails on numbers that Redis takes | fixed |
@@ -97,13 +97,13 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | fixed |
 | [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | fixed |
 | [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | fixed |
-| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | fixed |
+| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | fixed |
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | fixed |
-| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | fixed, but for an assumption |
+| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
@@ -149,7 +149,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | fixed |
-| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
+| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
 | [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
 | [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | fixed |
@@ -159,20 +159,20 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [151](151-stopping-drops-replies.md) | A gateway that is stopped drops the replies of writes that it has applied | fixed |
 | [152](152-oversized-command-closes.md) | One oversized command makes a client repeat the writes before it | fixed |
 | [153](153-pipelined-replies-share-a-limit.md) | Pipelined commands on one hash share the limit on replies | fixed |
-| [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | fixed, but for a limit |
+| [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | **fixed in part** |
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
-| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed, but for a limit |
-| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | fixed, but for a limit |
+| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | **fixed in part** |
+| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
-| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | fixed, but for a limit |
+| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **fixed in part** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | fixed |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
 | [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
-| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | fixed, but for a limit |
+| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
 | [169](169-import-from-a-gateway.md) | An import from another Huddle cluster copies only database 0, and reports success | fixed |
 | [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | fixed |
@@ -194,9 +194,9 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | fixed |
-| [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | fixed |
+| [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
-| [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |
+| [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | **fixed in part** |
 | [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | fixed |
 | [193](193-router-never-complains.md) | A gateway that has lost its link to a leader never writes to that cell again | fixed |
 | [194](194-two-seats-in-one-zone.md) | Cells keep two seats in one zone, for good and in silence | fixed |
@@ -206,17 +206,78 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [198](198-times-to-live-of-different-times.md) | A query's times to live are of different times | fixed |
 | [199](199-move-takes-an-expiry-back.md) | A key that has just expired moves to a cell whose clock is behind, and a query is torn | fixed |
 | [201](201-one-item-more-than-keys.md) | A cell at rest counts one item more than it has keys | fixed |
-| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | fixed |
+| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | **fixed in part** |
 | [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | fixed |
 | [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | fixed |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
-| [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
+| [206](206-deleted-user-stays.md) | A deleted user keeps its access | **fixed in part** |
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |
 | [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **open** |
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
-| [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
-| [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
+| [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | **fixed in part** |
+| [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | **fixed in part** |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
 | [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | **open** |
 | [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | **open** |
+| [216](216-refused-set-erases-a-write.md) | A refused `SETEX` erases another client's confirmed write | fixed |
+| [217](217-drain-drops-a-held-key.md) | A confirmed `MSET` loses keys while a large `{tag}` is drained | fixed |
+| [220](220-phpredis-zscan.md) | After a failed `ZSCAN`, phpredis is given other keys' values | fixed |
+| [221](221-phpredis-cluster-crosses-replies.md) | After a failed `EXEC`, phpredis's `RedisCluster` is given other keys' values | fixed |
+| [222](222-phpredis-changes-database.md) | After a failed `EXEC`, phpredis 5 overwrites database 0 | **open** |
+| [223](223-failed-scan-changes-the-user.md) | A failed scan changes a Ruby client's user or database | fixed |
+| [239](239-power-cut-brings-eviction-back.md) | A power cut brings back an ended eviction policy, or a deleted user | fixed |
+| [246](246-recovery-undoes-a-deleted-user.md) | A recovery brings back a user whose deletion was confirmed | fixed |
+| [247](247-deleted-user-writes-on.md) | A deleted user's pipeline goes on reading and writing | fixed |
+| [248](248-new-gateway-admits-a-deleted-user.md) | A new gateway takes old users from a stale seed | fixed |
+| [249](249-http-ignores-the-default-user.md) | HTTP ignores the rules of `default` | fixed |
+| [250](250-old-certificate-stays-in.md) | The holder of a replaced certificate stays connected | fixed |
+| [251](251-subscriber-outlives-its-user.md) | A deleted user's subscriber still gets messages | fixed |
+| [252](252-move-ignores-key-patterns.md) | `HUDDLE.MOVE` and `HUDDLE.BUNDLE` skip the rules on keys | fixed |
+| [254](254-right-password-refused.md) | Eight good logins make a right password fail | fixed |
+| [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
+| [264](264-follow-undoes-deletes.md) | `import --follow` brings back keys that clients deleted in Huddle | fixed |
+| [265](265-backup-tears-beside-a-new-cell.md) | A backup that begins as a cell is added holds half of a transaction | fixed |
+| [266](266-restore-mixes-two-backups.md) | Shards of two backups are restored together | fixed |
+| [267](267-backup-replaces-the-only-copy.md) | A backup replaces the earlier one, though it lacks 97% of its bytes | fixed |
+| [268](268-prune-deletes-other-shards.md) | The guide's steps for twemproxy, taken twice, lose a whole shard | fixed |
+| [269](269-follow-stays-on-the-old-primary.md) | After a Sentinel's failover, `--follow` and `verify` miss all new writes | fixed |
+| [270](270-follow-drops-a-half-moved-slot.md) | A failover in mid-resharding makes `--follow` delete keys | fixed |
+| [271](271-listpack-boundary.md) | `RESTORE` changes elements in some dumps of Redis 8.8 and Valkey 9.1 | fixed |
+| [272](272-import-misses-a-swap.md) | `SWAPDB` makes an import miss keys, and mix databases | fixed |
+| [273](273-export-trusts-its-own-clock.md) | `export` drops live keys by its own machine's clock | fixed |
+| [274](274-import-from-a-slow-clock.md) | An import or export drops live keys if Redis's clock is wrong | fixed |
+| [275](275-export-misses-a-failover.md) | `export` misses a failover that loses its keys | fixed |
+| [276](276-restore-into-evicting-cluster.md) | A restore into a cluster that evicts ends up without over half of the items | fixed |
+| [277](277-export-into-evicting-redis.md) | An export to a Redis that evicts ends up without over half of the items | fixed |
+| [278](278-resume-commits-an-old-instant.md) | `backup --resume` saves an instant of any age | fixed |
+| [279](279-follow-misses-bitfield.md) | `--follow` misses a change that Redis doesn't announce | fixed |
+| [280](280-backup-stalls-on-large-collections.md) | During a backup, small writes to large collections stop their cell | fixed |
+| [281](281-backup-never-ends-with-large-items.md) | Large items can't be backed up over 200 Mbit | fixed |
+| [282](282-backup-holds-a-transaction-twice.md) | A transaction waits 1.4 s for a backup | fixed |
+| [283](283-shipped-file-stops-a-new-server.md) | Once the capacity is raised, no new server starts with the shipped settings | fixed |
+| [284](284-upgraded-member-refuses-its-command.md) | After an upgrade, an emptied member refuses its usual command | fixed |
+| [285](285-limited-user-shifts-expiries.md) | An import by a user with key patterns shifts expiries | fixed |
+| [286](286-follow-counts-a-deleted-key.md) | `--follow` fails for a skipped key that is gone | fixed |
+| [298](298-transaction-stops-cell.md) | One small transaction stops its cell's writes for 35 s or more | **open** |
+| [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | **open** |
+| [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | **open** |
+| [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
+| [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
+| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **open** |
+| [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | **open** |
+| [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | **open** |
+| [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | **open** |
+| [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | **open** |
+| [311](311-write-each-drops-changes.md) | `write_each` doesn't take any number of changes | **open** |
+| [312](312-write-each-fails-sound-keys.md) | `write_each` fails sound keys beside one that moved to a dead cell | **open** |
+| [313](313-within-refuses-every-write.md) | `within(250 ms)` fails every write | **open** |
+| [314](314-paused-leader-sheds-sound-reads.md) | One paused leader makes a nearly idle gateway refuse other cells' reads | **open** |
+| [315](315-burst-ends-unknown.md) | With no fault, a burst of the library's writes ends as unknown | **open** |
+| [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
+| [327](327-large-tag-has-no-home.md) | Handing over a large `{tag}` refuses its new keys for many seconds | **open** |
+| [328](328-drain-of-a-tag-never-ends.md) | A drain never ends if no one cell has room for a tag's names | **open** |
+| [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | **open** |
+| [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | **open** |
+| [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | **open** |
+| [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | **open** |

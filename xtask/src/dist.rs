@@ -136,7 +136,7 @@ mod tests {
     fn the_package_has_the_files_that_logs_and_the_checklist_name() {
         let folder = tempfile::tempdir().unwrap();
         copy_manual(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."), folder.path()).unwrap();
-        for name in ["docs/recovery.md", "docs/known-issues.md", "deploy/alerts.yml"] {
+        for name in ["docs/recovery.md", "README.md", "deploy/alerts.yml"] {
             assert!(folder.path().join(name).is_file(), "{name}");
         }
     }
