@@ -85,7 +85,8 @@ pub enum Outcome {
     /// It did nothing, since the part at this place did what Huddle doesn't allow.
     Stopped(usize, Error),
     /// It took effect whole or not at all, or yet may. The caller resolves the doubt once it no longer can.
-    Unknown(DoubtId),
+    /// These are all its keys, declared or not, or none if they aren't known.
+    Unknown(DoubtId, Vec<Bytes>),
     /// A task's reply, and its doubt if one of its writes may yet take effect.
     Replied(Reply, Option<DoubtId>),
     /// The wait has ended.

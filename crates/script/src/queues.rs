@@ -114,7 +114,7 @@ fn joined(group: &[Job]) -> Call {
 
 /// Answers the calls of a group, but for those that must run again.
 fn answer(mut group: Vec<Job>, result: Result<Vec<Reply>, Unrun>) -> Vec<Job> {
-    let unrun = match result {
+    let mut unrun = match result {
         Ok(replies) => {
             let mut replies = replies.into_iter();
             for job in group {
@@ -138,6 +138,10 @@ fn answer(mut group: Vec<Job>, result: Result<Vec<Reply>, Unrun>) -> Vec<Job> {
         Unrun::Commit(_) => Some(0..usize::MAX),
     };
     let Some(blamed) = blamed else {
+        // No caller may learn the names of another's keys.
+        if let (Unrun::Commit(CommitError::Unknown { keys, .. }), 2..) = (&mut unrun, group.len()) {
+            keys.clear();
+        }
         group.into_iter().for_each(|job| job.end(Err(unrun.clone())));
         return Vec::new();
     };

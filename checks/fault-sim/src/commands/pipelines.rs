@@ -216,7 +216,7 @@ impl World {
                 replies: replies.into_iter().map(Given::decode).collect(),
                 versions,
             },
-            Err(Uncommitted::Unknown { .. }) => Outcome::Unknown(DoubtId(ticket.0)),
+            Err(Uncommitted::Unknown { keys }) => Outcome::Unknown(DoubtId(ticket.0), keys),
             Err(uncommitted) => Outcome::Uncommitted(uncommitted),
         };
         self.end_batch(router, open, outcome);
@@ -227,7 +227,7 @@ impl World {
             unreachable!()
         };
         let now = self.give_router(router, |_, now| now).expect("it has just given an output");
-        if let Outcome::Unknown(DoubtId(id)) = outcome {
+        if let Outcome::Unknown(DoubtId(id), _) = outcome {
             client.doubts.push(Ticket(id));
         }
         client.connection.finish(now, outcome, &mut client.outbox);

@@ -155,8 +155,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             Unrun::Commit(CommitError::Uncommitted(uncommitted)) => {
                 Outcome::Uncommitted(uncommitted)
             }
-            Unrun::Commit(CommitError::Unknown { outcome, .. }) => {
-                Outcome::Unknown(self.doubts.add(vec![outcome]))
+            Unrun::Commit(CommitError::Unknown { outcome, keys }) => {
+                Outcome::Unknown(self.doubts.add(vec![outcome]), keys)
             }
             Unrun::Commit(CommitError::Other(error)) => Outcome::Refused(refusal(&error)),
         })

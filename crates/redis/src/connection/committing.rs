@@ -3,6 +3,7 @@
 //! Invariants: a command goes again only if its commit did nothing. A command that fails
 //! alone has done nothing, and its error names all its keys.
 
+use bytes::Bytes;
 use huddle_base::{SeededSet, Time, probe};
 use huddle_commands::{Error, Limit, Reply};
 use huddle_router::Uncommitted;
@@ -77,8 +78,8 @@ impl Connection {
                 return !places.is_empty()
                     || self.refuse(running, Refusal::Unavailable(String::new()));
             }
-            Outcome::Unknown(doubt) => {
-                self.doubt(running, doubt);
+            Outcome::Unknown(doubt, keys) => {
+                self.doubt(running, doubt, keys);
                 return true;
             }
             other => unreachable!("a commit ended as {other:?}"),
@@ -168,14 +169,23 @@ impl Connection {
     }
 
     /// Its writes end as unknown. Its reads fail, since another try could see the writes behind them.
-    fn doubt(&mut self, running: Running, id: DoubtId) {
+    fn doubt(&mut self, running: Running, id: DoubtId, mut keys: Vec<Bytes>) {
         let writes = self.places(running, Request::writes);
         if writes.is_empty() {
             self.refuse(running, Refusal::Unavailable(String::new()));
             return;
         }
-        let requests = writes.iter().map(|&place| &self.queue[place].request);
-        self.doubts.add(id, requests.flat_map(Request::keys));
+        let requests = || writes.iter().map(|&place| &self.queue[place].request);
+        if keys.is_empty() && requests().any(Request::may_touch_any_key) {
+            self.doubts.add_for_all_keys(id);
+        }
+        let declared = SeededSet::from_iter(
+            self.queue.range(..running.span).flat_map(|it| it.request.touched_keys()),
+        );
+        // A script may also write a key that only a watch or a read of its batch has named.
+        let scripts_keys = if requests().any(Request::may_touch_any_key) { &keys[..] } else { &[] };
+        self.doubts.add(id, requests().flat_map(Request::keys).chain(scripts_keys));
+        keys.retain(|key| !declared.contains(key));
         self.begun = self.begun.max(running.span);
         if let request @ Request::Unit(unit) = &self.queue[0].request
             && !unit.expected.is_empty()
@@ -185,8 +195,10 @@ impl Connection {
             self.session.watching.note_unknown(request.error(Failure::Unknown, ""), keys);
         }
         for place in self.places(running, |_| true) {
-            let writes = self.queue[place].request.writes();
-            self.fail(place, if writes { Failure::Unknown } else { Failure::Unavailable }, "");
+            let request = &self.queue[place].request;
+            let failure = if request.writes() { Failure::Unknown } else { Failure::Unavailable };
+            let undeclared = if request.may_touch_any_key() { &keys[..] } else { &[] };
+            self.set_error(place, request.error_with(failure, undeclared, "").into());
         }
     }
 

@@ -189,7 +189,7 @@ impl Bench {
             return Outcome::Uncommitted(Uncommitted::Unreachable { keys: down });
         } else if count > 0 && keys.iter().any(|it| it.starts_with(b"lost")) {
             self.now = ends_by;
-            return Outcome::Unknown(DoubtId(7));
+            return Outcome::Unknown(DoubtId(7), keys);
         } else if expected.iter().any(|(key, version)| self.version(key) != *version) {
             return Outcome::Uncommitted(Uncommitted::Conflict);
         }
@@ -340,6 +340,25 @@ fn nothing_touches_the_keys_of_an_unknown_write_until_it_is_resolved() {
     assert_eq!(bench.longest_silence, DEADLINE);
     bench.connection.resolve(DoubtId(7));
     assert_eq!(bench.ask("GET a"), "$-1");
+}
+
+#[test]
+fn nothing_touches_the_undeclared_keys_of_an_unknown_script_either() {
+    for (keys, error, other) in
+        [(vec!["a".into()], "-UNKNOWN a", "$-1"), (vec![], "-UNKNOWN", "-UNAVAILABLE b")]
+    {
+        let mut bench = Bench::new();
+        let words = vec![Bytes::from("return redis.call('SET', 'a', 1)"), "0".into()];
+        bench.connection.push(Spec::find(b"EVAL"), "EVAL".into(), words.into(), true);
+        bench.connection.next_batch(bench.now, &mut bench.outbox).unwrap();
+        bench.connection.finish(bench.now, Outcome::Unknown(DoubtId(7), keys), &mut bench.outbox);
+        assert_eq!(bench.ask("PING"), format!("{error} +PONG"));
+        assert!(bench.ask("GET a").starts_with("-UNAVAILABLE a"));
+        assert!(bench.ask("DEL a").starts_with("-UNAVAILABLE a"));
+        assert!(bench.ask("GET b").starts_with(other));
+        bench.connection.resolve(DoubtId(7));
+        assert_eq!(bench.ask("GET a"), "$-1");
+    }
 }
 
 #[test]
