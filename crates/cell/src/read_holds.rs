@@ -1,13 +1,15 @@
 //! The items that a leader keeps still for queries that writes have overtaken again and again.
 //!
-//! No commit on such an item enters the log, and it is neither swept nor released. Any number of
-//! queries may hold one item. Writers can't starve, since a query asks for a hold only while they
-//! get through. A backup holds all items, for its cut. No answer depends on any of this.
+//! No commit on such an item enters the log, and it is neither swept nor gathered. Any number of
+//! queries may hold one item, so their holds may never all end. But a commit yields only to those that began
+//! before it had waited for [`PATIENCE`], and a query is overtaken only by commits that were waiting when its hold
+//! began. So neither starves. A backup holds all items, for its cut. No answer depends on any of this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_base::{SeededMap, Time, probe};
+use huddle_wire::commit::Rank;
 use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold};
 use huddle_wire::{ConnectionId, KeyHash};
 
@@ -15,14 +17,30 @@ use huddle_wire::{ConnectionId, KeyHash};
 const ITEMS_MAX: usize = 1 << 18;
 /// How often holds are looked at. Guessed: half of the time for which a share may be in their way.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
+/// For so long after it first met a hold, a commit yields to new ones too. Guessed: most have ended by then. Until
+/// then all cells prefer the query, so the two don't wait for each other in different ones.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// So many commits that have met a hold are remembered. Derived: four times what can wait at the gate.
+const YIELDERS_MAX: usize = 1 << 14;
+
+type QueryId = (ConnectionId, u64);
+
+#[derive(Debug)]
+struct Holding {
+    /// Each with whether it is held strictly.
+    items: SeededMap<KeyHash, bool>,
+    since: Time,
+    until: Time,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct ReadHolds {
-    /// Each query's items, with whether it holds them strictly, and the end of its hold.
-    queries: BTreeMap<(ConnectionId, u64), (SeededMap<KeyHash, bool>, Time)>,
-    /// How many queries hold each item, and how many of those strictly.
-    counts: SeededMap<KeyHash, (u32, u32)>,
-    items: usize,
+    queries: BTreeMap<QueryId, Holding>,
+    /// The same by item, by strictness, and with the oldest first.
+    by_item: BTreeSet<(KeyHash, bool, Time, QueryId)>,
+    /// When each commit first met a hold, in any of its attempts, and the same with the earliest first.
+    yielders: BTreeMap<Rank, Time>,
+    yielders_in_order: VecDeque<Rank>,
     all_until: Option<Time>,
     review_at: Time,
 }
@@ -33,12 +51,48 @@ impl ReadHolds {
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.all_until.is_some() || !self.is_empty() && self.counts.contains_key(&KeyHash::of(key))
+        self.has_before(key, &[false, true], Time::NEVER)
     }
 
-    pub fn has_strictly(&self, key: &[u8]) -> bool {
+    /// Whether the commit of this rank must leave the key to a query.
+    pub fn keeps_from(&self, key: &[u8], rank: Rank) -> bool {
+        self.has_before(key, &[false, true], self.end_of_patience(rank))
+    }
+
+    /// The same, counting only strict holds.
+    pub fn keeps_strictly_from(&self, key: &[u8], rank: Rank) -> bool {
+        self.has_before(key, &[true], self.end_of_patience(rank))
+    }
+
+    fn end_of_patience(&self, rank: Rank) -> Time {
+        self.yielders.get(&rank).map_or(Time::NEVER, |&since| since + PATIENCE)
+    }
+
+    fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Time) -> bool {
         self.all_until.is_some()
-            || !self.is_empty() && self.counts.get(&KeyHash::of(key)).is_some_and(|it| it.1 > 0)
+            || !self.is_empty() && {
+                let (item, first) = (KeyHash::of(key), (ConnectionId(0), 0));
+                let holds =
+                    |&it| self.by_item.range((item, it, Time::ZERO, first)..(item, it, end, first));
+                strictnesses.iter().flat_map(holds).next().is_some()
+            }
+    }
+
+    pub fn has_met(&self, rank: Rank) -> bool {
+        self.yielders.contains_key(&rank)
+    }
+
+    /// The commit of this rank has had to wait for a hold, or to give way to one.
+    pub fn note_met(&mut self, now: Time, rank: Rank) {
+        if !self.has_met(rank) {
+            self.yielders.insert(rank, now);
+            self.yielders_in_order.push_back(rank);
+        }
+        if self.yielders.len() > YIELDERS_MAX
+            && let Some(earliest) = self.yielders_in_order.pop_front()
+        {
+            self.yielders.remove(&earliest);
+        }
     }
 
     /// Holds every item strictly, until the first [`Self::review`] from `until` on.
@@ -55,20 +109,21 @@ impl ReadHolds {
         Hold { query, span, is_strict }: Hold,
         items: impl Iterator<Item = KeyHash>,
     ) {
+        let id = (connection, query);
         if span.is_zero() {
-            self.queries.entry((connection, query)).and_modify(|(_, until)| *until = now);
+            self.queries.entry(id).and_modify(|it| it.until = now);
             self.review_at = now;
             return;
         }
-        for item in items.take(ITEMS_MAX - self.items) {
+        for item in items.take(ITEMS_MAX - self.by_item.len()) {
             probe::hit("cell: an item was held for a query");
-            let (held, until) = self.queries.entry((connection, query)).or_default();
-            *until = now + span.min(HOLD_SPAN_MAX);
-            let (was, (all, strict)) =
-                (held.insert(item, is_strict), self.counts.entry(item).or_default());
-            *all += u32::from(was.is_none());
-            *strict = *strict + u32::from(is_strict) - u32::from(was == Some(true));
-            self.items += usize::from(was.is_none());
+            let new = || Holding { items: SeededMap::default(), since: now, until: now };
+            let holding = self.queries.entry(id).or_insert_with(new);
+            holding.until = now + span.min(HOLD_SPAN_MAX);
+            if let Some(was_strict) = holding.items.insert(item, is_strict) {
+                self.by_item.remove(&(item, was_strict, holding.since, id));
+            }
+            self.by_item.insert((item, is_strict, holding.since, id));
         }
     }
 
@@ -78,18 +133,18 @@ impl ReadHolds {
             return None;
         }
         self.review_at = now + REVIEW_INTERVAL;
-        let items_before = self.items;
-        for (_, (held, _)) in self.queries.extract_if(.., |_, (_, until)| *until <= now) {
-            self.items -= held.len();
-            for (item, is_strict) in held {
-                let (all, strict) = self.counts.get_mut(&item).expect("it was counted");
-                (*all, *strict) = (*all - 1, *strict - u32::from(is_strict));
-                if *all == 0 {
-                    self.counts.remove(&item);
-                }
+        let items_before = self.by_item.len();
+        for (id, Holding { items, since, .. }) in
+            self.queries.extract_if(.., |_, it| it.until <= now)
+        {
+            for (item, is_strict) in items {
+                self.by_item.remove(&(item, is_strict, since, id));
             }
         }
-        Some(self.all_until.take_if(|until| *until <= now).is_some() || self.items < items_before)
+        Some(
+            self.all_until.take_if(|until| *until <= now).is_some()
+                || self.by_item.len() < items_before,
+        )
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -69,9 +69,9 @@ impl Wish {
             Self::Share(ShareWrite { role: Role::Decide { prepared, .. }, .. })
                 if !prepared.is_empty() =>
             {
-                queries.has_strictly(key)
+                queries.keeps_strictly_from(key, self.rank())
             }
-            Self::Share(_) => queries.has(key),
+            Self::Share(_) => queries.keeps_from(key, self.rank()),
             Self::Lock(_) => false,
         }
     }
@@ -187,6 +187,15 @@ impl Gate {
     /// An attempt that may be waiting here was cancelled, or a query's hold has ended.
     pub fn note_cancelled(&mut self) {
         self.has_changed = true;
+    }
+
+    /// Tells the holds of the waiters that they keep out.
+    pub fn note_yielders(&self, now: Time, queries: &mut ReadHolds) {
+        for (&(rank, _), Waiter { wish, .. }) in &self.waiters {
+            if !queries.has_met(rank) && wish.any_key(|key| wish.yields_to(queries, key)) {
+                queries.note_met(now, rank);
+            }
+        }
     }
 
     /// Refuses those that have waited too long or would, since they keep others from their free keys.

@@ -207,13 +207,14 @@ impl Holders {
     }
 
     /// Makes those give way who have long held a key for which somebody older waits. Everybody else
-    /// waits only for older ones, so nothing deadlocks: this is *wound-wait*.
+    /// waits only for older ones, so nothing deadlocks: this is *wound-wait*. Returns their ranks.
     pub(super) fn wound(
         &mut self,
         now: Time,
         oldest: Rank,
         is_wanted: impl Fn(&[u8], Rank) -> bool,
-    ) {
+    ) -> Vec<Rank> {
+        let mut wounded = Vec::new();
         let is_in_the_way = |rank: Rank, since: Time, keys: &[Bytes]| {
             oldest < rank && now - since >= GRACE && keys.iter().any(|key| is_wanted(key, rank))
         };
@@ -221,6 +222,7 @@ impl Holders {
             if is_in_the_way(holder.rank, holder.since, &holder.keys) {
                 probe::hit("cell: a share was in the way of an older commit");
                 (holder.ask_at, self.due) = (now, now);
+                wounded.push(holder.rank);
             }
         }
         let turns =
@@ -228,7 +230,9 @@ impl Holders {
         for rank in Vec::from_iter(turns.map(|(&rank, _)| rank)) {
             probe::hit("cell: a turn was in the way of an older commit");
             self.end_turn(rank);
+            wounded.push(rank);
         }
+        wounded
     }
 
     /// The keys that may stay locked for long, since their share's deciding cell is silent.

@@ -56,9 +56,15 @@ impl Committing {
         }
     }
 
-    /// Queries' holds go before every commit, as if they were the oldest.
-    pub fn yield_to_queries(&mut self, now: Time, context: &Context, has_any_ended: bool) {
-        self.holders.wound(now, Rank::default(), |key, _| context.read_holds.has(key));
+    /// A query's hold goes before every commit that yields to it, as if it were the oldest.
+    pub fn yield_to_queries(&mut self, now: Time, context: &mut Context, has_any_ended: bool) {
+        let queries = &mut context.read_holds;
+        for rank in
+            self.holders.wound(now, Rank::default(), |key, rank| queries.keeps_from(key, rank))
+        {
+            queries.note_met(now, rank);
+        }
+        self.gate.note_yielders(now, queries);
         if has_any_ended {
             self.gate.note_cancelled();
         }

@@ -4,8 +4,11 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_router::{Answered, Found, Output, Ticket, Want};
 use huddle_wire::commit::Commit;
+use huddle_wire::data::{Read, ReadMode, Request, RequestBody};
+use huddle_wire::snapshot::{Hold, Repeat};
+use huddle_wire::{CellId, ConnectionId, RequestId};
 
-use super::{on_all, step};
+use super::{is_decide, on_all, step};
 use crate::seconds;
 use crate::shop::{Shop, hashed};
 
@@ -96,4 +99,57 @@ fn writes_to_other_keys_cost_a_query_no_second_round() {
         assert!(shop.query_keys(keys.clone(), Want::Values).held_at_start);
     }
     assert_eq!(shop.router().counters().queries_repeated, before);
+}
+
+/// Runs a commit while queries hold a key of cell 0 without a gap. Each Decide takes longer than a hold bears with a share.
+fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
+    let mut shop = Shop::open_with(6, 6, hashed());
+    let keys = shop.spread_keys();
+    let first = shop.begin(on_all("set", &keys[..1], &["0"]));
+    shop.wait_until("it is sent", |shop| shop.network.iter().any(is_decide));
+    let Some(crate::harness::Packet::Request(_, model)) =
+        shop.network.iter().find(|it| is_decide(it))
+    else {
+        unreachable!()
+    };
+    let model = model.clone();
+    shop.end(first).unwrap();
+    let (leader, mut ticket) = (shop.leader_of(CellId(0)).unwrap(), None);
+    for query in 1.. {
+        let hold = Some(Hold { query, span: seconds(1) / 10, is_strict: true });
+        let (mode, repeat) =
+            (ReadMode::Checked, Some(Box::new(Repeat { hold, ..Repeat::default() })));
+        let body = RequestBody::Read(Read {
+            mode,
+            repeat,
+            keys: keys[..1].to_vec().into(),
+            ..Read::sign_of_life()
+        });
+        let (now, mut delayed) = (shop.now, Vec::new());
+        shop.node(leader).handle_request(
+            now,
+            ConnectionId(1 << 40),
+            Request { id: RequestId(query), body, ..model.clone() },
+        );
+        let ticket = *ticket.get_or_insert_with(|| shop.begin(commit(&keys)));
+        while shop.now - now < seconds(1) / 20 {
+            shop.step();
+            let at = shop.network.iter().position(is_decide);
+            delayed.extend(at.and_then(|at| shop.network.remove(at)));
+        }
+        shop.network.extend(delayed);
+        if shop.finished.contains_key(&ticket) {
+            return drop(shop.end(ticket).unwrap());
+        }
+    }
+}
+
+#[test]
+fn holds_that_overlap_for_ever_keep_no_write_out() {
+    commit_beside_holds(|keys| on_all("incr", &keys[..1], &[]));
+}
+
+#[test]
+fn nor_do_they_cancel_a_commit_of_two_cells_again_and_again() {
+    commit_beside_holds(|keys| on_all("incr", keys, &[]));
 }
