@@ -367,7 +367,6 @@ fn every_planted_bug_is_caught() {
             | Bug::MixBundledCopies
             | Bug::ForgetDelete
             | Bug::OutdoWithoutWriting
-            | Bug::ForgetJointWrite
             | Bug::IgnoreHold => continue,
             // `ambushes.rs` catches these, and `sessions::` in the node's tests the last two.
             Bug::GrantBeforeRoster

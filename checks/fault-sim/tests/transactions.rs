@@ -60,7 +60,6 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         Bug::MixCopies,
         Bug::MixBundledCopies,
         Bug::ForgetDelete,
-        Bug::ForgetJointWrite,
         Bug::ReadPastLock,
         Bug::AbortShareOnTimeout,
         Bug::AbortWithoutCancelling,

@@ -195,8 +195,6 @@ pub enum Bug {
     MixBundledCopies,
     /// A cell dates an absent key as if it had always been absent.
     ForgetDelete,
-    /// A cell dates a write of several keys as if each had been written alone.
-    ForgetJointWrite,
     /// A leader doesn't hold keys still for a query that asks it to.
     IgnoreHold,
     /// A recovery calls a cell whole if any of its disks answers.
@@ -219,7 +217,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 103] = [
+    pub const ALL: [Self; 102] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -229,7 +227,6 @@ impl Bug {
         Self::MixCopies,
         Self::MixBundledCopies,
         Self::ForgetDelete,
-        Self::ForgetJointWrite,
         Self::IgnoreHold,
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,

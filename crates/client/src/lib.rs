@@ -229,9 +229,7 @@ impl Client {
     /// A query in which every key was reached. The keys that it returns are qualified.
     async fn read(&self, mut keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
         keys.iter_mut().for_each(|key| self.database.qualify(key));
-        complete(
-            self.ask(QueryRequest { is_snapshot: false, ..QueryRequest::new(keys, want) }).await?,
-        )
+        complete(self.ask(QueryRequest::new(keys, want)).await?)
     }
 
     async fn project(

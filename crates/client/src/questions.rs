@@ -54,17 +54,14 @@ impl Questions {
 }
 
 impl Client {
-    /// Each key's string, left [framed](Found::Framed) where a server sent it. Unless it `is_snapshot`, it only sees
-    /// every commit whole, as one `MGET` does. The rest is as in [`Self::query_replies`].
+    /// Each key's string, left [framed](Found::Framed) where a server sent it. The rest is as in [`Self::query_replies`].
     pub async fn query_strings(
         &self,
         keys: Keys,
-        is_snapshot: bool,
         value_bytes_max: usize,
     ) -> Result<Answered, Error> {
         let request = QueryRequest::new(keys, Want::Values);
-        self.ask(QueryRequest { is_snapshot, keeps_framing: true, value_bytes_max, ..request })
-            .await
+        self.ask(QueryRequest { keeps_framing: true, value_bytes_max, ..request }).await
     }
 
     /// One query, which is given up once its values pass `value_bytes_max`. An error means that

@@ -41,9 +41,6 @@ pub struct QueryRequest {
     pub asks: Vec<Ask>,
     /// What it is for.
     pub want: Want,
-    /// Whether its answers must all have held at one instant. If not, each is still the latest, and
-    /// it sees every commit whole or not at all. But of two commits during it, it may see only the later.
-    pub is_snapshot: bool,
     /// Whether its caller takes values as [`Found::Framed`].
     pub keeps_framing: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
@@ -60,7 +57,6 @@ impl QueryRequest {
             keys: keys.into(),
             asks: Vec::new(),
             want,
-            is_snapshot: true,
             keeps_framing: false,
             value_bytes_max: usize::MAX,
             ends_by: Time::NEVER,

@@ -1,5 +1,4 @@
-//! The workload of transactions: commits on keys of any cells, and queries. Half of those must be
-//! snapshots, and the rest must see each transaction whole.
+//! The workload of transactions: commits on keys of any cells, and queries, which must be snapshots.
 //!
 //! | keys | a transaction | what every query must find |
 //! |---|---|---|
@@ -46,9 +45,8 @@ pub(crate) struct Transactions {
     overwrites: bool,
     pub seed: u64,
     calls: Vec<Call>,
-    /// Each with its calls, and the keys that it reads. One that needn't be a snapshot has a call for
-    /// each list.
-    queries: BTreeMap<(usize, Ticket), (Range<usize>, Vec<usize>)>,
+    /// Each with its call, and the keys that it reads.
+    queries: BTreeMap<(usize, Ticket), (usize, Vec<usize>)>,
     commits: BTreeMap<(usize, Ticket), OpenCommit>,
     /// Those whose outcome is unknown, each with its call.
     unresolved: BTreeMap<(usize, Ticket), usize>,
@@ -122,7 +120,7 @@ impl Transactions {
     }
 
     fn answered(&mut self, at: (usize, Ticket), answered: &Answered) -> Result<(), String> {
-        let (calls, keys) = self.queries.remove(&at).expect("it began");
+        let (call, keys) = self.queries.remove(&at).expect("it began");
         let values = keys.into_iter().zip(&answered.found).filter_map(|(key, found)| match found {
             Found::Value(value) => Some((key, &value[..])),
             Found::Absent(_) => Some((key, &[][..])),
@@ -139,22 +137,18 @@ impl Transactions {
             return Err(format!("the accounts don't add up: {:?}", answered.found));
         }
         let taken = values.range(SEATS).filter(|(_, value)| !value.is_empty()).count();
-        let is_seated = self.seated_at.is_some_and(|at| at < self.calls[calls.start].start);
+        let is_seated = self.seated_at.is_some_and(|at| at < self.calls[call].start);
         if taken > 1 || taken == 0 && is_seated && all(SEATS).is_some() {
             return Err(format!("{taken} seats are taken: {:?}", answered.found));
         }
         let lists =
             BTreeMap::from_iter(values.range(LISTS).map(|(&key, it)| (key, numbers_in(it))));
         cycles::check_wholeness(&self.calls, &lists)?;
-        let mut reads = lists.clone().into_iter();
-        for call in calls.clone() {
-            let count = if calls.len() == 1 { usize::MAX } else { 1 };
-            self.calls[call].reads = reads.by_ref().take(count).collect();
-            if !answered.held_at_start {
-                self.calls[call].precedes.clear();
-            }
-            self.end(call, Some(true));
+        self.calls[call].reads = lists.clone().into_iter().collect();
+        if !answered.held_at_start {
+            self.calls[call].precedes.clear();
         }
+        self.end(call, Some(true));
         if values.len() == LISTS.end {
             self.lists = Some(lists);
         }
@@ -201,25 +195,18 @@ impl World {
         // One router's open queries share no key, which is how the observer tells them apart.
         keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));
         let names = Vec::from_iter(keys.iter().map(|&key| self.clients.keys[key].clone()));
-        let is_snapshot = self.random.random();
-        let request =
-            QueryRequest { is_snapshot, ..QueryRequest::new(names.clone(), Want::Values) };
+        let request = QueryRequest::new(names.clone(), Want::Values);
         if !keys.is_empty()
             && let Some(Ok(ticket)) = self.give_router(router, |it, now| it.query(now, request))
         {
             self.checks.fanout.began(router, ticket, names);
             let all = self.transactions();
-            let lists = keys.iter().filter(|&key| !is_snapshot && LISTS.contains(key)).count();
-            let calls = all.calls.len()..all.calls.len() + lists.max(1);
-            calls.clone().for_each(|_| _ = all.begin(Vec::new()));
-            let earlier = all.queries.iter().filter(|(at, _)| at.0 == router);
-            for earlier in earlier.flat_map(|(_, (earlier, _))| earlier.clone()) {
-                all.calls[earlier].precedes.extend(calls.clone());
+            let call = all.begin(Vec::new());
+            for (_, &(earlier, _)) in all.queries.iter().filter(|(at, _)| at.0 == router) {
+                all.calls[earlier].precedes.push(call);
             }
-            all.queries.insert((router, ticket), (calls.clone(), keys.clone()));
-            self.note(format_args!(
-                "calls {calls:?}: router {router} reads {keys:?} as {ticket:?}"
-            ));
+            all.queries.insert((router, ticket), (call, keys.clone()));
+            self.note(format_args!("call {call}: router {router} reads {keys:?} as {ticket:?}"));
         }
         self.run_router(router)
     }

@@ -65,9 +65,7 @@ impl Changes {
     }
 
     pub(super) fn note_joint(&self, index: u64, item: KeyHash) {
-        if !planted::is_on(Bug::ForgetJointWrite) {
-            self.write().joint.note(index, item);
-        }
+        self.write().joint.note(index, item);
     }
 
     pub fn note_expired(&self, expires_at: Option<UnixMillis>) {

@@ -27,8 +27,6 @@ pub struct Room<'a> {
     pub work_bytes: usize,
     /// Whether a smaller batch could be tried.
     pub can_be_cut: bool,
-    /// Whether each query is of one command, and so has no order of its own to keep.
-    pub are_single: bool,
 }
 
 /// A query that has ended, before its values have been given room.
@@ -78,7 +76,7 @@ async fn ask_one(
     let result = match (client, asked) {
         (Err(error), _) => Err(error.clone()),
         (Ok(client), Asked::Strings(keys)) => {
-            client.query_strings(keys, !room.are_single, bytes_max).await.map(Ended::from)
+            client.query_strings(keys, bytes_max).await.map(Ended::from)
         }
         (Ok(client), Asked::Cells(keys)) => {
             client.query_replies(Questions::Cells(keys.into()), bytes_max).await.map(Ended::from)

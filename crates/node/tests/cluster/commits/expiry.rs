@@ -42,9 +42,9 @@ fn delay_second_cell(shop: &mut Shop) {
 }
 
 #[test]
-fn a_query_that_need_not_be_a_snapshot_sees_both_or_neither() {
+fn a_query_sees_both_or_neither() {
     let (mut shop, keys) = with_expiring_keys();
-    let request = QueryRequest { is_snapshot: false, ..QueryRequest::new(keys, Want::Values) };
+    let request = QueryRequest::new(keys, Want::Values);
     let now = shop.now;
     let ticket = shop.router().query(now, request).unwrap();
     delay_second_cell(&mut shop);

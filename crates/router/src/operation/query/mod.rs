@@ -89,8 +89,7 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn new(now: Time, ticket: Ticket, request: QueryRequest, shared: &mut Shared) -> Self {
-        let QueryRequest { keys, asks, want, is_snapshot, keeps_framing, value_bytes_max, .. } =
-            request;
+        let QueryRequest { keys, asks, want, keeps_framing, value_bytes_max, .. } = request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
@@ -98,7 +97,7 @@ impl Query {
             (!asks.is_empty()).then(|| Asks::new(asks, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
         search.attach_proofs(&keys, shared);
-        let rounds = Rounds::new(keys.len(), is_snapshot, shared.common.progress.heard());
+        let rounds = Rounds::new(keys.len(), shared.common.progress.heard());
         let (summarized_to, slow) = Default::default();
         let mut query = Self {
             search,
@@ -220,7 +219,6 @@ impl Query {
     pub fn into_request(self) -> QueryRequest {
         QueryRequest {
             asks: self.asks.map(Asks::into_asks).unwrap_or_default(),
-            is_snapshot: self.rounds.is_snapshot,
             keeps_framing: self.keeps_framing,
             value_bytes_max: self.value_bytes_max,
             ..QueryRequest::new(self.keys, self.want)

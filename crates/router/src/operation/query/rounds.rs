@@ -8,9 +8,6 @@
 //! Two answers held together if they are of one part, or each was born by the round in which the other
 //! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
 //! clock is involved, except that no item may have expired by the latest time of day in any reply.
-//!
-//! A query that needn't be a snapshot dates its answers only by joint writes. Then whatever joint write
-//! one answer shows had taken effect before the others were asked, so it sees no part of one alone.
 
 use std::time::Duration;
 
@@ -46,7 +43,6 @@ struct Known {
 
 #[derive(Debug)]
 pub(super) struct Rounds {
-    pub is_snapshot: bool,
     at_first: Heard,
     /// What had been heard at the start of each later round.
     at_later: Vec<Heard>,
@@ -57,8 +53,6 @@ pub(super) struct Rounds {
     /// Whether an answer has come, since they were last judged, that may not go with the others.
     is_in_doubt: bool,
     /// Whether any answer has been newer than the query.
-    has_met_change: bool,
-    /// The same, by the dates that this query goes by.
     has_young_part: bool,
     /// The times that all replies so far have in common.
     times: Option<Times>,
@@ -66,11 +60,10 @@ pub(super) struct Rounds {
 
 impl Rounds {
     /// `heard` must be from before any request is sent, and any copy is looked at.
-    pub fn new(keys: usize, is_snapshot: bool, heard: Heard) -> Self {
-        let (borders, parts, is_in_doubt, has_met_change, has_young_part) = Default::default();
+    pub fn new(keys: usize, heard: Heard) -> Self {
+        let (borders, parts, is_in_doubt, has_young_part) = Default::default();
         let per_key = vec![Known::default(); keys];
         Self {
-            is_snapshot,
             has_young_part,
             times: None,
             at_first: heard,
@@ -79,7 +72,6 @@ impl Rounds {
             parts,
             per_key,
             is_in_doubt,
-            has_met_change,
         }
     }
 
@@ -134,7 +126,7 @@ impl Rounds {
 
     /// Whether all answers held at the start of the first round.
     pub fn held_at_start(&self) -> bool {
-        !self.has_met_change
+        !self.has_young_part
     }
 
     #[inline]
@@ -166,8 +158,7 @@ impl Rounds {
 
     #[inline]
     fn born(&mut self, origin: Origin) -> Round {
-        self.has_met_change |= !self.at_first.includes(origin.changed());
-        let changed = if self.is_snapshot { origin.changed() } else { origin.joint() };
+        let changed = origin.changed();
         match self.at_first.includes(changed) {
             true => 0,
             false => 1 + self.at_later.partition_point(|heard| !heard.includes(changed)) as Round,
@@ -255,7 +246,7 @@ mod tests {
     fn rounds(keys: u16) -> (Rounds, Progress) {
         let progress = Progress::default();
         (0..keys).for_each(|cell| progress.note(Entry { cell: CellId(cell), index: 10 }));
-        (Rounds::new(keys.into(), true, progress.heard()), progress)
+        (Rounds::new(keys.into(), progress.heard()), progress)
     }
 
     fn origin(cell: u16, changed: u64, joint: u64) -> Origin {
@@ -315,18 +306,6 @@ mod tests {
         assert_eq!(next(&mut query), [1]);
         reply(&mut query, 1, None);
         assert_eq!(next(&mut query), []);
-    }
-
-    #[test]
-    fn only_a_joint_write_has_a_query_ask_again_that_need_not_be_a_snapshot() {
-        for (joint, outrun) in [(10, vec![]), (11, vec![0])] {
-            let mut query = rounds(2);
-            query.0.is_snapshot = false;
-            query.0.take_copy(0, 0, origin(0, 12, 3));
-            query.0.take_copy(1, 0, origin(1, 12, joint));
-            assert!(!query.0.held_at_start());
-            assert_eq!(next(&mut query), outrun);
-        }
     }
 
     #[test]
