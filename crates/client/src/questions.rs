@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use huddle_commands::{Error as CommandError, Reply};
-use huddle_router::{Answered, Found, QueryRequest, Waits, Want};
+use huddle_router::{Answered, Dating, Found, QueryRequest, Waits, Want};
 use huddle_wire::ServerId;
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::Seen;
@@ -38,6 +38,8 @@ pub struct Replies {
     pub value_bytes: usize,
     /// As in [`Answered`]. If not, a query that began later may have seen an earlier state.
     pub held_at_start: bool,
+    /// As in [`Answered`].
+    pub dating: Dating,
     /// What it waited for.
     pub waits: Waits,
 }
@@ -58,17 +60,19 @@ impl Client {
     pub async fn query_strings(
         &self,
         keys: Keys,
+        is_medley: bool,
         value_bytes_max: usize,
     ) -> Result<Answered, Error> {
         let request = QueryRequest::new(keys, Want::Values);
-        self.ask(QueryRequest { keeps_framing: true, value_bytes_max, ..request }).await
+        self.ask(QueryRequest { is_medley, keeps_framing: true, value_bytes_max, ..request }).await
     }
 
     /// One query, which is given up once its values pass `value_bytes_max`. An error means that
-    /// nothing was sent.
+    /// nothing was sent. [`QueryRequest::is_medley`] explains the flag.
     pub async fn query_replies(
         &self,
         questions: Questions,
+        is_medley: bool,
         value_bytes_max: usize,
     ) -> Result<Replies, Error> {
         let (wants_cells, mut lenient) = (matches!(questions, Questions::Cells(_)), Vec::new());
@@ -79,9 +83,16 @@ impl Client {
                 request_for(steps, Want::Values)?
             }
         };
-        let answered = self.ask(QueryRequest { value_bytes_max, ..request }).await?;
+        let answered = self.ask(QueryRequest { is_medley, value_bytes_max, ..request }).await?;
         let Answered {
-            found, servers, mut too_large, mut value_bytes, held_at_start, waits, ..
+            found,
+            servers,
+            mut too_large,
+            mut value_bytes,
+            held_at_start,
+            dating,
+            waits,
+            ..
         } = answered;
         let value_bytes_max = value_bytes_max.min(self.inner.value_bytes_max);
         let (mut values, mut misses) = (Vec::with_capacity(found.len()), 0);
@@ -101,7 +112,16 @@ impl Client {
             });
         }
         excuse_other_types(&lenient, &mut values);
-        Ok(Replies { values, misses, servers, too_large, value_bytes, held_at_start, waits })
+        Ok(Replies {
+            values,
+            misses,
+            servers,
+            too_large,
+            value_bytes,
+            held_at_start,
+            dating,
+            waits,
+        })
     }
 
     /// Each qualified key's whole record, from its cell's leader. Placement learns nothing from it.

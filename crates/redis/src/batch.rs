@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_commands::{Error, Reply};
-use huddle_router::Uncommitted;
+use huddle_router::{Dating, Uncommitted};
 use huddle_script::Part;
 use huddle_wire::ServerId;
 use huddle_wire::commit::Commit;
@@ -27,6 +27,8 @@ pub struct Batch {
     pub commands: usize,
     /// Whether a smaller batch could be tried. Reads that must be one snapshot can't be cut.
     pub can_be_cut: bool,
+    /// Whether its query is [a medley](huddle_router::QueryRequest::is_medley).
+    pub is_medley: bool,
     /// About the memory that it takes while it runs, beside its commands and their replies.
     pub work_bytes: usize,
     /// The room to reserve for its replies. A write whose replies need more does nothing.
@@ -119,6 +121,8 @@ pub struct Answered {
     pub value_bytes: usize,
     /// Whether its values held when it began. If not, the queries behind it may have seen an earlier state.
     pub held_at_start: bool,
+    /// Shows whether they held together with those of other queries.
+    pub dating: Dating,
     /// The distinct servers that it contacted, failed or not.
     pub servers: Vec<ServerId>,
 }

@@ -130,6 +130,11 @@ impl Request {
         matches!(self, Self::Unit(unit) if unit.writes)
     }
 
+    /// Whether it is one of Huddle's own commands that tell of one query, and so part the reads around them.
+    pub fn ends_query(&self) -> bool {
+        matches!(self, Self::Plain(Form::Fetch | Form::Locate, _) | Self::Last)
+    }
+
     /// Whether it could touch a key that it doesn't name.
     pub fn may_touch_any_key(&self) -> bool {
         let is_script = |part: &Part| matches!(part, Part::Eval(_));

@@ -120,5 +120,6 @@ pub use hints::{Hints, Signs};
 pub use huddle_wire::Port;
 pub use options::{Options, Reads};
 pub use overload::Shedding;
+pub use progress::Dating;
 pub use router::Router;
 pub use types::*;

@@ -10,7 +10,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, RwLock};
 
+use huddle_wire::CellId;
+use huddle_wire::commit::Times;
 use huddle_wire::snapshot::Entry;
+use smallvec::SmallVec;
 
 const POISONED: &str = "nothing panics under it";
 
@@ -19,8 +22,45 @@ const POISONED: &str = "nothing panics under it";
 pub(crate) struct Progress(RwLock<Vec<AtomicU64>>);
 
 /// What had been heard at one moment.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Heard(Arc<[u64]>);
+
+/// What shows whether a query's answers held together with those of other queries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Dating {
+    /// From before it asked anybody. None if it has no answers.
+    pub(crate) heard: Option<Heard>,
+    /// By cell, the last entry that changed any of them.
+    changes: SmallVec<[u64; 8]>,
+    pub(crate) times: Times,
+}
+
+impl Dating {
+    #[inline]
+    pub(crate) fn note_change(&mut self, Entry { cell, index }: Entry) {
+        let cell = usize::from(cell.0);
+        if self.changes.len() <= cell {
+            self.changes.resize(cell + 1, 0);
+        }
+        self.changes[cell] = index.max(self.changes[cell]);
+    }
+
+    fn changes(&self) -> impl Iterator<Item = Entry> {
+        (0..).zip(&self.changes).map(|(cell, &index)| Entry { cell: CellId(cell), index })
+    }
+
+    /// Whether each query had heard of all their answers before it asked, and they have a time of day in common.
+    /// All those then held when the first began.
+    pub fn is_one_snapshot<'a>(queries: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let mut all = Self::default();
+        for query in queries.clone() {
+            query.changes().for_each(|change| all.note_change(change));
+            all.times = all.times.and(query.times);
+        }
+        let mut heard = queries.flat_map(|query| &query.heard);
+        !all.times.is_empty() && heard.all(|heard| all.changes().all(|it| heard.includes(it)))
+    }
+}
 
 impl Progress {
     pub fn note(&self, Entry { cell, index }: Entry) {

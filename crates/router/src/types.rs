@@ -15,6 +15,8 @@ use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, Port, ServerId};
 
+use crate::Dating;
+
 /// The most keys in one query or write.
 pub const OPERATION_KEYS_MAX: usize = 1 << 16;
 
@@ -41,6 +43,9 @@ pub struct QueryRequest {
     pub asks: Vec<Ask>,
     /// What it is for.
     pub want: Want,
+    /// Whether it is of reads that are one query only so as to be one snapshot. Placement learns nothing from it. Each
+    /// distinct ask of a key is looked up by itself, and so has the limits on work and replies to itself.
+    pub is_medley: bool,
     /// Whether its caller takes values as [`Found::Framed`].
     pub keeps_framing: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
@@ -57,6 +62,7 @@ impl QueryRequest {
             keys: keys.into(),
             asks: Vec::new(),
             want,
+            is_medley: false,
             keeps_framing: false,
             value_bytes_max: usize::MAX,
             ends_by: Time::NEVER,
@@ -148,6 +154,8 @@ pub struct Answered {
     /// Whether its answers all held when it began. Otherwise it may have seen a write that a query
     /// which began after it has not.
     pub held_at_start: bool,
+    /// For a caller who needs several queries to be one snapshot.
+    pub dating: Dating,
     /// What it waited for.
     pub waits: Waits,
 }

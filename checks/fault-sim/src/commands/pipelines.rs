@@ -138,7 +138,9 @@ impl World {
             self.read_replies(&mut client, None);
             client.committing.clear();
             let ticket = match batch.work {
-                Work::Queries(mut queries) => self.begin_reads(router, queries.remove(0)),
+                Work::Queries(mut queries) => {
+                    self.begin_reads(router, queries.remove(0), batch.is_medley)
+                }
                 Work::Commit(commit) => {
                     client.note_commit(&commit.steps, &self.clients.keys);
                     self.give_router(router, |it, now| it.commit(now, commit, batch.ends_by).ok())
@@ -166,12 +168,13 @@ impl World {
     }
 
     /// One router's open queries share no key, which is how the observer tells them apart.
-    fn begin_reads(&mut self, router: usize, query: Query) -> Option<Ticket> {
+    fn begin_reads(&mut self, router: usize, query: Query, is_medley: bool) -> Option<Ticket> {
         let keys = Vec::from_iter(query.keys().map(Bytes::copy_from_slice));
         if keys.iter().any(|key| self.checks.fanout.is_asked(router, key)) {
             return None;
         }
-        let mut request = QueryRequest::new(keys.clone(), Want::Values);
+        let mut request =
+            QueryRequest { is_medley, ..QueryRequest::new(keys.clone(), Want::Values) };
         if let Query::Steps(steps) = query {
             let ask = |action| match action {
                 Action::Call(call) => huddle_commands::ask(call, || 0),
@@ -199,6 +202,7 @@ impl World {
             values: Ok(values),
             value_bytes: answered.value_bytes,
             held_at_start: answered.held_at_start,
+            dating: answered.dating.clone(),
             servers,
         };
         self.end_batch(router, open, Outcome::Answered(vec![answered]));

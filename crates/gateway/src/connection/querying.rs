@@ -27,6 +27,8 @@ pub struct Room<'a> {
     pub work_bytes: usize,
     /// Whether a smaller batch could be tried.
     pub can_be_cut: bool,
+    /// As in its batch.
+    pub is_medley: bool,
 }
 
 /// A query that has ended, before its values have been given room.
@@ -76,14 +78,16 @@ async fn ask_one(
     let result = match (client, asked) {
         (Err(error), _) => Err(error.clone()),
         (Ok(client), Asked::Strings(keys)) => {
-            client.query_strings(keys, bytes_max).await.map(Ended::from)
+            client.query_strings(keys, room.is_medley, bytes_max).await.map(Ended::from)
         }
-        (Ok(client), Asked::Cells(keys)) => {
-            client.query_replies(Questions::Cells(keys.into()), bytes_max).await.map(Ended::from)
-        }
-        (Ok(client), Asked::Steps(steps)) => {
-            client.query_replies(Questions::Steps(steps), bytes_max).await.map(Ended::from)
-        }
+        (Ok(client), Asked::Cells(keys)) => client
+            .query_replies(Questions::Cells(keys.into()), room.is_medley, bytes_max)
+            .await
+            .map(Ended::from),
+        (Ok(client), Asked::Steps(steps)) => client
+            .query_replies(Questions::Steps(steps), room.is_medley, bytes_max)
+            .await
+            .map(Ended::from),
     };
     let fanout = result.as_ref().map_or(0, |it| it.answered.servers.len() as u32);
     worker.observe_query(fanout, clock::now() - began);
@@ -91,13 +95,21 @@ async fn ask_one(
         Ok(ended) => ended,
         Err(error) => {
             let (values, servers) = (Err(refusal(&error)), Vec::new());
-            let answered = Answered { values, value_bytes: 0, held_at_start: true, servers };
+            let answered = Answered {
+                values,
+                value_bytes: 0,
+                held_at_start: true,
+                dating: Default::default(),
+                servers,
+            };
             return (answered, Waits::default());
         }
     };
     let (reply_bytes_max, mut value_bytes) =
         (worker.gateway.reply_bytes_max(), answered.value_bytes.max(sent_bytes));
-    let may_fit = !too_large && sent_bytes <= bytes_max.min(reply_bytes_max);
+    // The queries of one snapshot share the limit.
+    let earlier_bytes = if room.can_be_cut { 0 } else { all_bytes.load(Relaxed) };
+    let may_fit = !too_large && earlier_bytes + sent_bytes <= bytes_max.min(reply_bytes_max);
     if may_fit {
         // A list takes more than that only until it is written.
         value_bytes = value_bytes.min(reply_bytes_max);
@@ -120,6 +132,7 @@ impl From<huddle_client::Answered> for Ended {
             servers,
             value_bytes,
             held_at_start,
+            dating,
             waits,
             too_large,
             ..
@@ -136,18 +149,27 @@ impl From<huddle_client::Answered> for Ended {
         }
         let hits = found.len() - misses - unreached;
         let values = Ok(Values::Strings(found.into_iter(), blocks));
-        let answered = Answered { values, value_bytes, held_at_start, servers };
+        let answered = Answered { values, value_bytes, held_at_start, dating, servers };
         Self { answered, waits, sent_bytes, too_large, hits, misses }
     }
 }
 
 impl From<Replies> for Ended {
     fn from(replies: Replies) -> Self {
-        let Replies { values, misses, servers, too_large, value_bytes, held_at_start, waits } =
-            replies;
+        let Replies {
+            values,
+            misses,
+            servers,
+            too_large,
+            value_bytes,
+            held_at_start,
+            dating,
+            waits,
+        } = replies;
         let sent_bytes = values.iter().flatten().map(encoded_bytes).sum();
         let hits = values.iter().flatten().count().saturating_sub(misses);
-        let answered = Answered { values: Ok(values.into()), value_bytes, held_at_start, servers };
+        let answered =
+            Answered { values: Ok(values.into()), value_bytes, held_at_start, dating, servers };
         Self { answered, waits, sent_bytes, too_large, hits, misses }
     }
 }

@@ -111,13 +111,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             return outcome;
         }
         let (worker, other_bytes) = (self.worker, self.command_bytes());
-        let Batch { work, ends_by, is_hasty, can_be_cut, work_bytes, reply_bytes, .. } = batch;
+        let Batch {
+            work, ends_by, is_hasty, can_be_cut, is_medley, work_bytes, reply_bytes, ..
+        } = batch;
         let client = async { worker.client(ends_by).await.map(|it| it.hasty(is_hasty)) };
         let Self { socket, holding, .. } = self;
         let ended = match work {
             Work::Queries(queries) => {
                 let asking = async {
-                    let room = querying::Room { holding, work_bytes, can_be_cut };
+                    let room = querying::Room { holding, work_bytes, can_be_cut, is_medley };
                     querying::ask(worker, client.await, queries, room, cost).await
                 };
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);

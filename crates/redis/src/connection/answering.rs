@@ -5,7 +5,9 @@
 
 use huddle_base::probe;
 use huddle_commands::{Error, Limit, Reply};
+use huddle_router::Dating;
 use huddle_wire::keyspace::unqualified;
+use smallvec::SmallVec;
 
 use super::{Connection, Running};
 use crate::batch::{Answered, Refusal};
@@ -14,12 +16,20 @@ use crate::request::{Form, Request};
 use crate::resp::Outbox;
 use crate::values::Values;
 
+/// What becomes of a run's answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Taken,
+    AskedAgain,
+    MadeMedley,
+}
+
 impl Connection {
     /// Answers reads until one has to be asked again. Says whether any failed.
     pub(super) fn answer(
         &mut self,
         running: Running,
-        answers: Vec<Answered>,
+        mut answers: Vec<Answered>,
         outbox: &mut Outbox,
     ) -> bool {
         let reads = self.queue.range(..running.span).filter(|entry| !entry.request.is_ready());
@@ -37,37 +47,75 @@ impl Connection {
             self.sizes.note_read(keys, answers.iter().map(|it| it.value_bytes).sum());
         }
 
-        let (mut has_failed, mut goes_on, mut taken_keys) = (false, true, 0);
-        for ((number, commands, own_keys), Answered { mut values, servers, held_at_start, .. }) in
-            queries.into_iter().zip(answers)
-        {
-            if let Err(Refusal::Overflow(bytes)) = values {
+        let (mut has_failed, mut fate, mut taken_keys, mut run) = (false, Fate::Taken, 0, None);
+        for (place, (number, commands, own_keys)) in queries.into_iter().enumerate() {
+            if let Err(Refusal::Overflow(bytes)) = answers[place].values {
                 self.sizes.note_overflow(own_keys, bytes);
             }
-            let (mut answered, mut run) = (0, None);
-            while goes_on && answered < commands {
+            let mut answered = 0;
+            while fate == Fate::Taken && answered < commands {
                 self.answer_ready(outbox);
                 if run.is_none() || run != self.queue[0].run {
                     run = self.queue[0].run;
-                    goes_on = !self.must_ask_again(running, keys, &values);
+                    fate = self.judge_oldest_run(running, keys, &answers[place..]);
                 }
-                if goes_on && answered == 0 {
-                    self.fanout.note_answered(number, &servers);
+                if fate == Fate::Taken {
+                    if answered == 0 {
+                        self.fanout.note_answered(number, &answers[place].servers);
+                    }
+                    has_failed |= !self.answer_read(&mut answers[place].values, outbox);
+                    answered += 1;
                 }
-                has_failed |= goes_on && !self.answer_read(&mut values, outbox);
-                answered += usize::from(goes_on);
             }
             if answered == 0 {
-                self.fanout.note_dropped(number, &servers);
+                self.fanout.note_dropped(number, &answers[place].servers);
             }
             taken_keys += own_keys;
-            if goes_on && !held_at_start && taken_keys < keys {
+            if fate == Fate::Taken && !answers[place].held_at_start && taken_keys < keys {
                 probe::hit("redis: queries went again, to keep their order");
                 self.sizes.note_disorder(taken_keys);
-                goes_on = false;
+                fate = Fate::AskedAgain;
             }
         }
+        if fate == Fate::MadeMedley {
+            probe::hit("redis: a run went again as one query");
+            self.make_medley_of_oldest_run();
+        }
         has_failed
+    }
+
+    /// Its values are the next ones of `answers`. The whole batch has `keys` keys.
+    #[inline]
+    fn judge_oldest_run(&mut self, running: Running, keys: usize, answers: &[Answered]) -> Fate {
+        // The number of each of its queries, and how many keys it has in that one.
+        let mut parts = SmallVec::<[(u64, usize); 1]>::new();
+        for entry in self.queue.range(..self.run_length(0)).filter(|it| !it.request.is_ready()) {
+            match parts.last_mut() {
+                Some((number, count)) if *number == entry.query => {
+                    *count += entry.request.key_count()
+                }
+                _ => parts.push((entry.query, entry.request.key_count())),
+            }
+        }
+        let (own, oldest) = (&answers[..parts.len()], &self.queue[0]);
+        let is_final = |it: &Answered| {
+            it.held_at_start && matches!(it.values, Ok(_) | Err(Refusal::Unavailable(_)))
+        };
+        let is_whole = own.len() == 1
+            || own.iter().all(is_final) && Dating::is_one_snapshot(own.iter().map(|it| &it.dating));
+        let is_crowded = keys > 1
+            && !oldest.is_in_medley
+            && own.iter().zip(parts).any(|(it, (_, count))| has_limit(it, count));
+        if is_crowded && oldest.run.is_none() && running.can_be_cut {
+            self.cut_smaller(running, keys);
+            Fate::AskedAgain
+        } else if is_crowded || !is_whole {
+            Fate::MadeMedley
+        } else if self.must_ask_again(running, keys, &own[0].values) {
+            Fate::AskedAgain
+        } else {
+            Fate::Taken
+        }
     }
 
     /// Whether the oldest run would fare better in a smaller batch, or with more room. If so, it sees to that.
@@ -78,18 +126,9 @@ impl Connection {
         keys: usize,
         values: &Result<Values, Refusal>,
     ) -> bool {
-        let is_crowded_out = |value: &Option<Reply>| {
-            matches!(value, Some(Reply::Error(Error::Limit(Limit::Reply { .. } | Limit::Work))))
-        };
         let bytes_max = self.bounds.reply_bytes_max;
         let is_too_many = match values {
-            Ok(Values::Strings(..)) => false,
-            Ok(Values::Replies(values)) => {
-                let run = self.queue.range(..self.run_length(0));
-                let count = run.map(|it| it.request.key_count()).sum();
-                values.as_slice().iter().take(count).any(is_crowded_out)
-            }
-            Err(Refusal::Unavailable(_)) => false,
+            Ok(_) | Err(Refusal::Unavailable(_)) => false,
             Err(refusal) => running.can_be_cut || self.passes_a_limit(refusal),
         };
         match *values {
@@ -159,6 +198,14 @@ impl Connection {
         }
         (form, keys.len())
     }
+}
+
+/// Whether one of the next `count` values is a limit, which other asks of its key may have used up.
+fn has_limit(answered: &Answered, count: usize) -> bool {
+    let is_limit = |value: &Option<Reply>| {
+        matches!(value, Some(Reply::Error(Error::Limit(Limit::Reply { .. } | Limit::Work))))
+    };
+    matches!(&answered.values, Ok(Values::Replies(all)) if all.as_slice().iter().take(count).any(is_limit))
 }
 
 /// `MGET` shows a key of another type as nil.

@@ -61,6 +61,7 @@ impl Connection {
             is_hasty,
             commands: 1,
             can_be_cut: false,
+            is_medley: false,
             work_bytes: 0,
             reply_bytes: 0,
         };
@@ -89,7 +90,11 @@ impl Connection {
                 self.give_task(task.clone(), &mut batch);
                 (Kind::Task, 1)
             }
-            (None, Sharing::Read, _) => (Kind::Queries, self.span(Sharing::Read)),
+            (None, Sharing::Read, _) => {
+                self.bound_queries_of_oldest_run();
+                batch.is_medley = self.queue[0].is_in_medley;
+                (Kind::Queries, self.span(Sharing::Read))
+            }
             (None, sharing, Some(Data::Parts(_))) => (Kind::Program, self.span(sharing)),
             (None, sharing, _) => (Kind::Commit, self.span(sharing)),
         };
@@ -156,7 +161,10 @@ impl Connection {
                 (run_start, span_before_run) = (place, span);
             }
             let fits = run_start == 0
-                || commands <= commands_max && keys <= keys_max && bytes <= BYTES_MAX;
+                || entry.is_in_medley == self.queue[0].is_in_medley
+                    && commands <= commands_max
+                    && keys <= keys_max
+                    && bytes <= BYTES_MAX;
             if !(fits && (own == first || may_join)) || self.doubts.hold_back(request) {
                 return span_before_run;
             } else if own == first || own == Sharing::Write {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use huddle_wire::ServerId;
 
-use crate::request::{Form, Request};
+use crate::request::Request;
 
 #[derive(Default)]
 pub(super) struct Fanout {
@@ -24,7 +24,7 @@ impl Fanout {
     #[inline]
     pub fn number(&mut self, request: &Request, is_backlog: bool) -> u64 {
         let is_own_query = match request {
-            Request::Plain(Form::Fetch | Form::Locate, _) | Request::Last => true,
+            _ if request.ends_query() => true,
             Request::Plain(_, keys) => is_backlog && keys.len() > 1,
             Request::Unit(unit) => is_backlog && !unit.writes && unit.data_len() > 1,
             _ => false,
@@ -33,9 +33,11 @@ impl Fanout {
         self.open - u64::from(is_own_query)
     }
 
-    /// Whether later reads may join this query.
-    pub fn is_open(&self, number: u64) -> bool {
-        number == self.open
+    /// The queries from `first` on are now a part of `last`.
+    pub fn merge(&mut self, first: u64, last: u64) {
+        let renumber =
+            |(query, server)| (if (first..last).contains(&query) { last } else { query }, server);
+        self.dropped = self.dropped.iter().copied().map(renumber).collect();
     }
 
     pub fn end_query(&mut self) {

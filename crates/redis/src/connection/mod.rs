@@ -131,6 +131,8 @@ struct Entry {
     query: u64,
     /// Those with the same number here must be in one batch.
     run: Option<u64>,
+    /// Whether its run has been made a medley.
+    is_in_medley: bool,
     held_bytes: usize,
 }
 
@@ -299,7 +301,7 @@ impl Connection {
         let (protocol, held_bytes) =
             (self.session.settings.protocol, word_bytes + request.reply_bytes());
         let login = self.session.settings.login.as_ref().filter(|_| !request.is_ready()).cloned();
-        let mut entry = Entry { request, name, login, protocol, query, run: None, held_bytes };
+let mut entry = Entry { request, name, login, protocol, query,  run: None, is_in_medley: false, held_bytes };
         self.join_run(&mut entry);
         self.queue.push_back(entry);
         self.queued =

@@ -1,12 +1,15 @@
 //! Which reads must be one snapshot.
 //!
-//! A *run* is the consecutive reads of one query that are there when the first one's turn comes, with any commands
-//! among them that need no work. Invariant: no batch ends inside a run. Only a run that has passed a fixed limit is
-//! *dissolved*, and its reads then go in parts of any size.
+//! A *run* is the consecutive reads that are there when the first one's turn comes, with any commands among them that
+//! need no work. It may be several queries side by side, so that placement learns each caller's keys. If those don't
+//! prove to be one snapshot, or its reads crowd each other out in a cell, it goes again as one query, a *medley*.
+//!
+//! Invariant: no batch ends inside a run, and its answers are taken all together or not at all. Only a run that has
+//! passed a fixed limit is *dissolved*, and its reads then go in parts of any size.
 
 use huddle_wire::limits::COMMAND_KEYS_MAX;
 
-use super::cutting::{Sharing, sharing};
+use super::cutting::{KEYS_MAX, Sharing, sharing};
 use super::{Connection, Entry};
 use crate::failure::Failure;
 
@@ -14,7 +17,6 @@ use crate::failure::Failure;
 #[derive(Default)]
 pub(super) struct OpenRun {
     number: u64,
-    query: u64,
     /// Zero if there is none.
     commands: usize,
     /// A command that has no key counts as one.
@@ -73,11 +75,12 @@ impl Connection {
     pub(super) fn join_run(&mut self, entry: &mut Entry) {
         let run = &mut self.open_run;
         match sharing(&entry.request) {
-            Sharing::Read | Sharing::Ready if run.commands > 0 && run.query == entry.query => {}
-            Sharing::Read if self.fanout.is_open(entry.query) => run.close(),
+            _ if entry.request.ends_query() => return run.close(),
+            Sharing::Read | Sharing::Ready if run.commands > 0 => {}
+            Sharing::Read => run.close(),
             _ => return run.close(),
         }
-        (run.query, run.commands) = (entry.query, run.commands + 1);
+        run.commands += 1;
         run.keys += entry.request.key_count().max(1);
         run.held_bytes += entry.held_bytes;
         if run.keys <= COMMAND_KEYS_MAX && run.held_bytes <= self.bounds.run_bytes_max {
@@ -105,6 +108,23 @@ impl Connection {
     pub(super) fn run_length(&self, first: usize) -> usize {
         let later = self.queue.range(first + 1..);
         1 + later.take_while(|it| it.is_in_run_of(&self.queue[first])).count()
+    }
+
+    /// A router would refuse some of very many queries at once.
+    pub(super) fn bound_queries_of_oldest_run(&mut self) {
+        let mut run = self.queue.range(..self.run_length(0));
+        if run.clone().map(|it| it.request.key_count()).sum::<usize>() > KEYS_MAX
+            && run.any(|it| it.query != self.queue[0].query)
+        {
+            self.make_medley_of_oldest_run();
+        }
+    }
+
+    pub(super) fn make_medley_of_oldest_run(&mut self) {
+        let length = self.run_length(0);
+        let (first, last) = (self.queue[0].query, self.queue[length - 1].query);
+        self.fanout.merge(first, last);
+        self.queue.range_mut(..length).for_each(|it| (it.query, it.is_in_medley) = (last, true));
     }
 
     pub(super) fn dissolve_oldest_run(&mut self) {

@@ -21,7 +21,8 @@ use crate::settings::Right;
 const DEADLINE: Duration = Duration::from_secs(3);
 
 /// Keys that start with `down` are in a cell that doesn't answer, and those with `lost` in one that dies as it
-/// decides. Either takes a batch its whole time, unless that is hasty.
+/// decides. Either takes a batch its whole time, unless that is hasty. One read of a key that starts with `long`
+/// uses up the work that its cell allows.
 struct Bench {
     connection: Connection,
     outbox: Outbox,
@@ -93,7 +94,9 @@ impl Bench {
                 (
                     'Q',
                     Outcome::Answered(
-                        all.iter().map(|it| self.answer(it, ends_by, room_bytes)).collect(),
+                        all.iter()
+                            .map(|it| self.answer(it, ends_by, room_bytes, batch.is_medley))
+                            .collect(),
                     ),
                 )
             }
@@ -146,12 +149,22 @@ impl Bench {
         keys.load(key.clone(), self.items.get(key).and_then(|it| it.0.clone()));
     }
 
-    fn answer(&mut self, asked: &Asked, ends_by: Time, room_bytes: usize) -> Answered {
+    fn answer(
+        &mut self,
+        asked: &Asked,
+        ends_by: Time,
+        room_bytes: usize,
+        is_medley: bool,
+    ) -> Answered {
         let steps = match asked {
             Asked::Steps(steps) => steps.clone(),
             _ => asked.keys().map(|key| cutting::get(&key.to_vec().into())).collect(),
         };
+        let mut has_worked = false;
         let read = |step: &Step| {
+            if step.key.starts_with(b"long") && std::mem::replace(&mut has_worked, !is_medley) {
+                return Some(Reply::Error(huddle_commands::Limit::Work.into()));
+            }
             let mut keys = Keys::new(UnixMillis(0), 0, usize::MAX);
             self.load(&mut keys, &step.key);
             (!step.key.starts_with(b"down")).then(|| Reply::decode(keys.run(step).unwrap()))
@@ -168,7 +181,7 @@ impl Bench {
             Ok(values.into())
         };
         let held_at_start = !asked.keys().any(|key| key.starts_with(b"busy"));
-        Answered { values, value_bytes, held_at_start, servers }
+        Answered { values, value_bytes, held_at_start, dating: Default::default(), servers }
     }
 
     fn commit(
@@ -469,6 +482,29 @@ fn queries_side_by_side_go_again_if_one_before_them_may_have_seen_a_later_state(
     let mut bench = Bench::new();
     bench.ask("HUDDLE.FETCH busy, GET a, GET b");
     assert_eq!(bench.batches, ["Q3", "Q2"], "a snapshot goes again whole");
+}
+
+#[test]
+fn the_queries_of_a_backlog_go_again_as_one_unless_they_were_one_snapshot() {
+    let mut bench = Bench::new();
+    let mut batches = |pipeline: &str| {
+        bench.connection.note_backlog();
+        bench.ask(pipeline);
+        bench.batches.clone()
+    };
+    assert_eq!(batches("MGET a b, MGET c d"), ["Q2"]);
+    assert_eq!(batches("MGET a b, MGET c busy"), ["Q2", "Q2"]);
+    assert_eq!(batches("GET busy, MGET x y, PING, GET d"), ["Q3", "Q3"]);
+    assert_eq!(batches("GET a, MULTI, GET b, GET c, EXEC, EXISTS d busy"), ["Q3", "Q3"]);
+    assert_eq!(batches(&repeated(3000, |_| "MGET a busy".into())), ["Q3000"]);
+}
+
+#[test]
+fn reads_that_use_up_each_others_work_go_again_with_their_whole_run() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("GET a, LLEN long, LPOS long x, GET b"), "$-1 :0 $-1 $-1");
+    assert_eq!(bench.batches, ["Q4", "Q4"]);
+    assert!(bench.ask("MULTI, LPOS long x, LLEN long, EXEC").ends_with("*2 $-1 :0"));
 }
 
 #[test]

@@ -29,6 +29,22 @@ pub(super) struct Asks {
 }
 
 impl Asks {
+    /// Leaves a position marked as a duplicate only if its ask is one too.
+    pub fn keep_apart(asks: &[Ask], per_key: &mut [KeySearch]) {
+        // Nothing depends on its order.
+        let (mut firsts, mut askers) = (Vec::<u32>::with_capacity(asks.len()), HashMap::new());
+        for ((position, key_search), ask) in (0..).zip(per_key).zip(asks) {
+            let first = match key_search.stage {
+                Stage::DuplicateOf(earlier) => firsts[earlier as usize],
+                _ => position,
+            };
+            firsts.push(first);
+            let asker = *askers.entry((first, ask)).or_insert(position);
+            key_search.stage =
+                if asker == position { Stage::NOW } else { Stage::DuplicateOf(asker) };
+        }
+    }
+
     /// `strings_are_plain` lets a key that is only read as a string go without a list, as in
     /// `MGET`.
     pub fn new(asks: Vec<Ask>, per_key: &[KeySearch], strings_are_plain: bool) -> Self {

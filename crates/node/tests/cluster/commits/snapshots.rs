@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_router::{Answered, Found, Output, Ticket, Want};
+use huddle_router::{Answered, Dating, Found, Output, Ticket, Want};
 use huddle_wire::commit::Commit;
 use huddle_wire::data::{Read, ReadMode, Request, RequestBody};
 use huddle_wire::snapshot::{Hold, Repeat};
@@ -152,4 +152,22 @@ fn holds_that_overlap_for_ever_keep_no_write_out() {
 #[test]
 fn nor_do_they_cancel_a_commit_of_two_cells_again_and_again() {
     commit_beside_holds(|keys| on_all("incr", keys, &[]));
+}
+
+#[test]
+fn two_queries_are_one_snapshot_only_if_each_had_heard_of_the_others_answers() {
+    let mut shop = Shop::open_with(6, 6, hashed());
+    let keys = shop.spread_keys();
+    let mut read_after = |commit: Option<Commit>, key: &Bytes| {
+        commit.map(|it| shop.commit(it).unwrap());
+        shop.run(seconds(1));
+        let answered = shop.query_keys(vec![key.clone()], Want::Values);
+        assert!(answered.held_at_start);
+        answered.dating
+    };
+    let both = || Some(on_all("incr", &keys, &[]));
+    let all =
+        [read_after(both(), &keys[0]), read_after(both(), &keys[1]), read_after(None, &keys[0])];
+    assert!(!Dating::is_one_snapshot(all[..2].iter()));
+    assert!(Dating::is_one_snapshot(all[1..].iter()));
 }

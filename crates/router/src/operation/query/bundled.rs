@@ -54,7 +54,11 @@ impl Query {
             shared,
         );
 
-        let summary = self.plan.summary.clone().filter(|_| self.rounds.latest() == 0 && !is_trial);
+        let summary = self
+            .plan
+            .summary
+            .clone()
+            .filter(|_| self.rounds.latest() == 0 && !is_trial && !self.is_medley);
         self.summarized_to.extend(summary.is_some().then_some(cell));
         let purpose = Purpose::Read { carries_summary: summary.is_some(), borrows: true };
         let fence = session.and_then(|it| shared.common.fences.ending(it));

@@ -54,6 +54,7 @@ pub(crate) struct Query {
     blocks: Vec<Bytes>,
     keeps_framing: bool,
     want: Want,
+    is_medley: bool,
     /// None if every key is read as a string, or only for its presence.
     asks: Option<Asks>,
     /// Distinct keys without an answer.
@@ -89,10 +90,14 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn new(now: Time, ticket: Ticket, request: QueryRequest, shared: &mut Shared) -> Self {
-        let QueryRequest { keys, asks, want, keeps_framing, value_bytes_max, .. } = request;
+        let QueryRequest { keys, asks, want, is_medley, keeps_framing, value_bytes_max, .. } =
+            request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
+        if is_medley {
+            Asks::keep_apart(&asks, &mut search.per_key);
+        }
         let asks =
             (!asks.is_empty()).then(|| Asks::new(asks, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
@@ -107,6 +112,7 @@ impl Query {
             blocks: Vec::new(),
             keeps_framing,
             want,
+            is_medley,
             asks,
             unanswered: 0,
             given_up: 0,
@@ -219,6 +225,7 @@ impl Query {
     pub fn into_request(self) -> QueryRequest {
         QueryRequest {
             asks: self.asks.map(Asks::into_asks).unwrap_or_default(),
+            is_medley: self.is_medley,
             keeps_framing: self.keeps_framing,
             value_bytes_max: self.value_bytes_max,
             ..QueryRequest::new(self.keys, self.want)
@@ -268,6 +275,7 @@ impl Query {
             too_large: self.too_large,
             value_bytes: self.value_bytes,
             held_at_start: self.rounds.held_at_start(),
+            dating: self.rounds.into_dating(),
             waits,
         };
         Output::Answered(self.search.ticket, answered)

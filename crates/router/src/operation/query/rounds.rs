@@ -17,7 +17,7 @@ use huddle_wire::commit::Times;
 use huddle_wire::snapshot::{CLOCK_SKEW_MILLIS_MAX, Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
-use crate::progress::Heard;
+use crate::progress::{Dating, Heard};
 
 /// Counted from zero.
 pub(super) type Round = u32;
@@ -44,6 +44,7 @@ struct Known {
 #[derive(Debug)]
 pub(super) struct Rounds {
     at_first: Heard,
+    dating: Dating,
     /// What had been heard at the start of each later round.
     at_later: Vec<Heard>,
     /// The last request before each round but the first.
@@ -67,6 +68,7 @@ impl Rounds {
             has_young_part,
             times: None,
             at_first: heard,
+            dating: Dating::default(),
             at_later: Vec::new(),
             borders,
             parts,
@@ -129,6 +131,12 @@ impl Rounds {
         !self.has_young_part
     }
 
+    pub fn into_dating(self) -> Dating {
+        let mut dating = self.dating;
+        (dating.heard, dating.times) = (Some(self.at_first), self.times.unwrap_or_default());
+        dating
+    }
+
     #[inline]
     pub fn wants(&self, position: usize, asked: Round) -> bool {
         self.per_key[position].wanted_from <= asked
@@ -159,6 +167,7 @@ impl Rounds {
     #[inline]
     fn born(&mut self, origin: Origin) -> Round {
         let changed = origin.changed();
+        self.dating.note_change(changed);
         match self.at_first.includes(changed) {
             true => 0,
             false => 1 + self.at_later.partition_point(|heard| !heard.includes(changed)) as Round,

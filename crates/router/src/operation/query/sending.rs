@@ -226,6 +226,7 @@ impl Query {
             || positions.iter().all(|&at| per_key[at as usize].is_newly_redirected());
         // Rent for a copy that is only being replaced would buy it again.
         self.want == Want::Values
+            && !self.is_medley
             && !positions.iter().all(|&at| per_key[at as usize].is_being_written)
             && shared.cluster.map().settings.placement == Placement::Adaptive
             && self.rounds.latest() == 0
