@@ -186,10 +186,10 @@ impl World {
             Output::Answered(ticket, answered) if self.commands.is_some() => {
                 self.reads_answered(router, ticket, &answered)?;
             }
-            Output::Committed(ticket, ended) if self.commands.is_some() => {
+            Output::Committed(ticket, ended, _) if self.commands.is_some() => {
                 self.commands_committed(router, ticket, ended)?
             }
-            Output::Locked(ticket, locked) => self.guarded_locked(router, ticket, locked.ok()),
+            Output::Locked(ticket, locked, _) => self.guarded_locked(router, ticket, locked.ok()),
             Output::Resolved(ticket, _) if self.commands.is_some() => {
                 self.commands_resolved(router, ticket)
             }
@@ -201,7 +201,7 @@ impl World {
                 return Err(Violation::new(Promise::Overload, "a light load was refused"));
             }
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
-            Output::Committed(ticket, ended) => self.committed(router, ticket, ended),
+            Output::Committed(ticket, ended, _) => self.committed(router, ticket, ended),
             Output::Resolved(ticket, resolution) => self.resolved(router, ticket, resolution),
         }
         Ok(())

@@ -65,7 +65,9 @@ impl Client {
     /// Has steps on any keys take effect whole, once, and at one instant. Its keys must be qualified:
     /// this handle's database doesn't count.
     pub async fn commit(&self, commit: Commit) -> Result<Committed, CommitError> {
-        match self.call(|caller| Call::Commit(commit, caller)).await? {
+        let (result, outcome, contacts) = self.call(|caller| Call::Commit(commit, caller)).await?;
+        self.note_contacts(contacts);
+        match (result, outcome) {
             (Ok(committed), _) => Ok(committed),
             (Err(Uncommitted::Unknown { keys }), Some(outcome)) => {
                 Err(CommitError::Unknown { keys, outcome: Pending(outcome) })
@@ -77,7 +79,9 @@ impl Client {
     /// Reads whole records for a commit that will expect their versions, and keeps other writers away
     /// meanwhile. Its keys must be qualified too.
     pub async fn lock(&self, lock: Lock) -> Result<Locked, Error> {
-        self.call(|caller| Call::Lock(lock, caller)).await?.map_err(|keys| {
+        let (locked, servers) = self.call(|caller| Call::Lock(lock, caller)).await?;
+        self.note_servers(&servers);
+        locked.map_err(|keys| {
             let keys = keys.iter().map(unqualified).collect();
             Error::Unreachable { keys, absent: Vec::new(), fanout: 0 }
         })

@@ -14,9 +14,10 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
-    Answered, Common, Counters, Output, QueryRequest, Rejected, Resolution, Router, Ticket,
-    Uncommitted,
+    Answered, Common, Contact, Counters, Output, QueryRequest, Rejected, Resolution, Router,
+    Ticket, Uncommitted,
 };
+use huddle_wire::ServerId;
 use huddle_wire::commit::{Commit, Committed, Lock, Locked};
 use huddle_wire::keyspace::{List, Page};
 use rustc_hash::FxHashMap;
@@ -35,14 +36,16 @@ const CALLS_PER_TURN_MAX: usize = 256;
 
 pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 
-/// A commit's result, and where to hear more if that is unknown.
+/// A commit's result, where to hear more if that is unknown, and its requests.
 pub(crate) type CommitEnd =
-    (Result<Committed, Uncommitted>, Option<watch::Receiver<Option<Resolution>>>);
+    (Result<Committed, Uncommitted>, Option<watch::Receiver<Option<Resolution>>>, Vec<Contact>);
+/// A lock's result, and the servers that it asked.
+pub(crate) type LockEnd = (Result<Locked, Vec<Bytes>>, Vec<ServerId>);
 
 pub(crate) enum Call {
     Query(QueryRequest, Caller<Answered>),
     Commit(Commit, Caller<CommitEnd>),
-    Lock(Lock, Caller<Result<Locked, Vec<Bytes>>>),
+    Lock(Lock, Caller<LockEnd>),
     List(List, Caller<Option<Page>>),
     MakeWay,
     /// The sender is dropped once that has been said.
@@ -88,7 +91,7 @@ struct Driver {
     readers: FxHashMap<Ticket, Caller<Answered>>,
     committers: FxHashMap<Ticket, Caller<CommitEnd>>,
     unresolved: FxHashMap<Ticket, watch::Sender<Option<Resolution>>>,
-    lockers: FxHashMap<Ticket, Caller<Result<Locked, Vec<Bytes>>>>,
+    lockers: FxHashMap<Ticket, Caller<LockEnd>>,
     listers: FxHashMap<Ticket, Caller<Option<Page>>>,
     counters: Arc<Mutex<Counters>>,
     /// Dropped once the router has found the leaders.
@@ -229,16 +232,18 @@ impl Driver {
                         .into_iter()
                         .for_each(|caller| drop(caller.send(Err(Rejected::Overloaded))));
                 }
-                Output::Committed(ticket, result) => {
+                Output::Committed(ticket, result, contacts) => {
                     let is_unknown = matches!(result, Err(Uncommitted::Unknown { .. }));
                     let outcome =
                         is_unknown.then(|| self.unresolved.entry(ticket).or_default().subscribe());
-                    answer(self.committers.remove(&ticket), (result, outcome));
+                    answer(self.committers.remove(&ticket), (result, outcome, contacts));
                 }
                 Output::Resolved(ticket, resolution) => {
                     self.unresolved.remove(&ticket).map(|it| it.send_replace(Some(resolution)));
                 }
-                Output::Locked(ticket, locked) => answer(self.lockers.remove(&ticket), locked),
+                Output::Locked(ticket, locked, servers) => {
+                    answer(self.lockers.remove(&ticket), (locked, servers))
+                }
                 Output::Listed(ticket, page) => answer(self.listers.remove(&ticket), page),
             }
         }

@@ -5,6 +5,7 @@ mod backup;
 mod commands;
 mod commit;
 mod connections;
+mod contacts;
 mod crowded;
 mod dialer;
 mod driver;
@@ -33,6 +34,7 @@ use tokio::sync::oneshot;
 pub use backup::BackupError;
 pub use bytes::Bytes;
 pub use commit::{CommitError, Pending};
+pub use contacts::Contacts;
 pub use dump::DumpPage;
 pub use huddle_base::Time;
 pub use huddle_base::UnixMillis;
@@ -40,8 +42,8 @@ pub use huddle_commands::changes::{Change, Edit, Written};
 pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Answered, Counters, Found, LongestWait, Options as RouterOptions, Reads, Rejected, Resolution,
-    Shedding, Uncommitted, Waits,
+    Answered, Contact, Counters, Found, LongestWait, Options as RouterOptions, Reads, Rejected,
+    Resolution, Shedding, Uncommitted, Waits,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 pub use huddle_wire::data::Condition;
@@ -78,6 +80,7 @@ pub struct Client {
     inner: Arc<Inner>,
     database: Database,
     patience: Patience,
+    contacts: Option<Contacts>,
 }
 
 struct Inner {
@@ -111,7 +114,12 @@ impl Client {
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
         let inner = Arc::new(Inner { task, admin, deadline, value_bytes_max, first: None });
-        Ok(Self { inner, database: Database::default(), patience: Patience::default() })
+        Ok(Self {
+            inner,
+            database: Database::default(),
+            patience: Patience::default(),
+            contacts: None,
+        })
     }
 
     /// A client with a task and data connections of its own, on the runtime that calls this. It
@@ -129,13 +137,13 @@ impl Client {
         let (admin, first) = (admin.clone(), Arc::clone(&self.inner));
         let (deadline, value_bytes_max) = (*deadline, *value_bytes_max);
         let inner = Inner { task, admin, deadline, value_bytes_max, first: Some(first) };
-        Self { inner: Arc::new(inner), ..*self }
+        Self { inner: Arc::new(inner), ..self.clone() }
     }
 
     /// A handle on the same router, whose keys are those of `database`. A new client's is 0.
     #[must_use]
     pub fn database(&self, database: Database) -> Self {
-        Self { inner: Arc::clone(&self.inner), database, ..*self }
+        Self { database, ..self.clone() }
     }
 
     /// A *hasty* handle's calls don't wait for a cell that has just let another call run out of time:
@@ -248,7 +256,10 @@ impl Client {
 
     async fn ask(&self, request: QueryRequest) -> Result<Answered, Error> {
         let ends_by = self.patience.ends_by.unwrap_or(Time::NEVER);
-        self.call(|caller| Call::Query(QueryRequest { ends_by, ..request }, caller)).await
+        let answered =
+            self.call(|caller| Call::Query(QueryRequest { ends_by, ..request }, caller)).await?;
+        self.note_servers(&answered.servers);
+        Ok(answered)
     }
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {

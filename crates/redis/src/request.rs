@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_commands::{Combine, Command, Reply};
+use huddle_commands::{Combine, Command, Reply, only_reads};
 use huddle_script::Part;
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Database, unqualified};
@@ -128,6 +128,18 @@ impl Request {
 
     pub fn writes(&self) -> bool {
         matches!(self, Self::Unit(unit) if unit.writes)
+    }
+
+    /// Whether it is or has a read or a script, and so is a part of a query.
+    pub fn reads(&self) -> bool {
+        let Self::Unit(unit) = self else { return matches!(self, Self::Plain(..)) };
+        match &unit.data {
+            Some(Data::Steps(steps)) => steps.iter().any(only_reads),
+            Some(Data::Parts(parts)) => {
+                parts.iter().any(|it| !matches!(it, Part::Command(it) if it.row().writes))
+            }
+            None => false,
+        }
     }
 
     /// Whether it is one of Huddle's own commands that tell of one query, and so part the reads around them.

@@ -160,6 +160,15 @@ pub struct Answered {
     pub waits: Waits,
 }
 
+/// A request with keys that was sent to a server.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Contact {
+    /// The server.
+    pub server: ServerId,
+    /// For a commit's share, its positions in the commit.
+    pub positions: Vec<u32>,
+}
+
 /// What a query waited for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Waits {
@@ -231,12 +240,12 @@ pub enum Output {
     Answered(Ticket, Answered),
     /// A query has waited too long for its turn, as by [`Rejected::Overloaded`]. Nothing was sent.
     Refused(Ticket),
-    /// A commit has ended.
-    Committed(Ticket, Result<Committed, Uncommitted>),
+    /// A commit has ended, after these requests with keys.
+    Committed(Ticket, Result<Committed, Uncommitted>, Vec<Contact>),
     /// One that ended as unknown can take no effect from now on.
     Resolved(Ticket, Resolution),
-    /// A lock has ended. The error has the keys that weren't reached.
-    Locked(Ticket, Result<Locked, Vec<Bytes>>),
+    /// A lock has ended, after requests to these servers. The error has the keys that weren't reached.
+    Locked(Ticket, Result<Locked, Vec<Bytes>>, Vec<ServerId>),
     /// A page of a scan has come, or else its deadline has.
     Listed(Ticket, Option<Page>),
 }

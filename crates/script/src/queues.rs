@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
-use huddle_client::{CommitError, Error as ClientError, Uncommitted};
+use huddle_client::{CommitError, Contacts, Error as ClientError, Uncommitted};
 use huddle_commands::Reply;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -66,7 +66,11 @@ impl Queues {
         while let Some(group) = self.take_group(&keys, tasks_max) {
             let (mut call, began) = (joined(&group), Instant::now());
             call.given.is_contended = is_contended;
+            let contacts = Contacts::default();
+            call.client = call.client.noting(&contacts);
             let (result, has_conflicted) = driver.drive(&call).await;
+            let contacts = contacts.take();
+            group.iter().for_each(|job| job.call.client.note_contacts(contacts.clone()));
             is_contended |= has_conflicted;
             tasks_max = match began.elapsed() <= QUICK_GROUP_TIME_MAX {
                 true => tasks_max.max(call.tasks.len() * GROWTH_FACTOR).min(GROUP_TASKS_MAX),

@@ -285,7 +285,7 @@ impl World {
                 self.checks.fanout.ended(router, ticket, answered.fanout)?;
                 self.transactions().answered((router, ticket), &answered).map_err(not_atomic)?;
             }
-            Output::Committed(ticket, ended) => {
+            Output::Committed(ticket, ended, _) => {
                 if let Some(committed) =
                     ended.as_ref().ok().filter(|_| self.transactions().has_twins)
                 {

@@ -8,7 +8,7 @@ use bytes::Buf;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use huddle_base::Time;
-use huddle_client::{Client, CommitError, Error, Pending, Rejected};
+use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::table::TaskKind;
@@ -114,7 +114,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let Batch {
             work, ends_by, is_hasty, can_be_cut, is_medley, work_bytes, reply_bytes, ..
         } = batch;
-        let client = async { worker.client(ends_by).await.map(|it| it.hasty(is_hasty)) };
+        let contacts = (!matches!(work, Work::Queries(_))).then(Contacts::default);
+        let client = async {
+            let client = worker.client(ends_by).await?.hasty(is_hasty);
+            Ok(contacts.iter().fold(client, Client::noting))
+        };
         let Self { socket, holding, .. } = self;
         let ended = match work {
             Work::Queries(queries) => {
@@ -150,6 +154,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             }
             Work::AwaitDoubt => return Box::pin(self.await_doubt(ends_by)).await,
         };
+        contacts.iter().for_each(|it| self.connection.note_contacts(&it.take()));
         ended.unwrap_or_else(|unrun| match unrun {
             Unrun::Stopped { part, error } => Outcome::Stopped(part, error),
             Unrun::Commit(CommitError::Uncommitted(uncommitted)) => {

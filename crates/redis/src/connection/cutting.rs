@@ -229,7 +229,7 @@ pub(super) fn sharing(request: &Request) -> Sharing {
     }
 }
 
-fn data(request: &Request) -> Option<&Data> {
+pub(super) fn data(request: &Request) -> Option<&Data> {
     if let Request::Unit(unit) = request { unit.data.as_ref() } else { None }
 }
 

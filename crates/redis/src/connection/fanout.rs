@@ -1,12 +1,18 @@
 //! Which reads are one query, as the client sees it, and how many servers that has contacted.
 //!
 //! A query may be sent in several batches, and some of those may be dropped. The servers of them all count.
+//! Reads inside a commit count the servers that were sent their steps. A batch that runs beside the gateway reads all
+//! its keys, and so counts all its servers.
 
 use std::collections::BTreeSet;
 
+use huddle_commands::only_reads;
+use huddle_router::Contact;
 use huddle_wire::ServerId;
 
-use crate::request::Request;
+use super::cutting::data;
+use super::{Connection, Kind};
+use crate::request::{Data, Request};
 
 #[derive(Default)]
 pub(super) struct Fanout {
@@ -15,7 +21,7 @@ pub(super) struct Fanout {
     /// The last one that was answered, and the distinct servers that it contacted.
     answered: u64,
     servers: Vec<ServerId>,
-    /// The servers of tries that were dropped, by query.
+    /// The servers of commits and of dropped tries, by query, until that is answered.
     dropped: BTreeSet<(u64, ServerId)>,
 }
 
@@ -48,6 +54,8 @@ impl Fanout {
     pub fn note_answered(&mut self, number: u64, servers: &[ServerId]) {
         if std::mem::replace(&mut self.answered, number) != number {
             self.servers.clear();
+        } else if servers.is_empty() && self.dropped.is_empty() {
+            return;
         }
         self.servers.extend(servers);
         while let Some(&(query, server)) = self.dropped.first().filter(|it| it.0 <= number) {
@@ -69,5 +77,35 @@ impl Fanout {
 
     pub fn last(&self) -> usize {
         self.servers.len()
+    }
+}
+
+impl Connection {
+    /// The commit or program that is under way has sent these requests.
+    pub fn note_contacts(&mut self, contacts: &[Contact]) {
+        let Some(running) = self.running else { return };
+        let entries = self.queue.range(..running.span).filter(|it| !it.request.is_ready());
+        let readers = entries.clone().filter(|it| it.reads).map(|it| it.query);
+        if running.kind == Kind::Program {
+            let visits =
+                readers.flat_map(|query| contacts.iter().map(move |it| (query, it.server)));
+            return self.fanout.dropped.extend(visits);
+        }
+        // The query of each step that is a read.
+        let mut queries = Vec::new();
+        for entry in entries {
+            match data(&entry.request) {
+                Some(Data::Steps(steps)) => queries.extend(
+                    steps.iter().map(|it| (entry.reads && only_reads(it)).then_some(entry.query)),
+                ),
+                _ => {
+                    queries.extend(entry.request.keys().map(|_| entry.reads.then_some(entry.query)))
+                }
+            }
+        }
+        for Contact { server, positions } in contacts {
+            let own = positions.iter().filter_map(|&position| *queries.get(position as usize)?);
+            self.fanout.dropped.extend(own.map(|query| (query, *server)));
+        }
     }
 }

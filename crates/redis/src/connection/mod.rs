@@ -129,6 +129,8 @@ struct Entry {
     protocol: Protocol,
     /// Reads with the same number are one query.
     query: u64,
+    /// Whether it is a part of that query, even if it runs in a commit, or fails.
+    reads: bool,
     /// Those with the same number here must be in one batch.
     run: Option<u64>,
     /// Whether its run has been made a medley.
@@ -297,11 +299,12 @@ impl Connection {
             }
             _ => false,
         };
+        let reads = request.reads();
         let query = self.fanout.number(&request, self.pipeline.is_backlog);
         let (protocol, held_bytes) =
             (self.session.settings.protocol, word_bytes + request.reply_bytes());
         let login = self.session.settings.login.as_ref().filter(|_| !request.is_ready()).cloned();
-let mut entry = Entry { request, name, login, protocol, query,  run: None, is_in_medley: false, held_bytes };
+let mut entry = Entry { request, name, login, protocol, query, reads, run: None, is_in_medley: false, held_bytes };
         self.join_run(&mut entry);
         self.queue.push_back(entry);
         self.queued =
@@ -456,6 +459,9 @@ let mut entry = Entry { request, name, login, protocol, query,  run: None, is_in
         let entry = self.queue.pop_front().expect("only a request that it has is answered");
         (self.waiting_since, self.begun) = (None, self.begun.saturating_sub(1));
         self.sizes.need(0);
+        if entry.reads {
+            self.fanout.note_answered(entry.query, &[]);
+        }
         self.note_removed(&entry);
         outbox.protocol = entry.protocol;
         entry.request

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Buf;
 use huddle_base::UnixMillis;
 use huddle_commands::Keys;
-use huddle_router::Uncommitted;
+use huddle_router::{Contact, Uncommitted};
 use huddle_script::Part;
 use huddle_wire::guard::Version;
 use huddle_wire::step::Step;
@@ -101,6 +101,7 @@ impl Bench {
                 )
             }
             Work::Commit(commit) => {
+                self.note_contacts(commit.keys());
                 let keys =
                     commit.steps.iter().map(|it| &it.key).chain(&commit.watched).cloned().collect();
                 let run =
@@ -114,6 +115,7 @@ impl Bench {
                 ('C', outcome)
             }
             Work::Program { parts, expected } => {
+                self.note_contacts(parts.iter().flat_map(Part::keys));
                 let run = |keys: &mut Keys, at: usize| match &parts[at] {
                     Part::Command(command) => keys.execute(command),
                     Part::Step(step) => keys.run(step).map(Reply::decode),
@@ -139,6 +141,15 @@ impl Bench {
         };
         self.batches.push(format!("{letter}{}", batch.commands));
         outcome
+    }
+
+    /// Each key is on the server of its first letter.
+    fn note_contacts<'a>(&mut self, keys: impl Iterator<Item = &'a Bytes>) {
+        let contact = |(at, key): (u32, &Bytes)| Contact {
+            server: ServerId(key[0].into()),
+            positions: vec![at],
+        };
+        self.connection.note_contacts(&Vec::from_iter((0..).zip(keys).map(contact)));
     }
 
     fn version(&self, key: &Bytes) -> Version {
@@ -470,6 +481,25 @@ fn a_query_counts_its_servers_across_batches_and_apart_from_the_next() {
     assert!(bench.ask("GET a, SET z 1, MGET b a, HUDDLE.LAST").ends_with(" :2"));
     assert_eq!(bench.ask("GET a, HUDDLE.FETCH z z, HUDDLE.LAST"), "$-1 *2 :1 *2 $1 1 $1 1 :1");
     assert_eq!(bench.ask("HUDDLE.FETCH a down z"), "-UNAVAILABLE down MISSING a");
+}
+
+#[test]
+fn reads_inside_a_commit_count_the_servers_of_their_own_keys() {
+    let mut bench = Bench::new();
+    for (pipeline, fanout) in [
+        ("SET y 1, MGET a b c, SET z 1", 3),
+        ("WATCH y, MULTI, MGET a b c, EXEC", 3),
+        ("MULTI, SET y 1, MGET a b, EXISTS c, SET z 1, EXEC", 3),
+        ("MULTI, MGET a b down, SET z 1, EXEC", 3),
+        ("MULTI, MGET a b, RENAME y z, EXEC", 4),
+        ("MSET a 1 b 1", 1),
+    ] {
+        bench.ask("GET x");
+        let replies = bench.ask(&format!("{pipeline}, HUDDLE.LAST"));
+        assert!(replies.ends_with(&format!(" :{fanout}")), "{pipeline}: {replies}");
+    }
+    bench.ask("SET lost 1");
+    assert!(bench.ask("GET lost, HUDDLE.LAST").ends_with(" :0"), "it was held back");
 }
 
 #[test]

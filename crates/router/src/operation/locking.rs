@@ -127,6 +127,6 @@ impl Locking {
         }
         let seen: Option<_> = self.seen.into_iter().collect();
         let locked = seen.map(|seen| Locked { rank: self.rank, seen });
-        Output::Locked(self.search.ticket, locked.ok_or(unreachable))
+        Output::Locked(self.search.ticket, locked.ok_or(unreachable), self.search.take_servers())
     }
 }

@@ -292,7 +292,7 @@ impl Search {
         }
     }
 
-    /// One that had been taken out of the count leaves after all.
+    /// Counts a commit's request, or one that had been taken out of the count and leaves after all.
     pub fn recount(&mut self, server: ServerId) {
         self.contacted.push(server);
     }

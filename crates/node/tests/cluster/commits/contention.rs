@@ -18,7 +18,7 @@ use crate::shop::Shop;
 fn lock(shop: &mut Shop, keys: &[Bytes], hold: Duration) -> Locked {
     let (now, lock) = (shop.now, Lock { keys: keys.to_vec(), rank: None, hold });
     let ticket = shop.router().lock(now, lock, Time::NEVER).unwrap();
-    let Output::Locked(_, Ok(locked)) = shop.finish(ticket) else { panic!("it wasn't locked") };
+    let Output::Locked(_, Ok(locked), _) = shop.finish(ticket) else { panic!("it wasn't locked") };
     locked
 }
 

@@ -77,7 +77,7 @@ impl Shop {
     }
 
     pub fn end(&mut self, ticket: Ticket) -> Ended {
-        let Output::Committed(_, ended) = self.finish(ticket) else { unreachable!() };
+        let Output::Committed(_, ended, _) = self.finish(ticket) else { unreachable!() };
         ended
     }
 

@@ -63,7 +63,7 @@ impl Client {
         for (item, Pending { ticket, began, written }) in Vec::from_iter(done) {
             let expected = self.expected.get_mut(&item).unwrap();
             match (cluster.finished.remove(&ticket), written) {
-                (Some(Output::Committed(_, ended)), Some(value)) => match ended {
+                (Some(Output::Committed(_, ended, _)), Some(value)) => match ended {
                     Ok(_) => {
                         expected.saved = value;
                         expected.lost_at.take_if(|at| *at < began);

@@ -13,6 +13,7 @@ use huddle_wire::{CellId, RequestId};
 use super::call::{Call, PROMPT};
 use super::closing::{Ending, OpenShare};
 use super::cutting::{Cut, Cutter};
+use crate::Contact;
 use crate::in_flight::{Part, Purpose};
 use crate::operation::Failure;
 use crate::operation::search::Search;
@@ -128,8 +129,15 @@ impl Attempt {
         self.runs().map(|run| run.yielded.reply_bytes()).sum()
     }
 
-    /// Sends the shares that are due.
-    pub fn send(&mut self, now: Time, cutter: &Cutter, search: &Search, shared: &mut Shared) {
+    /// Sends the shares that are due, and says where to.
+    pub fn send(
+        &mut self,
+        now: Time,
+        cutter: &Cutter,
+        search: &Search,
+        shared: &mut Shared,
+    ) -> Vec<Contact> {
+        let mut contacts = Vec::new();
         let (last, ticket) = (self.shares.len() - 1, search.ticket);
         for number in Vec::from_iter(self.awaited().map(|(number, _)| number)) {
             let ShareCall { cut, call, .. } = &mut self.shares[number];
@@ -142,6 +150,7 @@ impl Attempt {
                 probe::hit("router: a large write waited for its turn");
                 continue;
             }
+            contacts.push(Contact { server, positions: cut.positions.clone() });
             let request = self.request(number, cutter, search);
             let purpose =
                 Purpose::Commit { attempt: self.id.number, part: Part::Share(number as u32) };
@@ -158,6 +167,7 @@ impl Attempt {
                 lanes.renew_mark(now, share.cut.cell, REMINDER_INTERVAL, (cluster, in_flight));
             }
         }
+        contacts
     }
 
     fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {

@@ -21,6 +21,7 @@ mod closing;
 mod cutting;
 mod lanes;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,7 +44,7 @@ use super::search::Search;
 use crate::in_flight::{Part, Purpose, SentRequest};
 use crate::outages::Service;
 use crate::shared::Shared;
-use crate::{Output, Rejected, Ticket, Uncommitted};
+use crate::{Contact, Output, Rejected, Ticket, Uncommitted};
 
 /// The last one of this many parts of a deadline is kept for cancelling. Guessed: by default that is
 /// many times what an entry takes.
@@ -68,6 +69,7 @@ pub(crate) struct Committing {
     blamed: Vec<CellId>,
     /// Whether its deadline was put off, so that it may only learn its outcome.
     is_overdue: bool,
+    contacts: BTreeSet<Contact>,
     result: Option<Result<Committed, Uncommitted>>,
 }
 
@@ -83,8 +85,18 @@ impl Committing {
         search.consult_hints(shared);
         let result = commit.is_empty().then(|| Ok(Committed::default()));
         let cutter = Cutter::new(commit, &search.per_key)?;
-        let (attempt, setbacks, next_at, blamed, is_overdue) = Default::default();
-        Ok(Self { search, cutter, attempt, setbacks, next_at, blamed, is_overdue, result })
+        let (attempt, setbacks, next_at, blamed, is_overdue, contacts) = Default::default();
+        Ok(Self {
+            search,
+            cutter,
+            attempt,
+            setbacks,
+            next_at,
+            blamed,
+            is_overdue,
+            contacts,
+            result,
+        })
     }
 
     /// How many distinct keys it has.
@@ -129,7 +141,10 @@ impl Committing {
             self.begin_attempt(now, shared);
         }
         if let Some(attempt) = &mut self.attempt {
-            attempt.send(now, &self.cutter, &self.search, shared);
+            for contact in attempt.send(now, &self.cutter, &self.search, shared) {
+                self.search.recount(contact.server);
+                self.contacts.insert(contact);
+            }
         }
         self.drop_failed_attempt(now, shared);
     }
@@ -301,6 +316,11 @@ impl Committing {
         failure: Failure,
         shared: &Shared,
     ) {
+        if failure == Failure::Unsent
+            && matches!(sent.purpose, Purpose::Commit { part: Part::Share(_), .. })
+        {
+            self.search.uncount(sent.server);
+        }
         if let Purpose::Commit { attempt: number, part } = sent.purpose
             && let Some(attempt) = self.attempt.as_mut().filter(|it| it.id.number == number)
         {
@@ -368,7 +388,9 @@ impl Committing {
             probe::hit("router: a commit's outcome is unknown");
             shared.counters.changes_unknown += count;
         }
-        Output::Committed(self.search.ticket, result)
+        let reached = self.search.take_servers();
+        self.contacts.retain(|contact| reached.contains(&contact.server));
+        Output::Committed(self.search.ticket, result, self.contacts.into_iter().collect())
     }
 }
 

@@ -341,7 +341,7 @@ impl FakeCluster {
             match &output {
                 Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
                 Output::Refused(ticket) => drop(self.refused.insert(*ticket)),
-                Output::Committed(ticket, ended) => {
+                Output::Committed(ticket, ended, _) => {
                     self.written.insert(*ticket, written(&self.writing[ticket], ended.clone()));
                 }
                 Output::Resolved(ticket, how) => drop(self.resolved.insert(*ticket, *how)),
