@@ -37,7 +37,7 @@ Otherwise it keeps the newest reply, and asks the others what has changed since 
 - **Trusted clocks** had a trap. The router reads its clock, is paused, and then hears of a write that followed the end of a copy's lease. So such a router counts only what it had heard before it read the clock, and its later rounds go to owners.
 - **Queries side by side** keep their order only if the earlier held at its start. The answer says whether it did.
 
-## What it cost, and why a plain `MGET` does without
+## What it cost, and why a plain `MGET` did without in 0.6
 
 It was to be kept for every query if it cost the main job under 5% in rate and p99. It didn't. These are three alternating runs on a quiet machine of 32 cores,
 with 18 servers, default options and `builtin:tallow,scale=0.2,hours=3,seed=61`:
@@ -53,7 +53,7 @@ The median didn't move, and the rate is within the noise, but the p99 doubled. W
 But with 16 clients on `tallow,scale=0.05`, whose router hears from every cell all the time, 2,172 of 22,362 queries asked again, and 20 held their keys.
 Writes go to the keys that are being read, so we take these for true conflicts. A query that meets a write has probably waited for it too, and so is in the tail already.
 
-So a plain `MGET` now counts only *joint* writes, which change several keys. That is all that "no read sees a part of an atomic write" needs, and `tallow` writes one key at a time.
+So in 0.6 a plain `MGET` counted only *joint* writes, which change several keys. That is all that "no read sees a part of an atomic write" needs, and `tallow` writes one key at a time.
 Each reply and copy has a second date for them, from a second table in the replica's memory.
 In the same run of 16 clients, 21 of 20,054 queries then asked again, and only one of those in the last 10,082, once the sets had gathered.
 
@@ -61,11 +61,33 @@ In the same run of 16 clients, 21 of 20,054 queries then asked again, and only o
 - A staged item counts as jointly written, since its target doesn't know its past. It is dated by its Stage, of which routers have mostly heard by the time it is served.
 - Pipelined `GET`s must keep their order, and a `MULTI` must be isolated, so those still take the full rule, and pay its price. So do pipelined `MGET`s, which are asked again behind one that met any write.
 
+**That exception is gone** ([bug 228](bugs/228-mget-is-no-snapshot.md)). We had taken the wrong order for too rare to matter, but a gateway that is often paused showed it in 3% of reads.
+We looked again for a cheaper rule, and built none:
+
+| option | verdict |
+|---|---|
+| Skip the second round if the new answer was written before the other cells answered | It compares the clocks of two cells. |
+| Have a cell give the value that a key had at the entry which the router has heard of | The newer write may have been confirmed before the query began, so that is a stale read. |
+| Have each write name the writes before it | Clients can order their writes by any channel of their own. |
+
+## A run of several queries
+
+On a busy connection each `MGET` is a query of its own, since it probably has its own caller, and placement must learn each caller's keys. But consecutive reads must still be one snapshot
+([bug 218](bugs/218-backlog-tears-reads.md)).
+
+| option | verdict |
+|---|---|
+| Always send the run as one query | The simplest. But placement then learns [unrelated pages as one group](shared-connections.md), and no bundle is found. |
+| Have all the queries go through their rounds together | The cheapest under writes, but the router has no operation of several queries. Not built. |
+| **Send them side by side, and again as one query unless they prove to be one snapshot** | Chosen. The proof is the rule above: each had heard of every answer's entry before it asked, and they have a time of day in common. |
+
+That each query held at its own start is not enough. One may end, and a write be heard of, before the next is admitted.
+
 ## Ending under steady writes
 
 From its fourth round a query has the leaders *hold* its keys: commits wait outside the log, and sweeps and moves pass those keys by.
 We first meant to use scripts' locks, but they exclude each other, so many starving readers would queue, and they send every record again.
-Holds are shared, and need no rank: a query asks for one only while writes get through, so writers can't starve.
+Holds are shared. We believed that they need no order, since a query asks for one only while writes get through. [That was wrong](bugs/299-readers-starve-a-write.md).
 
 A hold can deadlock with a commit that is prepared in one cell and waits to be decided in another. So for two rounds it lets such decisions pass, and a share that is in its way for 10 ms is cancelled.
 Without holds, `commits::snapshots` in the node's tests shows a query that never ends.

@@ -36,7 +36,6 @@ Paths are inside `crates/`.
    At the deadline, the query fails and names the keys that are left.
    It passes answers on only once up to four cells have answered it or a sibling since the query began, and *pings* those that are lacking (`router/src/router/guard`).
    Each reply says which entry last changed its keys. If the router had heard of all those before it asked (`router/src/progress.rs`), the answers are a snapshot.
-   For a plain `MGET` only *joint* writes count: those that change several keys.
    Otherwise it asks the other cells what has changed, in another *round*, and at last has leaders *hold* the keys still (`router/src/operation/query/rounds.rs`, `cell/src/read_holds.rs`).
 8. Afterwards the summary reaches the leader's *ledger* (`cell/src/evidence.rs`), which charges each item
    *rent*: the requests that it would have saved in another cell (`placement/src/ledger/observe.rs`).

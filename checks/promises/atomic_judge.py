@@ -60,7 +60,7 @@ class AtomicJudge:
         elif all(command[0] == b"GET" for command in event.commands):
             answers = zip(event.commands, event.replies, strict=True)
             values = {command[1]: value for command, value in answers if not failed(value)}
-            self.read(event, values, is_snapshot=not any(map(failed, event.replies)))
+            self.read(event, values)
         elif name in (b"GET", b"APPEND"):
             self.pipeline(event)
         elif failed(reply):
@@ -68,7 +68,7 @@ class AtomicJudge:
         elif name == b"MGET" and words[0].startswith(b"lease:"):
             self.leases(event, event.commands[-1], reply)
         elif name in (b"MGET", b"BACKUP"):
-            self.read(event, dict(zip(words, reply, strict=True)), is_snapshot=name == b"BACKUP")
+            self.read(event, dict(zip(words, reply, strict=True)))
             self.tally.count("+backups", name == b"BACKUP")
         elif name in (b"EXISTS", b"DEL"):
             allowed = (1,) if words == PEGS else (0, len(TWINS))
@@ -90,9 +90,9 @@ class AtomicJudge:
                 self.tally.expect("whole", named(reply) is not None, evidence)
                 self.tally.expect("short_errors", len(reply) - 1 <= (250 if name == b"EXEC" else 4000), evidence)
 
-    def add(self, event: Event, outcome: str, steps: list[Step], is_snapshot: bool = True) -> Transaction:
+    def add(self, event: Event, outcome: str, steps: list[Step]) -> Transaction:
         connection = f"{event.client}/{event.gateway}"
-        transaction = Transaction(connection, event.start, event.end, outcome, steps, is_snapshot)
+        transaction = Transaction(connection, event.start, event.end, outcome, steps)
         for step in steps:  # A write in doubt may come late, but not after its connection's next command on its keys.
             if outcome == "maybe" and step.token:
                 self.doubts[connection, step.key] = transaction
@@ -102,7 +102,7 @@ class AtomicJudge:
             self.transactions.append(transaction)
         return transaction
 
-    def read(self, event: Event, values: dict[bytes, Any], is_snapshot: bool) -> None:
+    def read(self, event: Event, values: dict[bytes, Any]) -> None:
         for keys, holds in RULES:
             if values.keys() >= set(keys):
                 found = [values[key] for key in keys]
@@ -111,7 +111,7 @@ class AtomicJudge:
         if event.client.startswith("final"):
             self.last_values.update((key, value or b"") for key, value in lists.items())
         steps = [Step(key, None, short(value)) for key, value in lists.items()]
-        self.add(event, "yes", steps, is_snapshot)
+        self.add(event, "yes", steps)
         if event.client.startswith("watcher"):
             self.watched[event.client] = steps
 
@@ -125,7 +125,7 @@ class AtomicJudge:
         elif outcome == "yes" and keys[0].startswith(b"lease:") and commands[0][0] != b"SET":
             self.leases(event, commands[0], reply)
         elif outcome == "yes" and commands[0][0] in (b"GET", b"SMEMBERS"):
-            self.read(event, dict(zip(keys, reply, strict=True)), is_snapshot=True)
+            self.read(event, dict(zip(keys, reply, strict=True)))
 
     def leases(self, event: Event, command: Command, results: list[Any]) -> None:
         self.tally.expect("expire_together", len(set(results)) == 1, f"{event}: {command[:2]}... gave {results}")

@@ -6,7 +6,7 @@ transactions, and so do time and each connection. A correct store leaves no cycl
 
 import collections
 import graphlib
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -32,8 +32,6 @@ class Transaction:
     end: float
     fate: str
     steps: list[Step]
-    is_snapshot: bool = True
-    """False for a plain `MGET`, which need only be fresh, and see each transaction whole."""
     follows: list["Transaction"] = field(default_factory=list)
     """What its connection sent earlier."""
 
@@ -56,15 +54,14 @@ class History:
     def judge(self) -> None:
         self.place_tokens()
         applied = dict.fromkeys(filter(self.was_applied, self.transactions))
-        instants = []
         for transaction in applied:
-            for instant in self.instants(transaction):
-                instants.append(instant)
-                self.order_by_values(instant)
-                earlier = [it for it in transaction.follows if it in applied]
-                self.before[instant].update(earlier)
-                self.tally.count("+pipelined", len(earlier))
-        self.order_by_time(instants)
+            if not any(step.token for step in transaction.steps):
+                self.check_sees_no_part(transaction)
+            self.order_by_values(transaction)
+            earlier = [it for it in transaction.follows if it in applied]
+            self.before[transaction].update(earlier)
+            self.tally.count("+pipelined", len(earlier))
+        self.order_by_time(list(applied))
         self.tally.count("serial", len(applied))
         try:
             graphlib.TopologicalSorter(self.before).prepare()
@@ -98,15 +95,6 @@ class History:
         if len(found) > 1:
             self.tally.expect("atomic", all(found) or not any(found), f"only {found} of {transaction} are there")
         return all(found)
-
-    def instants(self, transaction: Transaction) -> Iterator[Transaction]:
-        if not any(step.token for step in transaction.steps):
-            self.check_sees_no_part(transaction)
-        if transaction.is_snapshot:
-            yield transaction
-        else:
-            for step in transaction.steps:
-                yield Transaction(transaction.who, transaction.start, transaction.end, "yes", [step])
 
     def check_sees_no_part(self, read: Transaction) -> None:
         seen = {step.key: self.counts_by_length.get((step.key, length(step.result)), 0) for step in read.steps}

@@ -37,7 +37,6 @@ WATCH = [event("watcher", 0, 1, "WATCH x;MGET x", [None]), event("a", 2, 3, "APP
 SOUND = [
     [*WHOLE, event("b", 1, 2, "MGET x y", [None, None]), event("b", 3, 4, "GET x;GET y", b"a,", b"a,")],
     [both("-UNKNOWN list:x list:y"), last(None, None)],
-    [*IN_TURN, event("c", 1, 6, "MGET x y", [None, b"b,"])],
     [*IN_DOUBT, event("b", 2, 3, "APPEND x b,", 2)],
     [*WATCH, event("watcher", 4, 5, "MULTI;APPEND y b,;EXEC", None), last(b"a,", None)],
     [each("GET", ACCOUNTS, [b"99", b"101"] * 6), each("PEXPIRE", [b"lease:1", b"lease:2"], [0, 0])],
@@ -47,6 +46,7 @@ DOCTORED = [
     ("no_part", [*WHOLE, event("b", 1, 2, "GET x;GET y;GET z", b"a,", None, "-UNAVAILABLE z")]),
     ("no_part", [*WHOLE, event("b", 1, 2, "BACKUP x y", [None, b"a,"])]),
     ("serial", [*WHOLE, event("b", 10, 11, "MGET x", [None])]),
+    ("serial", [*IN_TURN, event("c", 1, 6, "MGET x y", [None, b"b,"])]),
     ("serial", [*WHOLE, event("b", 10, 11, "BACKUP x y", [None, None])]),
     ("serial", [*WHOLE, event("b", 1, 2, "GET x", b"a,"), event("c", 3, 4, "GET y", None)]),
     ("serial", [*WHOLE, event("b", 1, 2, "GET x", b"q,")]),

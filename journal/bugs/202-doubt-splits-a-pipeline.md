@@ -39,3 +39,7 @@ So a gateway now looks once more at a socket that has brought a long run. Then n
 Twelve clients with pipelines of 150 MB each were all answered, as before, but the gateway's peak memory rose from 136 to 291 MB, with the default buffers of 256 MiB.
 
 **Tests.** `a_long_pipeline_of_reads_is_one_snapshot` and the two after it, and `pipelines::a_gateway_with_little_memory_makes_one_query_of_reads_that_follow_large_values` on real processes.
+
+**What is left is so in Redis too.** Reads that arrive after their predecessors' turn can't be told from a new pipeline, and a server that waited for them would never answer a client that waits for it.
+Beside one client that repeated `MSET a N b N`, Redis 7.0.15 tore 200 of 200 pipelines of `GET a` and `GET b` that had a pause of 1 ms. With no pause it tore none of 200 pipelines of 100 `GET`s,
+and 164 of 200 of 2,000 `GET`s, which is far below Huddle's fixed limits. Bugs [218](218-backlog-tears-reads.md) and [219](219-work-limit-splits-reads.md) were two more ways to cut a run.

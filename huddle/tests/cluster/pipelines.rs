@@ -68,3 +68,32 @@ fn pipelines_and_transactions_are_gathered_however_they_are_written() {
         });
     }
 }
+
+/// Long values fill a cell's replies, so that the key behind them is read several round trips after the other.
+#[test]
+fn an_mget_or_a_fetch_never_shows_a_later_write_without_an_earlier_one() {
+    let cluster = TestCluster::start_without_copies(6);
+    let (mut reader, mut writer, all) = (cluster.redis(), cluster.redis(), keys("item", 60));
+    let cells: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&all).query(&mut reader).unwrap();
+    let of_cell = |cell| all.iter().zip(&cells).filter(move |it| *it.1 == cell).map(|it| it.0);
+    let keys = Vec::from_iter(of_cell(0).take(1).chain(of_cell(1).take(4)));
+    for key in &keys[1..4] {
+        redis::cmd("SETRANGE").arg(key).arg(4 << 20).arg("x").exec(&mut writer).unwrap();
+    }
+    let mut count = |key| redis::cmd("INCR").arg(key).exec(&mut writer).unwrap();
+    [keys[0], keys[4]].into_iter().for_each(&mut count);
+    let number = |value: &Vec<u8>| String::from_utf8_lossy(value).parse::<u64>().unwrap();
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| {
+            for _ in 0..10 {
+                let got: Vec<Vec<u8>> = redis::cmd("MGET").arg(&keys).query(&mut reader).unwrap();
+                let (_, fetched): (u32, _) =
+                    redis::cmd("HUDDLE.FETCH").arg(&keys).query(&mut reader).unwrap();
+                assert!([got, fetched].iter().all(|it| number(&it[4]) <= number(&it[0])));
+            }
+        });
+        while !reading.is_finished() {
+            [keys[0], keys[4]].into_iter().for_each(&mut count);
+        }
+    });
+}
