@@ -28,8 +28,8 @@ async fn what_tls_keeps_of_a_reply_counts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_of_any_reads_is_parsed_a_turn_at_a_time_so_that_its_rest_can_be_refused() {
-    for name in ["MGET", "HUDDLE.FETCH"] {
+async fn a_backlog_of_reads_is_parsed_a_turn_at_a_time_unless_they_must_be_one_snapshot() {
+    for (name, parsed) in [("MGET", 5), ("HUDDLE.FETCH", 1)] {
         let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
         let _others = Vec::from_iter((0..10_000).map(|_| worker.gateway.begin_batch()));
         let ((near, mut far), record) = (tokio::io::duplex(1 << 20), Record::without_socket());
@@ -40,7 +40,7 @@ async fn a_backlog_of_any_reads_is_parsed_a_turn_at_a_time_so_that_its_rest_can_
         shell.transfer().await.unwrap();
         shell.connection.note_backlog();
         shell.parse_ahead(shell.room());
-        assert_eq!(shell.connection.queued().commands, 1);
+        assert_eq!(shell.connection.queued().commands, parsed);
     }
 }
 

@@ -64,7 +64,7 @@ fn so_does_one_that_a_lock_has_seen() {
     let (mut shop, item) = release_unheard();
     let (now, lock) = (shop.now, Lock { keys: vec![key(item)], rank: None, hold: seconds(0) });
     let ticket = shop.router().lock(now, lock, Time::NEVER).unwrap();
-    let Output::Locked(_, Ok(locked)) = shop.finish(ticket) else { panic!("it wasn't locked") };
+    let Output::Locked(_, Ok(locked), _) = shop.finish(ticket) else { panic!("it wasn't locked") };
     assert!(locked.seen[0].stored.is_some());
     lose_cell_2(&mut shop);
     shop.read(item..item + 1);

@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_router::{Answered, Dating, Found, Output, Ticket, Want};
+use huddle_commands::{Reply, ask};
+use huddle_router::{Answered, Dating, Found, Output, QueryRequest, Ticket, Want};
 use huddle_wire::commit::Commit;
 use huddle_wire::data::{Read, ReadMode, Request, RequestBody};
 use huddle_wire::snapshot::{Hold, Repeat};
+use huddle_wire::step::Action;
 use huddle_wire::{CellId, ConnectionId, RequestId};
 
 use super::{is_decide, on_all, step};
@@ -170,4 +172,30 @@ fn two_queries_are_one_snapshot_only_if_each_had_heard_of_the_others_answers() {
         [read_after(both(), &keys[0]), read_after(both(), &keys[1]), read_after(None, &keys[0])];
     assert!(!Dating::is_one_snapshot(all[..2].iter()));
     assert!(Dating::is_one_snapshot(all[1..].iter()));
+}
+
+#[test]
+fn each_ask_of_a_medley_has_the_limit_on_work_to_itself() {
+    let (mut shop, key) = (Shop::open_with(3, 3, hashed()), Bytes::from("list"));
+    let elements = Vec::from_iter((0..50_000).map(|number| number.to_string()));
+    let words = Vec::from_iter(elements.iter().map(String::as_str));
+    shop.commit(Commit::of(vec![step("rpush", &key, &words)])).unwrap();
+    let places = Vec::from_iter((49_980..50_000).chain([49_999, 49_980]));
+    let asks = Vec::from_iter(places.iter().map(|&place| {
+        let Action::Call(call) = step("lpos", &key, &[words[place]]).action else { unreachable!() };
+        ask(call, || 0)
+    }));
+    let expected = places
+        .iter()
+        .map(|&place| Found::Replied { reply: Reply::count(place).encode(), exists: true });
+    for is_medley in [false, true] {
+        let (now, request) =
+            (shop.now, QueryRequest::new(vec![key.clone(); asks.len()], Want::Values));
+        let ticket = shop
+            .router()
+            .query(now, QueryRequest { is_medley, asks: asks.clone(), ..request })
+            .unwrap();
+        let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+        assert_eq!(expected.clone().eq(answered.found), is_medley);
+    }
 }
