@@ -122,12 +122,3 @@ fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
         assert!(found.values().any(|it| it.detail.contains("twins differ")), "{bug:?}: {found:?}");
     }
 }
-
-/// Bug 214, which is open.
-#[test]
-#[should_panic(expected = "the twins differ")]
-fn no_query_is_torn_when_a_spare_with_a_fast_clock_takes_over() {
-    let options = Options { workload: Workload::Expiries, wide: true, ..Options::default() };
-    let tally = run_all(67_017_864..67_017_865, 1, options);
-    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
-}

@@ -2,7 +2,7 @@
 //!
 //! No commit on such an item enters the log, and it is neither swept nor gathered. Any number of
 //! queries may hold one item, so their holds may never all end. But a commit yields only to those that began
-//! before it had waited for [`PATIENCE`], and a query is overtaken only by commits that were waiting when its hold
+//! before its patience ran out, and a query is overtaken only by commits that were waiting when its hold
 //! began. So neither starves. A backup holds all items, for its cut. No answer depends on any of this.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,9 +17,12 @@ use huddle_wire::{ConnectionId, KeyHash};
 const ITEMS_MAX: usize = 1 << 18;
 /// How often holds are looked at. Guessed: half of the time for which a share may be in their way.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
-/// For so long after it first met a hold, a commit yields to new ones too. Guessed: most have ended by then. Until
-/// then all cells prefer the query, so the two don't wait for each other in different ones.
-const PATIENCE: Duration = Duration::from_millis(100);
+/// After it first met a hold, a commit yields to new ones too, for this many times their span. Guessed: most commits get
+/// through by then, so a query is seldom passed. And meanwhile all cells prefer the query, so the two don't wait for
+/// each other in different ones.
+const PATIENT_SPANS: u32 = 2;
+/// But for no longer than this. Derived: a commit of several cells may wait twice, within one deadline.
+const PATIENCE_MAX: Duration = Duration::from_millis(700);
 /// So many commits that have met a hold are remembered. Derived: four times what can wait at the gate.
 const YIELDERS_MAX: usize = 1 << 14;
 
@@ -29,14 +32,15 @@ type QueryId = (ConnectionId, u64);
 struct Holding {
     /// Each with whether it is held strictly.
     items: SeededMap<KeyHash, bool>,
-    since: Time,
+    /// A commit yields to it if this is less than [`PATIENCE_MAX`] after that first met a hold.
+    place: Time,
     until: Time,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ReadHolds {
     queries: BTreeMap<QueryId, Holding>,
-    /// The same by item, by strictness, and with the oldest first.
+    /// The same by item, by strictness, and by place.
     by_item: BTreeSet<(KeyHash, bool, Time, QueryId)>,
     /// When each commit first met a hold, in any of its attempts, and the same with the earliest first.
     yielders: BTreeMap<Rank, Time>,
@@ -65,7 +69,7 @@ impl ReadHolds {
     }
 
     fn end_of_patience(&self, rank: Rank) -> Time {
-        self.yielders.get(&rank).map_or(Time::NEVER, |&since| since + PATIENCE)
+        self.yielders.get(&rank).map_or(Time::NEVER, |&since| since + PATIENCE_MAX)
     }
 
     fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Time) -> bool {
@@ -115,15 +119,16 @@ impl ReadHolds {
             self.review_at = now;
             return;
         }
+        let place = now + PATIENCE_MAX.saturating_sub(span.saturating_mul(PATIENT_SPANS));
         for item in items.take(ITEMS_MAX - self.by_item.len()) {
             probe::hit("cell: an item was held for a query");
-            let new = || Holding { items: SeededMap::default(), since: now, until: now };
+            let new = || Holding { items: SeededMap::default(), place, until: now };
             let holding = self.queries.entry(id).or_insert_with(new);
             holding.until = now + span.min(HOLD_SPAN_MAX);
             if let Some(was_strict) = holding.items.insert(item, is_strict) {
-                self.by_item.remove(&(item, was_strict, holding.since, id));
+                self.by_item.remove(&(item, was_strict, holding.place, id));
             }
-            self.by_item.insert((item, is_strict, holding.since, id));
+            self.by_item.insert((item, is_strict, holding.place, id));
         }
     }
 
@@ -134,11 +139,11 @@ impl ReadHolds {
         }
         self.review_at = now + REVIEW_INTERVAL;
         let items_before = self.by_item.len();
-        for (id, Holding { items, since, .. }) in
+        for (id, Holding { items, place, .. }) in
             self.queries.extract_if(.., |_, it| it.until <= now)
         {
             for (item, is_strict) in items {
-                self.by_item.remove(&(item, is_strict, since, id));
+                self.by_item.remove(&(item, is_strict, place, id));
             }
         }
         Some(

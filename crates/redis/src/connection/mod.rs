@@ -304,7 +304,17 @@ impl Connection {
         let (protocol, held_bytes) =
             (self.session.settings.protocol, word_bytes + request.reply_bytes());
         let login = self.session.settings.login.as_ref().filter(|_| !request.is_ready()).cloned();
-let mut entry = Entry { request, name, login, protocol, query, reads, run: None, is_in_medley: false, held_bytes };
+        let mut entry = Entry {
+            request,
+            name,
+            login,
+            protocol,
+            query,
+            reads,
+            run: None,
+            is_in_medley: false,
+            held_bytes,
+        };
         self.join_run(&mut entry);
         self.queue.push_back(entry);
         self.queued =
