@@ -124,18 +124,29 @@ impl Backlog {
     /// False if the next read will certainly not be refused.
     #[inline]
     pub fn may_refuse(&self) -> bool {
+        self.may_refuse_at(self.arrival())
+    }
+
+    #[inline]
+    fn may_refuse_at(&self, arrived_at: Time) -> bool {
         !self.is_bulk
             && self.received_bytes >= self.pipeline_bytes_max
             && self.is_shedding != Some(false)
-            && Shedding::is_too_old(self.lag())
+            && Shedding::is_too_old(self.latest_at - arrived_at)
     }
 
     /// Says whether to refuse a read, which `unparsed_bytes` follow, and counts that.
     #[inline]
     pub fn refuse(&mut self, overload: &Overload, unparsed_bytes: usize) -> bool {
         self.forget_parsed(unparsed_bytes);
-        let (now, id, lag) = (self.latest_at, self.connection_id, self.lag());
-        let is_refused = self.may_refuse()
+        self.refuse_at(overload, self.arrival())
+    }
+
+    /// The same for one that came at this time.
+    #[inline]
+    pub fn refuse_at(&mut self, overload: &Overload, arrived_at: Time) -> bool {
+        let (now, id, lag) = (self.latest_at, self.connection_id, self.latest_at - arrived_at);
+        let is_refused = self.may_refuse_at(arrived_at)
             && *self.is_shedding.get_or_insert_with(|| overload.should_shed(now, id, lag))
             && self.refusals_in_a_row < REFUSALS_IN_A_ROW_MAX;
         self.refusals_in_a_row += u32::from(is_refused);
@@ -162,8 +173,10 @@ impl Backlog {
         while self.arrivals.pop_front_if(|&mut (end, _)| end < parsed_bytes).is_some() {}
     }
 
-    fn lag(&self) -> Duration {
-        self.arrivals.front().map_or(Duration::ZERO, |&(_, at)| self.latest_at - at)
+    /// When the last byte that was parsed came.
+    #[inline]
+    pub fn arrival(&self) -> Time {
+        self.arrivals.front().map_or(self.latest_at, |&(_, at)| at)
     }
 }
 

@@ -231,6 +231,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     /// first case.
     async fn take_turns(&mut self) -> io::Result<bool> {
         while self.may_take_turn() {
+            self.shed_waiting();
             let room = self.room();
             let is_heavy = self.parse_ahead(room);
             if self.connection.queued().commands == 0 {

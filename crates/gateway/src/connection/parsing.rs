@@ -208,9 +208,23 @@ impl<S> Shell<'_, S> {
                 return false;
             }
             input.backlog.note_admitted();
+            self.connection.note_arrival(input.backlog.arrival());
         }
         self.read_keys += pushed.read_keys;
         pushed.read_keys > 0 && !pushed.is_own_query
+    }
+
+    /// Refuses the reads that have grown too old since they were parsed.
+    pub(super) fn shed_waiting(&mut self) {
+        let (worker, backlog) = (self.worker, &mut self.socket.input.backlog);
+        self.connection.shed_waiting(|arrived_at| {
+            let is_refused = backlog.refuse_at(&worker.gateway.overload, arrived_at);
+            match is_refused {
+                true => _ = worker.counters().reads_shed.fetch_add(1, Relaxed),
+                false => backlog.note_admitted(),
+            }
+            is_refused
+        });
     }
 
     /// After `RESET`, it has as long to log in as a new connection.

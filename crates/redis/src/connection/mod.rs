@@ -135,7 +135,16 @@ struct Entry {
     run: Option<u64>,
     /// Whether its run has been made a medley.
     is_in_medley: bool,
+    /// When it came, if it may yet be refused for overload.
+    arrived_at: Option<Time>,
     held_bytes: usize,
+}
+
+impl Entry {
+    fn shed(&mut self) {
+        let keys = Vec::from_iter(self.request.keys().map(unqualified));
+        self.request = Request::Shed(failure::overloaded(keys.iter().map(|key| &key[..])));
+    }
 }
 
 /// The batch that is under way.
@@ -275,11 +284,28 @@ impl Connection {
 
     /// Refuses for overload the read that was pushed last.
     pub fn shed_last(&mut self) {
-        if let Some(Entry { request, .. }) = self.queue.back_mut() {
-            let keys = Vec::from_iter(request.keys().map(unqualified));
-            *request = Request::Shed(failure::overloaded(keys.iter().map(|key| &key[..])));
-        }
+        self.queue.back_mut().into_iter().for_each(Entry::shed);
         self.close_run_of_one();
+    }
+
+    /// The read that was pushed last came at this time.
+    #[inline]
+    pub fn note_arrival(&mut self, time: Time) {
+        self.queue
+            .back_mut()
+            .into_iter()
+            .for_each(|entry| entry.arrived_at = entry.run.map(|_| time));
+    }
+
+    /// A run is pushed whole, so the reads of one that is then dissolved may wait for many turns. This refuses the
+    /// oldest of them for overload, while `is_refused` says so of their arrivals.
+    pub fn shed_waiting(&mut self, mut is_refused: impl FnMut(Time) -> bool) {
+        for entry in self.queue.iter_mut().filter(|entry| !entry.request.is_ready()) {
+            if entry.run.is_some() || !entry.arrived_at.take().is_some_and(&mut is_refused) {
+                break;
+            }
+            entry.shed();
+        }
     }
 
     /// Nothing more can be read of its input.
@@ -313,6 +339,7 @@ impl Connection {
             reads,
             run: None,
             is_in_medley: false,
+            arrived_at: None,
             held_bytes,
         };
         self.join_run(&mut entry);

@@ -66,6 +66,10 @@ impl Sizes {
         self.needed_bytes = bytes;
     }
 
+    pub fn keys_with_room(&self) -> usize {
+        self.read_keys_max
+    }
+
     pub fn read_keys_max(&self) -> usize {
         self.read_keys_max.min(self.ordered_keys_max)
     }
