@@ -25,6 +25,6 @@ Keeping them in a reserved key would have put them in backups, but logging in wo
 | **The coordinator's leader** | Chosen: one connection for each gateway that needs it, one order, and exact counts. One thread of one server bounds the rate, which wasn't measured. |
 
 In Redis a subscriber misses messages only if its connection breaks, and clients clear their caches then. So a gateway doesn't quietly subscribe again at a new leader: it closes its subscribers.
-An event on its way from a cell to the hub can still be lost unnoticed.
+An event on its way from a cell to the hub could at first [be lost unnoticed](bugs/336-lost-events.md).
 
 A script can't publish. It may run several times, and `PUBLISH` would have to return a count before its commit.

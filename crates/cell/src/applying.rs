@@ -78,6 +78,7 @@ impl Cell {
             && let Some(entry) = self.context.replica.next_to_apply(now, limit_index)
         {
             let Context { state, replica, .. } = &mut self.context;
+            state.begin_events(entry.index, self.announcing.term == Some(entry.term));
             let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
                 if let Command::Commit(command) = &command {

@@ -89,6 +89,7 @@
 //! `expiry.md`.
 
 mod adopting;
+mod announcing;
 mod applying;
 mod backing_up;
 mod backlog;
@@ -187,6 +188,7 @@ pub struct Cell {
     locked_out: LockedOut,
     expiry: Expiry,
     eviction: eviction::Eviction,
+    announcing: announcing::Announcing,
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,
@@ -220,6 +222,7 @@ impl Cell {
             backlog: Backlog::default(),
             expiry: Expiry::default(),
             eviction: Default::default(),
+            announcing: Default::default(),
             reachability: Reachability::default(),
             losses: Losses::default(),
             starvation: Starvation::default(),
@@ -314,8 +317,7 @@ impl Cell {
 
     fn evict(&mut self, now: Time) {
         let (context, term) = (&mut self.context, self.leader.as_ref().map(|leader| leader.term));
-        context.state.removals.wanted =
-            term.map(|_| context.map.service.events).unwrap_or_default();
+        self.announcing.advance(now, &mut context.state, term);
         self.eviction.follow(now, context, &mut self.traffic.evidence.reads, term);
         let evicted_bytes = std::mem::take(&mut context.state.removals.evicted_bytes);
         if let Some(leader) = &mut self.leader {
@@ -325,13 +327,18 @@ impl Cell {
     }
 
     /// The events of keys that have expired or been evicted, for the hub.
-    pub fn take_events(&mut self) -> Vec<huddle_wire::channels::Publication> {
-        std::mem::take(&mut self.context.state.removals.unsent)
+    pub fn take_events(&mut self) -> Vec<huddle_wire::channels::Announcement> {
+        std::mem::take(&mut self.announcing.ready)
     }
 
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
-        self.leader.as_mut()?.take_report()
+        let (report, map) = (self.leader.as_mut()?.take_report()?, &self.context.map);
+        let has_panels = map.uses_panels
+            || self.context.state.roster.members().any(|member| member.session.panels > 0)
+            || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());
+        let free_of_panels_at = (!has_panels).then_some(map.version);
+        Some(Report { last_event: self.announcing.last, free_of_panels_at, ..report })
     }
 
     /// When [`Cell::advance`] is next due.

@@ -84,6 +84,9 @@ impl Observations<'_> {
         match order {
             // A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
             Order::PauseMoves(true) => !self.has_permits_out || is_known_to_all(),
+            Order::UsePanels(false) => self.reports(map).is_ok_and(|reports| {
+                reports.iter().all(|it| it.free_of_panels_at >= Some(stamp.version))
+            }),
             Order::Configure(changes) => changes.iter().all(|change| match change {
                 Change::User { .. } => true,
                 // Even a cell that is salvaged from any one disk must not evict keys that are no longer a cache's.

@@ -23,6 +23,8 @@ use crate::orders::{Observations, Refusal};
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long an order waits for its seat to move. Derived: well within what its client waits.
 const SUCCESSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long `panels off` waits. Derived: a dead holder is fenced, and that is reported, within about 5 s.
+const PANELS_TIMEOUT: Duration = Duration::from_secs(8);
 /// The most orders that may wait. Guessed.
 const WAITING_MAX: usize = 64;
 
@@ -127,13 +129,14 @@ impl PendingOrders {
         outputs: &mut VecDeque<Output>,
     ) {
         self.confirming.retain(|pending| {
-            let (effect, timeout) = match changes_a_setting(&pending.order) {
-                true => (
-                    observations.confirm_setting(committed, &pending.order, pending.stamp),
-                    ORDER_TIMEOUT,
-                ),
-                false => (None, SUCCESSION_TIMEOUT),
+            let PendingOrder { order, stamp, .. } = pending;
+            let timeout = match order {
+                Order::UsePanels(false) => PANELS_TIMEOUT,
+                Order::Replace(_) => SUCCESSION_TIMEOUT,
+                _ => ORDER_TIMEOUT,
             };
+            let confirm = || observations.confirm_setting(committed, order, *stamp);
+            let effect = changes_a_setting(order).then(confirm).flatten();
             let overdue = observations.now >= pending.asked_at + timeout;
             let effect = effect.or(overdue.then_some(Effect::Pending));
             outputs.extend(effect.map(|effect| pending.answer(Ok(effect))));

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_commands::Glob;
-use huddle_wire::ConnectionId;
 use huddle_wire::channels::{
-    FromHub, HubAnswer, NAME_BYTES_MAX, Publication, ToHub, Topic, TopicKind,
+    Announcement, EventPlace, FromHub, HubAnswer, LastEvent, NAME_BYTES_MAX, Publication, ToHub,
+    Topic, TopicKind, may_hear_events,
 };
+use huddle_wire::coordination::Report;
 use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::{CellId, ConnectionId};
 
 /// The memory for all subscriptions. Guessed.
 const BYTES_MAX: usize = 64 << 20;
@@ -19,29 +22,38 @@ const PATTERNS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Hub {
-    term: u64,
+    /// Zero while this server doesn't lead.
+    pub term: u64,
     /// How many subscribers each gateway has.
     topics: BTreeMap<Topic, BTreeMap<ConnectionId, u32>>,
     patterns: BTreeMap<Bytes, Glob>,
     bytes: usize,
     /// Those that have ever subscribed.
     gateways: BTreeSet<ConnectionId>,
+    /// The place up to which each cell's events have been published, or called lost.
+    heard: BTreeMap<CellId, EventPlace>,
+    /// When somebody first subscribed to events.
+    listened_since: Option<Time>,
     pub outputs: Vec<(ConnectionId, FromHub)>,
 }
 
 impl Hub {
-    /// Forgets the subscriptions of any other term.
-    pub fn in_term(&mut self, term: u64) -> &mut Self {
-        if self.term != term {
-            *self = Self { term, ..Self::default() };
-        }
-        self
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
     }
 
-    pub fn handle(&mut self, from: ConnectionId, request: ToHub) {
+    /// Those that have subscribed, or are owed an answer.
+    pub fn into_gateways(self) -> impl Iterator<Item = ConnectionId> {
+        self.gateways.into_iter().chain(self.outputs.into_iter().map(|it| it.0))
+    }
+
+    pub fn handle(&mut self, now: Time, from: ConnectionId, request: ToHub) {
         let mut answer = HubAnswer { term: self.term, ..HubAnswer::default() };
         match request {
             ToHub::Subscribe(all) => {
+                if all.iter().any(|(topic, _)| may_hear_events(topic)) {
+                    self.listened_since.get_or_insert(now);
+                }
                 all.into_iter()
                     .for_each(|(topic, count)| answer.is_full |= !self.set(from, &topic, count));
             }
@@ -59,8 +71,38 @@ impl Hub {
         self.outputs.push((from, FromHub::Answer(answer)));
     }
 
+    pub fn announce(&mut self, now: Time, Announcement { cell, after, events }: Announcement) {
+        let through = events.last().map_or(after.place, |(place, _)| *place);
+        let heard = self.follow(now, cell, after, through);
+        events.into_iter().filter(|it| it.0 > heard).for_each(|(_, event)| _ = self.publish(event));
+    }
+
+    pub fn note_report(&mut self, now: Time, report: &Report) {
+        self.follow(now, report.cell, report.last_event, (report.applied, u32::MAX));
+    }
+
+    /// Tells the gateways if the `last` event never came. Returns how far the cell had been heard.
+    fn follow(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        last: LastEvent,
+        through: EventPlace,
+    ) -> EventPlace {
+        // Earlier events were for an earlier hub.
+        let matters = self
+            .listened_since
+            .is_some_and(|since| self.heard.contains_key(&cell) || last.age <= now - since);
+        let heard = self.heard.entry(cell).or_insert((0, u32::MAX));
+        if matters && last.place > *heard {
+            probe::hit("node: the hub has missed an event");
+            self.outputs.extend(self.gateways.iter().map(|&to| (to, FromHub::EventsLost)));
+        }
+        std::mem::replace(heard, through.max(*heard))
+    }
+
     /// Says how many subscriptions it matches.
-    pub fn publish(&mut self, publication: Publication) -> u32 {
+    fn publish(&mut self, publication: Publication) -> u32 {
         let (kind, name) = &publication.channel;
         let patterns =
             self.patterns.iter().filter(|it| *kind == TopicKind::Channel && it.1.matches(name));
@@ -127,18 +169,17 @@ mod tests {
     }
 
     #[test]
-    fn a_message_goes_once_to_each_gateway_that_matches_until_it_leaves_or_the_term_ends() {
+    fn a_message_goes_once_to_each_gateway_that_matches_until_it_leaves() {
         let (mut hub, [first, second]) = (Hub::default(), [1, 2].map(ConnectionId));
         let (channel, pattern) =
             (news(TopicKind::Channel).channel, (TopicKind::Pattern, "n*".into()));
-        hub.handle(first, ToHub::Subscribe(vec![(channel.clone(), 2), (pattern, 1)]));
-        hub.handle(second, ToHub::Subscribe(vec![(channel, 4)]));
+        hub.handle(Time::ZERO, first, ToHub::Subscribe(vec![(channel.clone(), 2), (pattern, 1)]));
+        hub.handle(Time::ZERO, second, ToHub::Subscribe(vec![(channel, 4)]));
         hub.outputs.clear();
         assert_eq!([TopicKind::Channel, TopicKind::Shard].map(|it| hub.publish(news(it))), [7, 0]);
         assert_eq!(Vec::from_iter(hub.outputs.iter().map(|it| it.0)), [first, second]);
         hub.forget(first);
         assert_eq!((hub.publish(news(TopicKind::Channel)), hub.patterns.len()), (4, 0));
-        assert_eq!(hub.in_term(1).publish(news(TopicKind::Channel)), 0);
     }
 
     #[test]

@@ -3,9 +3,17 @@
 //! A gateway that publishes or subscribes keeps one connection to the hub, which answers its requests in order.
 //! Nothing is stored or sent again, so a message arrives at most once. A gateway's subscriptions end with that
 //! connection, or with the hub's term. It then closes its subscribers, so that none misses a message unawares.
+//! The hub sends nothing until a peer has confirmed that it still leads.
+//!
+//! Cells send it the events of keys, and those may be lost on the way. But every replica knows where the last event
+//! is in its log, so the hub notices a gap at the cell's next event or report.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::CellId;
 
 /// The longest channel or pattern. Derived: it fits the channel of any key's events.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -35,6 +43,42 @@ pub struct Publication {
     pub message: Bytes,
 }
 
+/// How the channels of events begin: those for each key, and those for each kind.
+pub const EVENT_PREFIXES: [&str; 2] = ["__keyspace@", "__keyevent@"];
+
+/// Whether a topic may match such a channel.
+pub fn may_hear_events((kind, name): &Topic) -> bool {
+    let plain = name.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default();
+    EVENT_PREFIXES.map(str::as_bytes).iter().any(|prefix| match kind {
+        TopicKind::Channel => name.starts_with(prefix),
+        TopicKind::Pattern => plain.starts_with(prefix) || prefix.starts_with(plain),
+        TopicKind::Shard => false,
+    })
+}
+
+/// The index of the log entry that made an event, and its number among that entry's.
+pub type EventPlace = (u64, u32);
+
+/// A cell has made no event after this place, nor for this long. A replica that has just started can't know better
+/// than the place and the time of its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the sentence above names both")]
+pub struct LastEvent {
+    pub place: EventPlace,
+    pub age: Duration,
+}
+
+/// Events that follow each other in one cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The cell.
+    pub cell: CellId,
+    /// What came before them.
+    pub after: LastEvent,
+    /// In order.
+    pub events: Vec<(EventPlace, Publication)>,
+}
+
 /// From a gateway to the hub.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToHub {
@@ -55,6 +99,8 @@ pub enum FromHub {
     Answer(HubAnswer),
     /// A message, with those of the gateway's topics that it matches.
     Delivery(Publication, Vec<Topic>),
+    /// Some events of keys may never come. Those who would have heard them must be closed.
+    EventsLost,
 }
 
 /// The answer to a request.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::census::{Call, Tally};
+use crate::channels::LastEvent;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
 use crate::usage::{Accounts, Usage};
@@ -94,6 +95,10 @@ pub struct Report {
     pub rules_serial: u64,
     /// Its answer to the census, if it has one.
     pub tally: Option<Tally>,
+    /// By this the hub notices that it has missed an event.
+    pub last_event: LastEvent,
+    /// The version of its map, if that has turned panels off, and no holder of its copies has any left.
+    pub free_of_panels_at: Option<u64>,
     /// Items owned, tombstones included.
     pub items: u64,
     /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself

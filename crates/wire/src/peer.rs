@@ -65,7 +65,7 @@ pub enum PeerMessage {
     /// To or from the coordinator's leader, by way of another host.
     Forwarded(Box<Forwarded>),
     /// From a cell's leader to the coordinator's, which publishes them.
-    Events(Vec<crate::channels::Publication>),
+    Events(crate::channels::Announcement),
 }
 
 /// What a host of the coordinator passes on for those who have no link to its leader.

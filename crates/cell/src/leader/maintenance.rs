@@ -157,6 +157,9 @@ impl Leader {
             capacity_serial: totals.capacity_serial,
             rules_serial: context.state.logged.serial,
             tally: self.census.tally(&context.state),
+            // The cell fills these two in.
+            last_event: Default::default(),
+            free_of_panels_at: None,
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use huddle_base::probe;
 use huddle_wire::Map;
-use huddle_wire::channels::{Publication, TopicKind};
+use huddle_wire::channels::{EVENT_PREFIXES, EventPlace, Publication, TopicKind};
 use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::service::{Events, RemovalRules};
 use serde::{Deserialize, Serialize};
@@ -45,15 +45,28 @@ impl LoggedRules {
 /// What entries leave for the leader to act on. Nothing here is stored.
 #[derive(Debug, Default)]
 pub(crate) struct Removals {
-    pub wanted: Events,
-    /// The events that it has yet to send to the hub.
-    pub unsent: Vec<Publication>,
+    wanted: Events,
+    /// That of the next event, and whether this replica is the one to announce it.
+    next: (EventPlace, bool),
+    /// No event has been made after this. None until an entry has been applied.
+    pub last: Option<EventPlace>,
+    /// The events that are yet to be sent to the hub, each with the place before it and its own.
+    pub unsent: Vec<(EventPlace, EventPlace, Publication)>,
     /// The log index at which an item was last evicted, which a restore asks for.
     pub last_eviction: u64,
     /// Of the writes that wait for room, the one that needs most.
     pub lack: Option<Lack>,
     /// Since this was last reset.
     pub evicted_bytes: u64,
+}
+
+impl State {
+    /// Every replica counts an entry's events, but only the one that proposed it `announces` them.
+    pub fn begin_events(&mut self, index: u64, announces: bool) {
+        let removals = &mut self.removals;
+        (removals.wanted, removals.next) = (self.logged.rules.events, ((index, 0), announces));
+        removals.last.get_or_insert((index - 1, u32::MAX));
+    }
 }
 
 impl Removals {
@@ -66,16 +79,27 @@ impl Removals {
     fn note(&mut self, key: &[u8], kind: &'static str) {
         let (database, key) =
             (Database::of(key).number(), unqualified(&Bytes::copy_from_slice(key)));
-        let by_key = ([format!("__keyspace@{database}__:").as_bytes(), &key].concat(), kind.into());
-        let by_kind = (format!("__keyevent@{database}__:{kind}").into(), key);
+        let [keyspace, keyevent] = EVENT_PREFIXES;
+        let by_key = ([format!("{keyspace}{database}__:").as_bytes(), &key].concat(), kind.into());
+        let by_kind = (format!("{keyevent}{database}__:{kind}").into(), key);
         for (is_wanted, (channel, message)) in
             [(self.wanted.by_key, by_key), (self.wanted.by_kind, by_kind)]
         {
-            if is_wanted && self.unsent.len() < UNSENT_MAX {
-                self.unsent
-                    .push(Publication { channel: (TopicKind::Channel, channel.into()), message });
+            if is_wanted {
+                self.add(Publication { channel: (TopicKind::Channel, channel.into()), message });
             }
         }
+    }
+
+    fn add(&mut self, event: Publication) {
+        let (place, announces) = self.next;
+        let after = self.last.replace(place).unwrap_or_default();
+        self.next.0.1 += 1;
+        // What is sent together must have no gap.
+        if self.unsent.len() == UNSENT_MAX {
+            self.unsent.clear();
+        }
+        self.unsent.extend(announces.then_some((after, place, event)));
     }
 }
 

@@ -303,6 +303,8 @@ impl World {
                 capacity_serial: map.capacity_serial,
                 rules_serial: map.capacity_serial,
                 tally: None,
+                last_event: Default::default(),
+                free_of_panels_at: Some(map.version),
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,

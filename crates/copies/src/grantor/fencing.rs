@@ -32,6 +32,8 @@ const LIST_INTERVAL: Duration = Duration::from_secs(120);
 /// A long list is asked for less often, by this much for each copy. Derived: a leader with 400 such holders then
 /// takes in 4,000 entries a second at most.
 const LIST_INTERVAL_PER_COPY: Duration = Duration::from_millis(100);
+/// The same for a session that has panels while they are off. Guessed: its holder has the map by then.
+const UNWANTED_LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// Derived: the silent holder may have led one of them.
 const HERALDS: usize = 2;
 /// Every link is looked at this often. Guessed.
@@ -53,6 +55,9 @@ fn is_time_to_repeat(ticks: u32) -> bool {
 impl Grantor {
     /// Repeats what is unanswered, and gives up on silent sessions.
     pub fn advance(&mut self, now: Time, map: &Map, fences: &Fences) {
+        if std::mem::replace(&mut self.uses_panels, map.uses_panels) != map.uses_panels {
+            self.review_soon(now);
+        }
         if now < self.tick_at {
             return;
         }
@@ -84,7 +89,9 @@ impl Grantor {
             question.ticks += 1;
             is_time_to_repeat(question.ticks)
         });
-        if is_list_due(now, link) {
+        // A holder that follows the map answers from a later session. One that is dead is fenced while that can be done.
+        let is_unwanted = !self.uses_panels && link.session.panels > 0;
+        if is_list_due(now, link, is_unwanted) {
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
         }
         let fence = link.session.fence();
@@ -97,7 +104,7 @@ impl Grantor {
             link.enter(Stage::Ending { panels, ticks: 0 });
         }
         ask_panels(link, map, &mut self.outbox);
-        self.busy.extend(link.is_busy().then_some(holder));
+        self.busy.extend((is_unwanted || link.is_busy()).then_some(holder));
         if gives_up && !is_known {
             self.tell_heralds(fence, map);
         }
@@ -180,8 +187,11 @@ fn is_silent(link: &Link) -> bool {
         || link.listing.is_some_and(|it| it.question.ticks >= LIST_TICKS_MAX)
 }
 
-fn is_list_due(now: Time, link: &Link) -> bool {
-    let interval = |copies: usize| LIST_INTERVAL + LIST_INTERVAL_PER_COPY * copies as u32;
+fn is_list_due(now: Time, link: &Link, is_unwanted: bool) -> bool {
+    let interval = |copies: usize| match is_unwanted {
+        true => UNWANTED_LIST_INTERVAL,
+        false => LIST_INTERVAL + LIST_INTERVAL_PER_COPY * copies as u32,
+    };
     link.listed.is_some_and(|(copies, at)| now - at >= interval(copies))
 }
 

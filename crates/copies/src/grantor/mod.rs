@@ -72,6 +72,8 @@ pub struct Grantor {
     /// The sessions that this leader, or another, has given up on.
     given_up: Fences,
     lateness: Lateness,
+    /// The map's setting. While it is off, no session with panels joins, and those that remain are ended.
+    uses_panels: bool,
     /// Whether there may be something to propose.
     has_changes: bool,
     tick_at: Time,
@@ -102,6 +104,7 @@ impl Grantor {
             saving,
             given_up,
             lateness,
+            uses_panels: true,
             has_changes: true,
             tick_at: now + TICK,
             review_at: now,
@@ -216,6 +219,11 @@ impl Grantor {
     /// Whether there are any.
     pub fn is_held(&self, item: KeyHash) -> bool {
         !self.unlisted.is_empty() || self.records.holders(item).next().is_some()
+    }
+
+    /// Whether some session can be fenced only with the help of other cells.
+    pub fn has_panels(&self) -> bool {
+        self.links.values().any(|link| link.session.panels > 0)
     }
 
     /// Whether an item is small enough to be copied, and has long enough to live.

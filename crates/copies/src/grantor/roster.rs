@@ -41,7 +41,13 @@ impl Grantor {
     /// A session without a fence has spoken.
     pub(super) fn meet(&mut self, now: Time, session: Session, wants_copies: bool) {
         let holders = self.links.len();
+        let is_unwanted = !self.uses_panels && session.panels > 0;
+        let wants_copies = wants_copies && !is_unwanted;
         match self.links.get_mut(&session.holder) {
+            Some(link) if link.session.number < session.number && is_unwanted => {
+                let former = link.session;
+                return self.close(now, former);
+            }
             // The roster's entry must be replaced in any case.
             Some(link) if link.session.number < session.number => {
                 probe::hit("cell: a holder opened a later session");

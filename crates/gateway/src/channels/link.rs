@@ -25,8 +25,10 @@ const CHECK: ToHub = ToHub::Subscribe(Vec::new());
 
 /// Runs for as long as the process lives.
 pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience: Duration) {
+    // A search ends a little sooner than its first asker's wait, who then learns that nothing was sent.
+    let (search_span, mut has_no_hub) = (patience - patience / 10, false);
     loop {
-        while lock(&channels.state).unsent.is_empty() {
+        while !has_no_hub && lock(&channels.state).unsent.is_empty() {
             channels.has_requests.notified().await;
         }
         let search = async {
@@ -36,15 +38,20 @@ pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience
                 map.coordinator.servers.into_iter().filter_map(|id| map.server(id).cloned());
             Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host)))).await?.0)
         };
-        let ended = match timeout(patience, search).await.context("no host leads").flatten() {
+        let found = timeout(search_span, search).await.context("no host leads").flatten();
+        let was_missing = std::mem::replace(&mut has_no_hub, found.is_err());
+        lock(&channels.state).has_no_hub = has_no_hub;
+        let ended = match found {
             Ok((connection, term)) => serve(channels, connection, term, patience).await,
             Err(error) => Err(error),
         };
-        tracing::warn!(
-            ?ended,
-            "has no link to the coordinator's leader, and closes any subscribers"
-        );
-        channels.start_over();
+        if !(was_missing && has_no_hub) {
+            tracing::warn!(
+                ?ended,
+                "has no link to the coordinator's leader, and closes any subscribers"
+            );
+        }
+        channels.start_over(has_no_hub);
     }
 }
 
@@ -94,9 +101,10 @@ async fn serve(
                     channels.deliver(&publication, &topics)
                 }
                 Notice::Channels(FromHub::Answer(answer)) if answer.term == term => {
-                    lock(&channels.state).answered += 1;
-                    _ = lock(&waiting).pop_front().map(|asker| asker.send(answer));
+                    channels.note_answer();
+                    _ = lock(&waiting).pop_front().map(|asker| asker.send(Some(answer)));
                 }
+                Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),
                 _ => bail!("the coordinator has changed leaders"),
             }
         }

@@ -1,17 +1,17 @@
 //! The gateway's subscribers. `link` joins them to the hub, as `huddle_wire::channels` describes.
 //!
-//! Invariant: a subscriber gets every message from its confirmation on, in the hub's order, until it is closed. It is
-//! closed if it falls behind, or if the link to the hub ends.
+//! Invariant: a subscriber gets every message from its confirmation on, in the hub's order, until the hub has ended
+//! its subscription. It is closed if it falls behind, if the link to the hub ends, or if an event for it may be lost.
 
 mod link;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use huddle_commands::Reply;
 use huddle_redis::resp::reply_bytes;
 use huddle_redis::tasks::delivery;
-use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind};
+use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind, may_hear_events};
 use tokio::sync::{Notify, oneshot};
 
 use crate::records::Record;
@@ -20,8 +20,10 @@ pub use link::keep_linked;
 /// A subscriber that has this much unsent is closed. Guessed: a quarter of what Redis allows.
 pub const UNSENT_BYTES_MAX: usize = 8 << 20;
 
+/// It gives none if the request was never sent, and is dropped if the link ends after that.
+pub type Answer = oneshot::Receiver<Option<HubAnswer>>;
 /// A request, and who waits for its answer.
-type Asking = (ToHub, oneshot::Sender<HubAnswer>);
+type Asking = (ToHub, oneshot::Sender<Option<HubAnswer>>);
 
 #[derive(Default)]
 pub struct Channels {
@@ -33,6 +35,10 @@ pub struct Channels {
 struct State {
     /// Each topic's subscribers, by their connections' ids.
     topics: BTreeMap<Topic, BTreeMap<u64, Subscription>>,
+    /// Ended subscriptions, which the hub counts until it answers the request of this number.
+    ending: VecDeque<(u64, Arc<Mailbox>, BTreeSet<Topic>)>,
+    /// Whether the last search found no hub. Another is then under way.
+    has_no_hub: bool,
     /// A connection has one of these at a time, and one more as it ends.
     unsent: Vec<Asking>,
     /// How many requests there have been for this link, and how many the hub has answered.
@@ -54,22 +60,25 @@ pub struct Mailbox {
 }
 
 impl Channels {
-    /// The answer is dropped if the link to the hub ends first.
-    pub fn ask(&self, request: ToHub) -> oneshot::Receiver<HubAnswer> {
-        self.send(&mut lock(&self.state), request)
+    /// It fails at once while there is no hub, or a connection's other commands would fall ever further behind.
+    pub fn ask(&self, request: ToHub) -> Answer {
+        let state = &mut *lock(&self.state);
+        if !state.has_no_hub {
+            return self.send(state, request);
+        }
+        let (sender, answer) = oneshot::channel();
+        _ = sender.send(None);
+        answer
     }
 
     /// Subscribes a mailbox to these topics, or ends that.
-    pub fn change(
-        &self,
-        mailbox: &Arc<Mailbox>,
-        topics: Vec<Topic>,
-        subscribes: bool,
-    ) -> oneshot::Receiver<HubAnswer> {
+    pub fn change(&self, mailbox: &Arc<Mailbox>, topics: Vec<Topic>, subscribes: bool) -> Answer {
         let state = &mut *lock(&self.state);
+        let mut ended = BTreeSet::new();
         let change = |topic: Topic| {
             let mut all = state.topics.remove(&topic).unwrap_or_default();
             let request = all.remove(&mailbox.record.id).map_or(state.asked + 1, |it| it.request);
+            ended.extend((!subscribes && request <= state.answered).then(|| topic.clone()));
             let own = Subscription { mailbox: mailbox.clone(), request };
             all.extend(subscribes.then_some((mailbox.record.id, own)));
             let count = all.len() as u32;
@@ -77,6 +86,7 @@ impl Channels {
             (topic, count)
         };
         let request = ToHub::Subscribe(topics.into_iter().map(change).collect());
+        state.ending.extend((!ended.is_empty()).then(|| (state.asked + 1, mailbox.clone(), ended)));
         self.send(state, request)
     }
 
@@ -91,7 +101,7 @@ impl Channels {
         topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.record.wake());
     }
 
-    fn send(&self, state: &mut State, request: ToHub) -> oneshot::Receiver<HubAnswer> {
+    fn send(&self, state: &mut State, request: ToHub) -> Answer {
         let (sender, answer) = oneshot::channel();
         state.unsent.push((request, sender));
         state.asked += 1;
@@ -101,17 +111,40 @@ impl Channels {
 
     fn deliver(&self, publication: &Publication, topics: &[Topic]) {
         let state = lock(&self.state);
-        for (topic, all) in topics.iter().filter_map(|topic| state.topics.get_key_value(topic)) {
+        for topic in topics {
             let message = delivery(topic, publication);
-            let confirmed = all.values().filter(|it| it.request <= state.answered);
-            confirmed.for_each(|it| it.mailbox.put(message.clone()));
+            state.hearers(topic).for_each(|mailbox| mailbox.put(message.clone()));
+        }
+    }
+
+    fn note_answer(&self) {
+        let state = &mut *lock(&self.state);
+        state.answered += 1;
+        state.ending.pop_front_if(|it| it.0 == state.answered);
+    }
+
+    fn close_hearers_of_events(&self) {
+        let state = lock(&self.state);
+        let topics = state.topics.keys().chain(state.ending.iter().flat_map(|it| &it.2));
+        for topic in BTreeSet::from_iter(topics.filter(|it| may_hear_events(it))) {
+            state.hearers(topic).for_each(Mailbox::close);
         }
     }
 
     /// The hub has forgotten this gateway, or may have.
-    fn start_over(&self) {
-        let State { topics, .. } = std::mem::take(&mut *lock(&self.state));
+    fn start_over(&self, has_no_hub: bool) {
+        let new = State { has_no_hub, ..State::default() };
+        let State { topics, unsent, .. } = std::mem::replace(&mut *lock(&self.state), new);
         topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.close());
+        unsent.into_iter().for_each(|(_, asker)| _ = asker.send(None));
+    }
+}
+
+impl State {
+    fn hearers<'a>(&'a self, topic: &'a Topic) -> impl Iterator<Item = &'a Mailbox> {
+        let all = self.topics.get(topic).into_iter().flat_map(BTreeMap::values);
+        let confirmed = all.filter(|it| it.request <= self.answered).map(|it| &*it.mailbox);
+        confirmed.chain(self.ending.iter().filter(move |it| it.2.contains(topic)).map(|it| &*it.1))
     }
 }
 
@@ -163,6 +196,77 @@ mod tests {
             lock(&channels.state).answered = answered;
             channels.deliver(&publication, &topics);
             assert_eq!(mailbox.take().unwrap().len(), heard);
+        }
+    }
+
+    fn subscribed(channels: &Channels, topic: &Topic) -> Arc<Mailbox> {
+        let mailbox = Mailbox::new(Record::without_socket());
+        drop(channels.change(&mailbox, vec![topic.clone()], true));
+        channels.note_answer();
+        mailbox
+    }
+
+    #[test]
+    fn a_subscriber_hears_all_that_comes_before_its_ending_is_confirmed() {
+        let (channels, topics) = (Channels::default(), vec![(TopicKind::Channel, "news".into())]);
+        let mailbox = subscribed(&channels, &topics[0]);
+        let publication = Publication { channel: topics[0].clone(), message: "tea".into() };
+        drop(channels.change(&mailbox, topics.clone(), false));
+        for heard in [1, 0] {
+            channels.deliver(&publication, &topics);
+            assert_eq!(mailbox.take().unwrap().len(), heard);
+            channels.note_answer();
+        }
+    }
+
+    #[test]
+    fn a_lost_event_closes_only_those_who_might_have_heard_it() {
+        for (kind, name, is_closed) in [
+            (TopicKind::Channel, "__keyevent@0__:expired", true),
+            (TopicKind::Pattern, "__keyspace@0__:cart:*", true),
+            (TopicKind::Pattern, "__key*__:*", true),
+            (TopicKind::Pattern, "*:expired", true),
+            (TopicKind::Pattern, "news:*", false),
+            (TopicKind::Channel, "*", false),
+        ] {
+            let channels = Channels::default();
+            let mailbox = subscribed(&channels, &(kind, name.into()));
+            channels.close_hearers_of_events();
+            assert_eq!(mailbox.take().is_none(), is_closed, "{name}");
+        }
+    }
+
+    /// The replies of a gateway that can't find the hub, and how many deadlines they took.
+    async fn without_hub(commands: &str, knows_users: bool) -> (String, u128) {
+        let worker = Worker { gateway: Arc::new(Gateway::just_started()), index: 0 };
+        let (gateway, began) = (&worker.gateway, tokio::time::Instant::now());
+        if knows_users {
+            gateway.passwords.known.set_users(Default::default());
+        }
+        let ((near, mut far), login) = (tokio::io::duplex(1 << 16), connection::Login::from_now());
+        far.write_all(commands.as_bytes()).await.unwrap();
+        let (no_client, mut replies) = (tokio::sync::SetOnce::new(), String::new());
+        tokio::select! {
+            _ = connection::serve(near, |_| None, Record::without_socket(), login, &worker) => {}
+            () = keep_linked(&gateway.channels, &no_client, gateway.deadline()) => {}
+        }
+        far.read_to_string(&mut replies).await.unwrap();
+        (replies, began.elapsed().as_millis() / gateway.deadline().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_message_waits_for_a_hub_that_is_gone() {
+        let commands = "PUBLISH news tea\r\n".repeat(10) + "QUIT\r\n";
+        let (replies, deadlines) = without_hub(&commands, true).await;
+        assert_eq!(replies.matches("-UNAVAILABLE").count(), 10, "{replies}");
+        assert!(deadlines <= 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_subscription_that_fails_for_now_gets_no_reply_that_a_client_would_take_as_final() {
+        for knows_users in [true, false] {
+            let commands = "PING\r\nSUBSCRIBE news\r\nQUIT\r\n";
+            assert_eq!(without_hub(commands, knows_users).await.0, "+PONG\r\n");
         }
     }
 

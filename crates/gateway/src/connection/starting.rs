@@ -48,7 +48,7 @@ impl<S> Shell<'_, S> {
     }
 
     /// Why this work may not be done, if it was judged too early or by rules that may be old.
-    pub(super) fn refuse_unjudged(&self, work: &Work) -> Option<Refusal> {
+    fn objection(&self, work: &Work) -> Option<Refusal> {
         if self.are_rules_in_doubt() {
             return Some(Refusal::Unavailable(USERS_IN_DOUBT.into()));
         }
@@ -59,6 +59,10 @@ impl<S> Shell<'_, S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
+    pub(super) fn refuse_unjudged(&mut self, work: &Work) -> Option<Refusal> {
+        self.objection(work).inspect(|_| self.break_off_if_subscribing(work))
+    }
+
     /// Waits until the cluster has been reached, for at most a deadline.
     pub(super) async fn await_cluster(&mut self) {
         let other_bytes = self.command_bytes();

@@ -3,20 +3,20 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::task::{Context, Waker};
 
 use bytes::Buf;
 use huddle_commands::{Access, Error, Glob, Reply};
 use huddle_redis::failure::Failure;
-use huddle_redis::table::ChannelVerb;
+use huddle_redis::table::{ChannelVerb, TaskKind};
 use huddle_redis::tasks::{ChannelRequest, TOPICS_MAX, confirmation};
-use huddle_redis::{Login, Session, Task};
+use huddle_redis::{Login, Session, Task, Work};
 use huddle_wire::channels::{HubAnswer, ToHub, Topic, TopicKind};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::Shell;
-use crate::channels::{Channels, Mailbox, UNSENT_BYTES_MAX};
+use crate::channels::{Answer, Channels, Mailbox, UNSENT_BYTES_MAX};
 use crate::known::Known;
 
 /// A connection's subscriptions, which end when this is dropped.
@@ -141,10 +141,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let is_subscribed = subscriber.topics.iter().any(|topics| !topics.is_empty());
         subscriber.judged_by = None;
         let answer = gateway.channels.change(&subscriber.mailbox, topics.clone(), subscribes);
-        if !subscribes {
+        let heard = self.await_answer(answer, Failure::Unavailable).await;
+        if heard.is_err() {
+            self.break_off();
+        } else if !subscribes {
             self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
         }
-        self.hear(answer, Failure::Unavailable).await.inspect_err(|_| {
+        heard.and_then(check_room).inspect_err(|_| {
             self.subscriber = None;
             self.connection.take_no_more();
         })?;
@@ -154,21 +157,40 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         Ok(last)
     }
 
-    async fn hear(
-        &mut self,
-        answer: oneshot::Receiver<HubAnswer>,
-        failure: Failure,
-    ) -> Result<HubAnswer, Error> {
+    /// Clients take an error for their `SUBSCRIBE` as final, but send it again if the connection breaks.
+    pub(super) fn break_off_if_subscribing(&mut self, refused: &Work) {
+        if let Work::Task(Task { kind: TaskKind::Channels(ChannelVerb::Subscribe(_)), .. }) =
+            refused
+        {
+            self.break_off();
+        }
+    }
+
+    fn break_off(&mut self) {
+        _ = self.socket.poll_write(&mut Context::from_waker(Waker::noop()));
+        self.socket.failure = Some(io::ErrorKind::ConnectionAborted.into());
+    }
+
+    async fn hear(&mut self, answer: Answer, failure: Failure) -> Result<HubAnswer, Error> {
+        self.await_answer(answer, failure).await.and_then(check_room)
+    }
+
+    /// `failure` is for a request that may have reached the hub.
+    async fn await_answer(&mut self, answer: Answer, failure: Failure) -> Result<HubAnswer, Error> {
         let (waiting, other_bytes) =
             (timeout(self.worker.gateway.deadline(), answer), self.command_bytes());
-        match self.socket.attend(waiting, &self.holding, other_bytes).await {
-            Ok(Ok(answer)) if answer.is_full => {
-                Err("ERR the cluster has too many subscriptions for that".into())
-            }
-            Ok(Ok(answer)) => Ok(answer),
-            _ => Err(failure
-                .for_all([].into_iter(), "the coordinator's leader didn't answer")
-                .into()),
-        }
+        let failure = match self.socket.attend(waiting, &self.holding, other_bytes).await {
+            Ok(Ok(Some(answer))) => return Ok(answer),
+            Ok(Ok(None)) => Failure::Unavailable,
+            _ => failure,
+        };
+        Err(failure.for_all([].into_iter(), "the coordinator's leader didn't answer").into())
+    }
+}
+
+fn check_room(answer: HubAnswer) -> Result<HubAnswer, Error> {
+    match answer.is_full {
+        true => Err("ERR the cluster has too many subscriptions for that".into()),
+        false => Ok(answer),
     }
 }

@@ -9,6 +9,7 @@ mod confirming;
 mod forwarding;
 mod generations;
 mod peers;
+mod publishing;
 mod relaying;
 mod requests;
 mod status;
@@ -60,7 +61,7 @@ pub struct Node {
     generations: Generations,
     forwarding: Forwarding,
     gateways: Gateways,
-    hub: crate::hub::Hub,
+    publishing: publishing::Publishing,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
     relay: Relay,
@@ -109,7 +110,7 @@ impl Node {
             generations: Generations::default(),
             forwarding: Forwarding::default(),
             gateways: Gateways::default(),
-            hub: Default::default(),
+            publishing: Default::default(),
             refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -187,7 +188,9 @@ impl Node {
             }
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
+            self.hold_hubs_outputs(now);
             self.advance_coordinator(now);
+            self.send_hubs_outputs();
             self.advance_cell(now);
             self.advance_relaying(now);
             self.send_heartbeat(now);
@@ -374,10 +377,8 @@ impl Node {
                 output => self.outputs.push_back(output),
             }
         }
-        if let Some(events) = self.cell_mut().map(Cell::take_events).filter(|it| !it.is_empty()) {
-            for some in events.chunks(huddle_wire::limits::REQUEST_KEYS_MAX) {
-                self.send_to_coordinator(PeerMessage::Events(some.into()));
-            }
+        for events in self.cell_mut().map(Cell::take_events).unwrap_or_default() {
+            self.send_to_coordinator(PeerMessage::Events(events));
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {
             self.send_report(report);

@@ -110,6 +110,7 @@ impl Node {
                 }
             }
             PeerMessage::Report(report) => {
+                self.with_hub(|hub| hub.note_report(now, &report));
                 if let Some(leader) = self.followed_host() {
                     self.forward(leader, Forwarded::Report(sender, report));
                 } else if let Some(coordinator) = &mut self.replicas.coordinator {
@@ -148,7 +149,7 @@ impl Node {
                 }
             }
             PeerMessage::Events(events) => {
-                self.with_hub(|hub| events.into_iter().for_each(|event| _ = hub.publish(event)));
+                self.with_hub(|hub| hub.announce(now, events));
             }
             PeerMessage::Forwarded(forwarded) => self.handle_forwarded(now, from, *forwarded),
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),

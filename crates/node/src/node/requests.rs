@@ -2,7 +2,6 @@
 //! map, passes the rest to a replica, and refuses if it has no such replica.
 
 use super::Node;
-use crate::hub::Hub;
 use crate::replicas::Seat;
 use huddle_base::{Time, probe};
 use huddle_cell::{Arrival, Cell, Reader, Served};
@@ -175,7 +174,7 @@ impl Node {
                 Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))
             }
             Control::Channels(request) => {
-                let leads = self.with_hub(|hub| hub.handle(connection, request));
+                let leads = self.with_hub(|hub| hub.handle(now, connection, request));
                 (!leads).then_some(Notice::NotLeader { id: None, leader: None })
             }
             Control::Recover(request) => return self.handle_recover(now, connection, request),
@@ -196,23 +195,11 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
-        self.hub.forget(connection);
+        self.publishing.hub.forget(connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(self.advanced_at, connection);
         }
-    }
-
-    /// Does nothing, and says so, unless this server leads the coordinator.
-    pub(super) fn with_hub(&mut self, work: impl FnOnce(&mut Hub)) -> bool {
-        let term = self.coordinator().filter(|it| it.leads()).map(|it| it.replica().term());
-        let hub = self.hub.in_term(term.unwrap_or(0));
-        if term.is_some() {
-            work(hub);
-        }
-        let notice = |(to, message)| Output::Notice(to, Notice::Channels(message));
-        self.outputs.extend(hub.outputs.drain(..).map(notice));
-        term.is_some()
     }
 
     fn is_of_history(&self, history: u64) -> bool {

@@ -11,7 +11,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::{Found, Port, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::peer::PeerMessage;
@@ -226,6 +226,28 @@ fn another_panel_speaks_for_a_cell_that_is_down() {
 
 fn set_new(shop: &mut Shop, item: u32) -> bool {
     matches!(shop.try_change(vec![Change::set(key(item), "new")])[..], [Written::Applied { .. }])
+}
+
+#[test]
+fn once_panels_are_off_no_write_needs_them_even_for_a_holder_that_died_before() {
+    let mut shop = holding(LARGE);
+    let item = shop.native_of(CellId(0));
+    shop.freeze_router();
+    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Done));
+    (12..LARGE).for_each(|server| shop.kill(server));
+    assert!(set_new(&mut shop, item));
+}
+
+#[test]
+fn panels_are_not_called_off_while_a_dead_holder_cannot_be_fenced() {
+    let mut shop = holding(LARGE);
+    shop.freeze_router();
+    (12..LARGE).for_each(|server| shop.kill(server));
+    shop.run(seconds(4));
+    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Pending));
+    (12..LARGE).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Done));
 }
 
 #[test]
