@@ -243,3 +243,42 @@ class DoubtfulCopies(WithTools):
         follower = self.follow(source)
         source.pipeline().client_kill_filter(_type="pubsub").delete("events").execute()
         self.assertEqual(self.switch(follower)["skipped"], 0)
+
+    def test_a_restart_from_an_old_file_brings_no_key_back(self):
+        source, huddle = self.start(), self.connect()
+        source.mset(ITEMS), source.save()
+        follower = self.follow(source)
+        source.delete("key:1")
+        wait_until(lambda: not huddle.exists("key:1"), "the delete")
+        self.restart(source)
+        follower.terminate()
+        self.assert_fails(follower, "lost their deletes")
+        self.assertFalse(huddle.exists("key:1"))
+
+    def test_a_flush_before_the_first_comparison_replaces_nothing(self):
+        source = self.start()
+        source.mset(ITEMS), self.connect().mset(ITEMS)
+        spoil = source.pipeline().flushall().mset(dict.fromkeys(ITEMS, "empty"))
+        way = self.before(source, b"TYPE", lambda: (spoil.execute(), follower.terminate()))
+        words = self.command("import", way, "--follow", "--replace")
+        follower = self.enterContext(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+        self.assertIn("before all keys were compared", follower.communicate()[1])
+        self.assert_has_items()
+
+    def test_a_flush_of_another_database_stops_nothing(self):
+        source = self.start()
+        source.mset(ITEMS)
+        follower = self.follow(source)
+        renew = "for _, key in ipairs(KEYS) do redis.call('EXPIRE', key, 9000) end"
+        source.eval(renew + " redis.call('SELECT', 5) redis.call('FLUSHDB')", len(ITEMS), *ITEMS)
+        self.switch(follower)
+        self.assert_alike(source)
+
+    def test_an_empty_cache_takes_all_that_fits_and_no_more(self):
+        huddle, source = self.connect(), self.start()
+        self.addCleanup(huddle.config_set, "maxmemory-policy", "noeviction", "maxmemory", 0)
+        huddle.config_set("maxmemory-policy", "volatile-lru", "maxmemory", 12 << 20)
+        for count, failure in (620, None), (700, "FULL"):
+            huddle.flushall()
+            set_all(source, {f"cart:{number}": "x" * 20_000 for number in range(count)}, ex=9000)
+            self.tool("import", source, failure=failure)

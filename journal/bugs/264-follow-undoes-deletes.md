@@ -12,4 +12,4 @@ clock.
 
 **Test.** `test_a_delete_of_a_key_with_an_expiry_is_not_undone`, in `.ci/stock/test_doubtful_copies.py`.
 
-**Cost.** A key's record has 20 bytes in place of 16.
+**Cost.** A key's record has 24 bytes in place of 16.

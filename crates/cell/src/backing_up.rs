@@ -225,15 +225,14 @@ impl BackingUp {
 }
 
 fn standing(now: Time, context: &Context, wall_time: UnixMillis) -> Standing {
-    let (totals, cells) = (&context.state.totals, context.map.live_cells().count());
-    // While each cell is within an even share of `maxmemory`, so is the cluster.
-    let memory_bytes = context.map.service.memory_bytes;
-    let share_bytes = if memory_bytes > 0 { memory_bytes / cells.max(1) as u64 } else { u64::MAX };
-    let limit_bytes = totals.limit_bytes().min(share_bytes);
+    let totals = &context.state.totals;
     Standing {
         now,
         wall_time,
-        room_bytes: limit_bytes.saturating_sub(totals.bytes),
+        room_bytes: (i64::try_from(totals.limit_bytes()).unwrap_or(i64::MAX))
+            .saturating_sub_unsigned(totals.record_bytes()),
+        key_bytes: totals.fill.key_bytes(),
+        may_evict: totals.fill.evictable_bytes(&context.map.service.removal_rules()) > 0,
         applied: context.replica.applied(),
         last_eviction: context.state.removals.last_eviction,
     }

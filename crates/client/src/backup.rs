@@ -125,7 +125,7 @@ impl Client {
         None
     }
 
-    /// The standing of every cell, or of none if the cluster doesn't evict.
+    /// The standing of every cell, or of none if the cluster doesn't evict. Its room heeds `maxmemory`.
     pub async fn evicting_cells(&self) -> Result<Vec<(CellId, Standing)>, BackupError> {
         let cells = self.map().service.policy.map(|_| self.stocked_cells()).unwrap_or_default();
         let requests = cells.into_iter().map(|cell| (cell, BackupRequest::Standing));
@@ -133,7 +133,13 @@ impl Client {
             BackupReply::Standing(standing) => Ok((cell, standing)),
             _ => Err(BackupError::Unavailable(cell)),
         };
-        self.ask_cells(NO_BACKUP, requests).await?.into_iter().map(standing).collect()
+        let replies = self.ask_cells(NO_BACKUP, requests).await?;
+        let mut cells = replies.into_iter().map(standing).collect::<Result<Vec<_>, _>>()?;
+        if let Ok(limit @ 1..) = i64::try_from(self.map().service.memory_bytes) {
+            let left = limit.saturating_sub_unsigned(cells.iter().map(|it| it.1.key_bytes).sum());
+            cells.iter_mut().for_each(|(_, it)| it.room_bytes = it.room_bytes.min(left));
+        }
+        Ok(cells)
     }
 
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`

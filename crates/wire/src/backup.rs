@@ -90,8 +90,12 @@ pub struct Standing {
     pub now: Time,
     /// The time by which its keys expire.
     pub wall_time: UnixMillis,
-    /// It evicts nothing while it grows by no more than this.
-    pub room_bytes: u64,
+    /// It evicts nothing for its capacity's sake while it grows by no more than this.
+    pub room_bytes: i64,
+    /// What it counts toward `maxmemory`.
+    pub key_bytes: u64,
+    /// Whether it has a key that the policy lets go.
+    pub may_evict: bool,
     /// The last log index that it has applied.
     pub applied: u64,
     /// That of the latest eviction that this server has seen since it started, or zero.

@@ -1,9 +1,8 @@
 //! Writing to a cluster that evicts.
 //!
-//! Invariants: no write is sent for which a cell might have to evict; and a load fails if any cell has
-//! evicted during it, as for clients' writes, since the items that went may be its own.
+//! Invariants: no write is sent for which a cell might have to evict a key that was there before; and
+//! a load fails if any cell has evicted during it, or is about to, since the items that go may be its own.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use anyhow::{Context, ensure};
@@ -16,13 +15,13 @@ const CURE: &str = "Raise the capacity or maxmemory, add a cell, or set maxmemor
     noeviction meanwhile";
 
 /// The reply to `HUDDLE.CLUSTER ROOM`.
-pub type Rooms = Vec<(u16, u64, u64, u64)>;
+pub type Rooms = Vec<(u16, i64, bool, u64, u64)>;
 
 #[derive(Default)]
 pub struct Evicting {
     headroom: Headroom,
-    /// Each cell's log index before the first write. It is empty if the cluster didn't evict.
-    start: OnceLock<BTreeMap<u16, u64>>,
+    /// Before the first write.
+    start: OnceLock<Rooms>,
 }
 
 impl Evicting {
@@ -44,15 +43,18 @@ impl Evicting {
             .with_context(|| format!("a cell is FULL, and would evict keys to take more. {CURE}"))
     }
 
-    /// Fails if a cell has evicted since the first call. It gives the least room that any has.
+    /// Fails if a cell has evicted since the first call. It says how much more may be written.
     pub fn check(&self, cells: &Rooms) -> anyhow::Result<u64> {
-        let start = self.start.get_or_init(|| cells.iter().map(|it| (it.0, it.2)).collect());
-        for (cell, _, _, last_eviction) in cells {
+        let start = self.start.get_or_init(|| cells.clone());
+        for &(cell, room_bytes, may_evict, _, last_eviction) in cells {
+            let first_index = start.iter().find(|it| it.0 == cell).map_or(0, |it| it.3);
             ensure!(
-                last_eviction <= start.get(cell).unwrap_or(&0),
-                "cell {cell} has evicted keys meanwhile, so some may be missing. {CURE}"
+                last_eviction <= first_index && !(may_evict && room_bytes < 0),
+                "cell {cell} is FULL, and evicts keys, so some may be missing. {CURE}"
             );
         }
-        Ok(cells.iter().map(|it| it.1).min().unwrap_or(u64::MAX))
+        let has_keys_at_stake = start.iter().any(|it| it.2);
+        let least = cells.iter().map(|it| it.1.max(0) as u64).min();
+        Ok(least.filter(|_| has_keys_at_stake).unwrap_or(u64::MAX))
     }
 }

@@ -24,12 +24,14 @@ use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
 use crate::progress;
 use crate::redis_side::{Found, Layout, RESHARDED, Source, Sources, ToOptions, Use, while_steady};
+use crate::shared_restore::is_note;
 use crate::snapshot::{Bookmark, Plan, Snapshot};
 
 /// One command adds at most this many elements. Guessed: far below Redis's limit on a command's words.
 const COMMAND_ELEMENTS: usize = 10_000;
-/// What Redis may take for a key or an element, beside twice its bytes. Derived: a sorted set's member.
-const ELEMENT_BYTES: usize = 128;
+/// What Redis may take for a word of a queued command, or for an entry of a table or a skip list.
+/// Derived: an object with its pointers, rounded up.
+const OBJECT_BYTES: usize = 64;
 const CURE: &str = "Raise its maxmemory, or set its maxmemory-policy to noeviction";
 
 /// The options of `huddle export`.
@@ -101,7 +103,8 @@ impl Export {
     }
 
     fn write_page(&self, sources: &mut Sources, page: Bytes, clock: Clock) -> anyhow::Result<()> {
-        let page = entries(page).collect::<Result<Vec<_>, _>>()?;
+        let mut page = entries(page).collect::<Result<Vec<_>, _>>()?;
+        page.retain(|it| !is_note(it));
         for ((node, database), page) in
             self.layout.group(page, |it| (it.database.number(), &it.key))
         {
@@ -174,28 +177,31 @@ impl Memory {
         let info: InfoDict =
             redis.connection().call(&cmd("INFO")).context("its user needs +info")?;
         let number = |name| info.get::<u64>(name).with_context(|| format!("INFO lacks {name}"));
-        let evicted = number("evicted_keys")?;
+        let refuses = info.get("maxmemory_policy") == Some("noeviction".to_owned());
+        let limit = Some(number("maxmemory")?).filter(|&limit| limit > 0 && !refuses);
+        let evicted =
+            number("evicted_keys").or_else(|error| limit.map_or(Ok(0), |_| Err(error)))?;
         ensure!(
             evicted == *self.evicted.get_or_init(|| evicted),
             "it has evicted keys meanwhile, so some may be missing. {CURE}"
         );
-        let refuses = info.get("maxmemory_policy") == Some("noeviction".to_owned());
-        Ok(match number("maxmemory")? {
-            limit if limit == 0 || refuses => u64::MAX,
-            limit => limit.saturating_sub(number("used_memory")?),
-        })
+        limit.map_or(Ok(u64::MAX), |limit| Ok(limit.saturating_sub(number("used_memory")?)))
     }
 }
 
 /// About the most that Redis takes for an entry, while it also holds its commands.
 fn memory_bytes(Entry { key, item, .. }: &Entry) -> usize {
-    let of = |string: &Bytes| 2 * string.len() + ELEMENT_BYTES;
-    of(key)
+    let word = |string: &Bytes| 2 * string.len() + OBJECT_BYTES;
+    let listed = |string: &Bytes| word(string) + OBJECT_BYTES;
+    listed(key)
         + match &item.contents {
-            Contents::String(value) => of(value),
-            Contents::Hash(pairs) => pairs.iter().map(|it| of(&it.0) + of(&it.1)).sum(),
-            Contents::List(all) | Contents::Set(all) => all.iter().map(of).sum(),
-            Contents::SortedSet(members) => members.iter().map(|it| 2 * of(&it.0)).sum(),
+            Contents::String(value) => listed(value),
+            Contents::Hash(pairs) => pairs.iter().map(|it| listed(&it.0) + word(&it.1)).sum(),
+            Contents::List(elements) => elements.iter().map(word).sum(),
+            Contents::Set(members) => members.iter().map(listed).sum(),
+            Contents::SortedSet(members) => {
+                members.iter().map(|it| listed(&it.0) + 2 * OBJECT_BYTES).sum()
+            }
         }
 }
 

@@ -1,7 +1,7 @@
 //! Single calls of `HUDDLE.DUMP` and `HUDDLE.LOAD`. Entries are given encoded. An inner error may pass.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use huddle_wire::dump::{Digest, Entry, Loaded, decode_versions, encode_versions, entries};
@@ -11,6 +11,10 @@ use huddle_wire::keyspace::Database;
 use redis::cmd;
 
 use crate::link::{Link, Tried};
+
+/// Large writes that share a narrow link all miss the gateway's deadline. So after one has, they go one
+/// at a time for this long. Guessed: most of the time then goes to writes that succeed.
+const SINGLE_FILE_FOR: Duration = Duration::from_secs(20);
 
 pub fn encoded(entry: &Entry) -> Vec<u8> {
     let mut encoded = Vec::new();
@@ -46,6 +50,10 @@ pub fn store(
     entries: &[(&[u8], Option<Version>)],
 ) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
     let (mut command, count) = (cmd("HUDDLE.LOAD"), entries.len());
+    let reason = anyhow!("a cell doesn't take writes");
+    if count == 0 {
+        return Ok((Vec::new(), reason));
+    }
     let encoded = Vec::from_iter(entries.iter().map(|it| it.0)).concat();
     let growth = if mode == "delete" { &[][..] } else { &encoded };
     let _room = link.cluster.evicting.reserve(growth, || link.rooms())?;
@@ -53,10 +61,16 @@ pub fn store(
     if entries.iter().any(|(_, version)| version.is_some()) {
         command.arg(encode_versions(entries.iter().map(|it| it.1)));
     }
-    let tried = if count > 0 { link.try_once(&command)? } else { Tried::Done(Vec::new()) };
+    let jammed_at = || link.cluster.jammed_at.lock().expect("no thread panics");
+    let turn = Some(jammed_at()).filter(|it| it.is_some_and(|at| at.elapsed() < SINGLE_FILE_FOR));
+    let tried = link.try_once(&command)?;
     Ok(match tried {
         Tried::Done(bytes) => {
-            (decode_outcomes(bytes, count)?, anyhow!("a cell doesn't take writes"))
+            let outcomes = decode_outcomes(bytes, count)?;
+            if outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable)) {
+                *turn.unwrap_or_else(jammed_at) = Some(Instant::now());
+            }
+            (outcomes, reason)
         }
         Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
         Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),

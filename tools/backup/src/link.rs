@@ -25,6 +25,9 @@ const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(8);
 const ERROR_CHARACTERS_MAX: usize = 200;
 /// The cluster's time is asked for this often. Guessed.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// A reading that took longer is repeated, a few times. Guessed.
+const CLOCK_DOUBT_USUAL: Duration = Duration::from_millis(50);
+const CLOCK_READINGS_MAX: usize = 3;
 
 /// Guessed: while a cell works for one connection, the others' pages are on their way.
 const CONNECTIONS_PER_CELL: usize = 3;
@@ -60,6 +63,8 @@ pub struct Cluster<'a> {
     turn: AtomicUsize,
     clock: Mutex<Option<Clock>>,
     pub evicting: Evicting,
+    /// When a write last missed its deadline. For a while after that, each holds this while it is sent.
+    pub jammed_at: Mutex<Option<Instant>>,
 }
 
 #[derive(serde::Deserialize)]
@@ -93,8 +98,8 @@ impl<'a> Cluster<'a> {
         let most = CONNECTIONS_PER_GATEWAY_MAX * options.target.gateway_count();
         let usual = (CONNECTIONS_PER_CELL * cells).clamp(CONNECTIONS_MIN, most);
         let connections = options.connections.map_or(usual, usize::from);
-        let (clock, evicting) = Default::default();
-        Ok(Self { options, id, connections, turn, clock, evicting })
+        let (clock, evicting, jammed_at) = Default::default();
+        Ok(Self { options, id, connections, turn, clock, evicting, jammed_at })
     }
 
     pub fn link(&self) -> Link<'_> {
@@ -178,26 +183,37 @@ impl Link<'_> {
     }
 
     pub fn rooms(&mut self) -> anyhow::Result<Rooms> {
-        self.read(cmd("HUDDLE.CLUSTER").arg("ROOM"))
+        self.ask_cluster("ROOM")
     }
 
     /// The cluster's time.
     pub fn clock(&mut self) -> anyhow::Result<Clock> {
         let latest = || self.cluster.clock.lock().expect("no thread panics");
-        let (known, started) = (*latest(), Instant::now());
-        if let Some(clock) = known.filter(|it| it.asked.elapsed() < CLOCK_INTERVAL) {
+        let known = *latest();
+        if let Some(clock) = known.filter(|it| it.answered.elapsed() < CLOCK_INTERVAL) {
             return Ok(clock);
         }
-        loop {
-            let asked = Instant::now();
-            match self.try_once(cmd("HUDDLE.CLUSTER").arg("TIME"))? {
-                Tried::Done(time) => {
-                    let clock = Clock { time: UnixMillis(time), asked, answered: Instant::now() };
-                    return Ok(*latest().insert(clock));
-                }
-                Tried::Unavailable(error) | Tried::Unknown(error) => self.pause(started, error)?,
+        let (doubt, mut best) = (|it: &Clock| it.answered - it.asked, self.ask_time()?);
+        for _ in 1..CLOCK_READINGS_MAX {
+            if doubt(&best) > CLOCK_DOUBT_USUAL {
+                best = std::cmp::min_by_key(best, self.ask_time()?, doubt);
             }
         }
+        Ok(*latest().insert(best))
+    }
+
+    fn ask_time(&mut self) -> anyhow::Result<Clock> {
+        let asked = Instant::now();
+        Ok(Clock { time: UnixMillis(self.ask_cluster("TIME")?), asked, answered: Instant::now() })
+    }
+
+    fn ask_cluster<T: FromRedisValue>(&mut self, what: &str) -> anyhow::Result<T> {
+        self.read(cmd("HUDDLE.CLUSTER").arg(what)).map_err(|error| {
+            match error.to_string().starts_with("ERR wrong number") {
+                true => anyhow!("the gateway is of an earlier release: use that release's program"),
+                false => error,
+            }
+        })
     }
 
     pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {

@@ -20,7 +20,7 @@ use crate::link::{Cluster, Options};
 use crate::loader::{Loader, Mode, Totals};
 use crate::progress;
 use crate::shard::Shard;
-use crate::shared_restore::{SharedRestore, is_note};
+use crate::shared_restore::{self, SharedRestore, is_note};
 
 const INCOMPLETE: &str = "the restore is incomplete, and can be run again";
 const EXAMPLES: &str = "\
@@ -85,9 +85,10 @@ pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<(
         let join = |shard| SharedRestore::join(&mut cluster.link(), &origin, shard);
         let shared = shard.map(join).transpose().with_context(refusal)?;
         let loaded = cluster.without_evictions(|| load(cluster, &inputs, shard, &mode));
-        totals = Some(loaded.context(INCOMPLETE)?);
-        if let Some(shared) = shared {
-            shards_left = shared.finish(&mut cluster.link()).context(INCOMPLETE)?;
+        let totals = totals.insert(loaded.context(INCOMPLETE)?);
+        match shared {
+            Some(it) => shards_left = it.finish(&mut cluster.link(), totals).context(INCOMPLETE)?,
+            None => shared_restore::forget(&mut cluster.link()).context(INCOMPLETE)?,
         }
     }
     let seconds = started.elapsed().as_secs_f64();

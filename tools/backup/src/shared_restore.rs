@@ -1,20 +1,26 @@
 //! Keeps machines that each restore one shard from restoring different backups.
 //!
 //! They have only the cluster in common, and may run days apart. So the first notes its backup in a hash
-//! there, each adds its shard when it is done, and the last deletes the hash. A flush ends it too.
+//! there, each adds its shard when it is done, and the last deletes the hash. A flush ends it too,
+//! as do a restore of a whole backup and a week without any shard.
 
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use huddle_wire::dump::Entry;
+use huddle_wire::dump::{ABSENT, Entry};
+use huddle_wire::keyspace::Database;
 use redis::cmd;
 
 use crate::file::Origin;
+use crate::items::{digests, stub};
 use crate::link::Link;
+use crate::loader::Totals;
 use crate::shard::Shard;
 
 /// It is in database 0.
 const KEY: &str = "huddle:restore-in-shards";
+/// Guessed: longer than anybody leaves a restore half done.
+const LIFE_SECONDS: u64 = 7 * 24 * 3600;
 const BACKUP_FIELD: &str = "backup";
 
 /// One machine's part.
@@ -36,15 +42,19 @@ impl SharedRestore {
     }
 
     /// Notes that its shard is restored, and names those that are not yet.
-    pub fn finish(self, link: &mut Link) -> anyhow::Result<Vec<Shard>> {
+    pub fn finish(self, link: &mut Link, totals: &Totals) -> anyhow::Result<Vec<Shard>> {
         self.claim(link)?;
+        // A shard that was all there already begins no new restore.
+        if totals.written == 0 && totals.kept > 0 && link.read::<u64>(cmd("HLEN").arg(KEY))? <= 1 {
+            return forget(link).map(|()| Vec::new());
+        }
         link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg("restored"))?;
         let noted: HashMap<String, String> = link.read(cmd("HGETALL").arg(KEY))?;
         // Another machine may just have found them all there, and deleted it.
         let is_left = |it: &Shard| !noted.is_empty() && !noted.contains_key(&it.to_string());
         let left = Vec::from_iter(self.shard.all().filter(is_left));
         if left.is_empty() {
-            link.read::<()>(cmd("DEL").arg(KEY))?;
+            forget(link)?;
         }
         Ok(left)
     }
@@ -59,8 +69,14 @@ impl SharedRestore {
              begun. Shards that a later backup has replaced are kept as *.kept-TIME. Run FLUSHALL, \
              or DEL {KEY} and give --replace, and restore all the shards of one backup"
         );
-        Ok(())
+        link.read(cmd("EXPIRE").arg(KEY).arg(LIFE_SECONDS))
     }
+}
+
+/// Ends a restore in shards. Unless there is one, it needs no more rights than a restore does.
+pub fn forget(link: &mut Link) -> anyhow::Result<()> {
+    let is_absent = digests(link, &[&stub(Database::default(), &KEY.into())])? == [ABSENT];
+    if is_absent { Ok(()) } else { link.read(cmd("DEL").arg(KEY)) }
 }
 
 /// A backup that was made during such a restore has its note, which is none of the user's data.

@@ -23,6 +23,7 @@ use crate::progress;
 use crate::redis_side::{
     Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources, Use, while_steady,
 };
+use crate::shared_restore::is_note;
 
 /// The cluster is read in this many ranges. Guessed: several for each connection.
 const RANGES: u64 = 256;
@@ -130,7 +131,8 @@ impl Comparison {
                 std::iter::from_fn(next_range).map(|it| u64::from((it as u8).reverse_bits()))
             {
                 let mut dump = Dump::new(place * width..(place + 1) * width);
-                while let Some(page) = dump.next(link, self.layout.entry.database)? {
+                while let Some(mut page) = dump.next(link, self.layout.entry.database)? {
+                    page.retain(|it| !is_note(it));
                     bar.inc(page.len() as u64);
                     self.look_up(&mut sources, page, link.clock()?)?;
                 }

@@ -89,7 +89,7 @@ impl Totals {
         layout::save(table, Section::Totals, (), &(self, &self.fill));
     }
 
-    fn record_bytes(&self) -> u64 {
+    pub fn record_bytes(&self) -> u64 {
         self.bytes - self.staged_bytes
     }
 

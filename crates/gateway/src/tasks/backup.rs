@@ -7,7 +7,7 @@
 //! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 450 KiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
 //! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
-//! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`] |
+//! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, may_evict, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`]. No room is more than what `maxmemory` leaves |
 //!
 //! [`huddle_wire::dump`] has the format of entries.
 
@@ -62,8 +62,10 @@ pub async fn standing(words: &[Bytes], client: &Client) -> Replied {
         [word] if is(word, "room") => {
             let cells = client.evicting_cells().await.map_err(describe)?.into_iter();
             let rows = cells.map(|(cell, it)| {
-                let row = [cell.0.into(), it.room_bytes, it.applied, it.last_eviction];
-                Reply::Array(row.map(|it| Reply::Integer(it.try_into().unwrap_or(i64::MAX))).into())
+                let [applied, last_eviction] = [it.applied, it.last_eviction].map(u64::cast_signed);
+                let row =
+                    [cell.0.into(), it.room_bytes, it.may_evict.into(), applied, last_eviction];
+                Reply::Array(row.map(Reply::Integer).into())
             });
             Ok(Reply::Array(rows.collect()))
         }

@@ -38,6 +38,8 @@ fn shards_share_an_instant_and_are_restored_together_or_apart_but_never_mixed() 
     assert!(restored(&[""], &monday) == expected);
     assert!(restored(&apart, &monday) == expected);
     assert!(restored(&apart, &whole) == later);
+    report(&cluster, "restore --shard 2/2 --from", &whole);
+    assert!(everything(&mut redis) == later, "a shard that is run again leaves no note");
 
     wait_until("it is empty", || cmd("FLUSHALL").exec(&mut redis).is_ok());
     assert_eq!(report(&cluster, "restore --shard 1/2 --from", &tuesday)["shards_left"][0], "2/2");

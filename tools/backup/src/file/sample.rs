@@ -18,6 +18,8 @@ const MARGIN_PERCENT: f64 = 1.0;
 /// The percentage of a database's keys, or of their bytes, that may go between two backups before
 /// the earlier is kept. Guessed: above a day's ordinary deletes.
 const LOSS_PERCENT_MAX: f64 = 20.0;
+/// A key with less of its bytes left counts as gone. Guessed.
+const REMNANT_MAX: f64 = 0.1;
 
 #[derive(Default)]
 pub struct Sample {
@@ -86,15 +88,18 @@ impl Weighed {
         }
     }
 
-    /// Each key's loss counts by itself, so that those that have grown hide none.
+    /// Keys that have grown make up for those that have shrunk, but not for those that are all but gone.
     fn has_lost_much(&self) -> bool {
         let least_weight = self.border.map_or(0.0, |it| u64::MAX as f64 / it.max(1) as f64);
-        let (mut lost, mut all) = (0.0, 0.0);
+        let (mut gone, mut shrunk, mut all) = (0.0, 0.0, 0.0);
         for &(earlier, new) in self.weights.values() {
-            let stands_for = least_weight.max(earlier as f64);
-            lost += stands_for * earlier.saturating_sub(new) as f64 / earlier as f64;
+            let (stands_for, left) =
+                (least_weight.max(earlier as f64), new as f64 / earlier as f64);
+            *(if left < REMNANT_MAX { &mut gone } else { &mut shrunk }) +=
+                stands_for * (1.0 - left);
             all += stands_for;
         }
+        let lost = gone + f64::max(shrunk, 0.0);
         lost * 100.0 > all * (LOSS_PERCENT_MAX - self.border.map_or(0.0, |_| MARGIN_PERCENT))
     }
 }

@@ -278,6 +278,8 @@ fn a_backup_with_much_that_the_new_one_lacks_is_kept() {
     assert!(!is_kept(&shop, &with_orders((0, 2000..40_000, 100, None))), "an ordinary day");
     assert!(!is_kept(&[(0, 0..100, 1, Some(99))], &[]), "the keys have expired");
     assert!(is_kept(&[(0, 0..100, 1, Some(101))], &[]), "they have not");
+    let sizes = |one, other| [(0, 0..5, one, None), (0, 5..10, other, None)];
+    assert!(!is_kept(&sizes(300, 900), &sizes(900, 300)), "sizes vary");
     let (small, ledgers) = ((0, 0..150_000, 1, None), (0, 150_000..150_003, 1 << 20, None));
     assert!(is_kept(&[small.clone(), ledgers], std::slice::from_ref(&small)), "large keys went");
     assert!(is_kept(&[(0, 0..10, 900, None)], &[(0, 0..5, 1, None), (0, 5..10, 9000, None)]));

@@ -9,7 +9,6 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
-use huddle_base::UnixMillis;
 use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded};
 use huddle_wire::keyspace::{DATABASES, Database};
@@ -17,7 +16,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::reading::{Node, Task};
 use super::survey::Survey;
-use crate::clock::{Clock, SKEW_MILLIS_MAX};
+use super::trace::Trace;
+use crate::clock::Clock;
 use crate::items::{encoded, store, stub, try_digests, watch};
 use crate::link::Link;
 use crate::named::Named;
@@ -32,6 +32,7 @@ pub struct Fatal;
 #[derive(Default)]
 pub struct Copier {
     pub may_replace: bool,
+    pub may_prune: bool,
     pub prune_up_to: Option<u64>,
     pub seed: u64,
     pub record: Mutex<Record>,
@@ -48,33 +49,11 @@ pub struct Record {
     pub extra: Named,
     pub written: u64,
     pub deleted: u64,
-    /// Whether keys that only the cluster has are still to be deleted. One pass does that.
-    pub is_pruning: bool,
+    /// Whether a pass has come to all of the cluster's keys.
+    pub has_compared_all: bool,
     /// The worst that may have happened to Redis since the last survey.
     pub upheaval: Option<Upheaval>,
     pub survey: Survey,
-}
-
-/// Enough of an item to notice that somebody else has changed it.
-#[derive(Clone, Copy)]
-pub struct Trace {
-    digest: [u8; 4],
-    expiry: Expiry,
-}
-
-/// In seconds since 1970, rounded down. The highest stands for never.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Expiry(u32);
-
-impl Expiry {
-    fn of(time: Option<UnixMillis>) -> Self {
-        Self(time.and_then(|at| (at.0.max(0) / 1000).try_into().ok()).unwrap_or(u32::MAX))
-    }
-
-    /// On either side, and in any cell.
-    fn may_have_passed(self, clock: Clock) -> bool {
-        self <= Self::of(Some(clock.latest().plus(SKEW_MILLIS_MAX)))
-    }
 }
 
 /// What a key is to hold.
@@ -85,25 +64,30 @@ struct Change {
     /// None for a delete.
     entry: Option<Vec<u8>>,
     digest: Digest,
-    expiry: Expiry,
+    trace: Trace,
 }
 
 impl Change {
     fn delete(database: Database, key: Bytes) -> Self {
         let stub = stub(database, &key);
-        Self { database, key, stub, entry: None, digest: ABSENT, expiry: Expiry::of(None) }
+        Self { database, key, stub, entry: None, digest: ABSENT, trace: Trace::NONE }
     }
 
     fn put(entry: Entry) -> Self {
         let bare = Self::delete(entry.database, entry.key.clone());
-        let expiry = Expiry::of(entry.item.expires_at);
-        Self { entry: Some(encoded(&entry)), digest: entry.into_digest(), expiry, ..bare }
+        let (encoded, (trace, digest)) = (encoded(&entry), Trace::of(entry));
+        Self { entry: Some(encoded), digest, trace, ..bare }
     }
 }
 
 impl Copier {
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock().expect("no thread panics")
+    }
+
+    /// Only the first pass deletes keys that this run hasn't copied.
+    pub fn is_pruning(&self, record: &Record) -> bool {
+        self.may_prune && !record.has_compared_all
     }
 
     /// Counts what copying would do to these keys of the cluster.
@@ -117,23 +101,26 @@ impl Copier {
         let absent = node.read(source, tasks, clock, |found| {
             match found {
                 Found::Elsewhere(_) => {}
-                Found::Skipped(key, _) => held.push((key, ABSENT)),
-                Found::Entry(entry) => held.push((entry.key.clone(), entry.into_digest())),
+                Found::Skipped(key, _) => held.push((key, None)),
+                Found::Entry(entry) => held.push((entry.key.clone(), Some(Trace::of(entry).0))),
             }
             Ok(())
         })?;
         node.confirm()?;
-        held.extend(absent.into_iter().map(|it| (it.key.clone(), ABSENT)));
+        held.extend(absent.into_iter().map(|it| (it.key.clone(), None)));
         let Record { copied, survey, .. } = &mut *self.record();
         let tally = survey.0.entry((number, node.number)).or_default();
-        for (key, digest) in held {
-            let is_absent = digest == ABSENT;
+        for (key, theirs) in held {
+            let is_absent = theirs.is_none();
+            tally.shared += u64::from(!is_absent);
             match copied[number].get(&self.hash(&key)) {
                 Some(trace) if trace.expiry.may_have_passed(clock) => {}
                 Some(trace) => {
                     tally.copied += 1;
                     tally.missing += u64::from(is_absent);
-                    tally.changed += u64::from(!is_absent && !digest.starts_with(&trace.digest));
+                    tally.changed += u64::from(theirs.is_some_and(|it| !it.is_like(trace)));
+                    tally.rewritten +=
+                        u64::from(theirs.is_some_and(|it| it.contents != trace.contents));
                 }
                 None => {
                     tally.others += 1;
@@ -190,7 +177,7 @@ impl Copier {
             gone.into_iter().filter_map(|task| Some((task, Database::new(number)?)))
         {
             let is_ours = record.copied[number].contains_key(&self.hash(key));
-            if is_ours || *is_in_huddle && record.is_pruning {
+            if is_ours || *is_in_huddle && self.is_pruning(&record) {
                 changes.push(Change::delete(database, key.clone()));
             } else if *is_in_huddle {
                 record.extra.add(number, key);
@@ -271,7 +258,7 @@ impl Copier {
                     Loaded::Unknown => {
                         let copied = &mut record.copied[change.database.number()];
                         let trace = copied.entry(self.hash(&change.key));
-                        trace.and_modify(|it| it.expiry = it.expiry.min(change.expiry));
+                        trace.and_modify(|it| it.expiry = it.expiry.min(change.trace.expiry));
                         left.push(change);
                     }
                     _ => left.push(change),
@@ -289,9 +276,7 @@ impl Copier {
     fn may_change(&self, record: &Record, change: &Change, held: Digest, clock: Clock) -> bool {
         match (record.copied[change.database.number()].get(&self.hash(&change.key)), held) {
             // A pass also comes to keys that Redis hasn't changed.
-            (Some(trace), _) if self.may_replace && !change.digest.starts_with(&trace.digest) => {
-                true
-            }
+            (Some(trace), _) if self.may_replace && !change.trace.is_like(trace) => true,
             (Some(trace), ABSENT) => trace.expiry.may_have_passed(clock),
             (Some(trace), held) => held.starts_with(&trace.digest),
             (None, held) => held == ABSENT || self.may_replace,
@@ -299,11 +284,9 @@ impl Copier {
     }
 
     fn note(&self, record: &mut Record, change: &Change) {
-        let (copied, [a, b, c, d, ..]) =
-            (&mut record.copied[change.database.number()], change.digest);
-        let trace = Trace { digest: [a, b, c, d], expiry: change.expiry };
+        let copied = &mut record.copied[change.database.number()];
         match change.entry {
-            Some(_) => copied.insert(self.hash(&change.key), trace),
+            Some(_) => copied.insert(self.hash(&change.key), change.trace),
             None => copied.remove(&self.hash(&change.key)),
         };
     }

@@ -12,6 +12,7 @@ mod listener;
 mod reading;
 mod session;
 mod survey;
+mod trace;
 
 use std::fmt::{self, Display};
 use std::hash::{BuildHasher, RandomState};
@@ -92,10 +93,9 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
         signal_hook::flag::register_conditional_shutdown(signal, 1, is_stopping.clone())?;
         signal_hook::flag::register(signal, is_stopping.clone())?;
     }
-    let (may_replace, prune_up_to) = (rights.replace, rights.prune_up_to);
+    let &Rights { replace: may_replace, prune: may_prune, prune_up_to, .. } = rights;
     let seed = RandomState::new().hash_one(0);
-    let copier = Copier { may_replace, prune_up_to, seed, ..Copier::default() };
-    copier.record().is_pruning = rights.prune;
+    let copier = Copier { may_replace, may_prune, prune_up_to, seed, ..Copier::default() };
     let follower = Follower { cluster, copier, standing: Mutex::default(), is_stopping };
     let line = StatusLine::new(as_json);
     let show = || line.show(&follower.status());

@@ -82,7 +82,7 @@ impl<'a> Session<'a> {
         let record = &mut *copier.record();
         (record.extra, record.skipped, record.survey) = Default::default();
         record.upheaval = record.upheaval.max(History::all_since(&this.histories(), earlier));
-        if record.upheaval.is_some() || record.is_pruning {
+        if record.upheaval.is_some() || copier.is_pruning(record) {
             this.pass = Pass::Survey(whole_cluster());
         }
         Ok(this)
@@ -150,7 +150,7 @@ impl<'a> Session<'a> {
         self.deferred = left.into_iter().map(|task| (task.clone(), since(&task))).collect();
         if !matches!(self.pass, Pass::Huddle(_)) && !self.deferred.keys().any(|it| it.is_in_huddle)
         {
-            self.copier.record().is_pruning = false;
+            self.copier.record().has_compared_all = true;
         }
         if is_whole && !is_passing {
             self.through = through;
@@ -165,11 +165,18 @@ impl<'a> Session<'a> {
     fn survey(&mut self) -> anyhow::Result<()> {
         let tasks = self.next_of_pass()?;
         if tasks.is_empty() {
+            let keys = self.key_counts()?.values().sum();
             let mut record = self.copier.record();
             if let Some(upheaval) = record.upheaval.take() {
                 record.survey.check_losses(upheaval).context(Fatal)?;
+                if record.deleted > 0 {
+                    record.survey.check_returns(upheaval, keys).context(Fatal)?;
+                }
+                if self.copier.may_replace && !record.has_compared_all {
+                    record.survey.check_replacing(upheaval).context(Fatal)?;
+                }
             }
-            if record.is_pruning {
+            if self.copier.is_pruning(&record) {
                 record.survey.check_pruning(self.copier.prune_up_to).context(Fatal)?;
             }
             self.pass = Pass::Huddle(whole_cluster());

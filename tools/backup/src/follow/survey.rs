@@ -11,6 +11,8 @@ use crate::redis_side::Upheaval;
 
 /// So much of a database may be taken for ordinary deletes. Guessed.
 const LOSS_PERCENT_MAX: u64 = 20;
+const STOPPED: &str = "Huddle keeps its keys, and follows no more. If Redis is right, follow again \
+    with --replace --prune";
 
 /// What Redis has under the cluster's keys, by their database and their node.
 #[derive(Default)]
@@ -22,30 +24,56 @@ pub struct Tally {
     pub copied: u64,
     pub changed: u64,
     pub missing: u64,
+    /// The changed ones that differ in more than their expiries.
+    pub rewritten: u64,
     /// The cluster's other keys, and those of them that Redis lacks.
     pub others: u64,
     pub extra: u64,
+    /// All that both sides have.
+    pub shared: u64,
 }
 
 impl Survey {
     /// Fails unless clients' commands on single keys explain what Redis has.
     pub fn check_losses(&self, upheaval: Upheaval) -> anyhow::Result<()> {
-        for ((database, _), &Tally { copied, changed, missing, .. }) in &self.0 {
+        for ((database, _), &Tally { copied, changed, missing, rewritten, .. }) in &self.0 {
             let is_explained = match upheaval {
                 // It had every write, but a flush may have come unheard.
                 Upheaval::Succeeded => !is_much(missing, copied),
-                // These take all of a database's keys, so its fate shows even if some are back.
-                Upheaval::Flushed | Upheaval::Swapped => !is_much(missing + changed, copied),
+                // These take all of a database's keys, so its fate shows even if most are back.
+                Upheaval::Flushed | Upheaval::Swapped => {
+                    !is_much(missing, copied)
+                        && (copied == 0 || is_much(copied - missing - rewritten, copied))
+                }
                 // Nothing tells a new value from an old one, or a delete from a lost write.
                 Upheaval::Replaced => missing + changed == 0,
             };
             ensure!(
                 is_explained,
                 "{upheaval}. It looks as if it has lost data: of {copied} keys of database \
-                 {database}, {missing} are gone and {changed} differ. Huddle keeps its own, and \
-                 follows no more. If Redis is right, follow again with --replace --prune"
+                 {database}, {missing} are gone and {changed} differ. {STOPPED}"
             );
         }
+        Ok(())
+    }
+
+    /// Fails if Redis, which has so many `keys`, may have brought deleted ones back.
+    pub fn check_returns(&self, upheaval: Upheaval, keys: u64) -> anyhow::Result<()> {
+        let new = keys.saturating_sub(self.0.values().map(|it| it.shared).sum());
+        ensure!(
+            upheaval != Upheaval::Replaced || new == 0,
+            "{upheaval}. It has {new} keys that Huddle lacks, and may have lost their deletes. {STOPPED}"
+        );
+        Ok(())
+    }
+
+    /// Fails if keys that have yet to be compared would be replaced on the word of another Redis than
+    /// the one that the user meant.
+    pub fn check_replacing(&self, upheaval: Upheaval) -> anyhow::Result<()> {
+        ensure!(
+            upheaval == Upheaval::Succeeded || self.0.values().all(|it| it.others == 0),
+            "{upheaval}, before all keys were compared. {STOPPED}"
+        );
         Ok(())
     }
 

@@ -36,12 +36,20 @@ impl Heirs {
         for replica in history.replicas.iter().filter(|it| it.is_following) {
             suspects.remove(&replica.place);
         }
-        suspects.extend(named_by_sentinels(&mut address.connect()?)?);
+        let mut suspects = BTreeMap::from_iter(suspects.into_iter().map(|it| (it, true)));
+        // This is usually the same server, under an address that may be of no use here. It is taken
+        // for that if there has never been a failover, or if no Sentinel has taken its replicas away.
+        if let Some((epoch, place)) = named_by_sentinels(&mut address.connect()?)? {
+            let is_followed = history.replicas.iter().any(|it| it.is_following);
+            suspects.entry(place).or_insert(epoch > 0 && !is_followed);
+        }
         let (id, own) = (|it: &Option<(String, u64)>| it.clone().map(|it| it.0), &history.stream);
-        for other in suspects.iter().map(|(host, port)| address.at(host, *port)) {
+        for ((host, port), must_answer) in suspects {
+            let other = address.at(&host, port);
             let (old, new) = (&address.host_and_port, &other.host_and_port);
             let ask = |connection| History::demand(&KeptAlive::new(connection));
             let theirs = (other.connect_if_running().and_then(|it| it.map(ask).transpose()))
+                .or_else(|error| if must_answer { Err(error) } else { Ok(None) })
                 .with_context(|| format!("can't tell whether {new} has taken over from {old}"))?;
             let has_taken_over = |it: History| {
                 id(&it.stream) != id(own) && (it.is_primary || id(&it.parent) == id(own))
@@ -55,8 +63,8 @@ impl Heirs {
     }
 }
 
-/// The primary in the newest view of the Sentinels that watch this Redis, if its user may hear them.
-fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<Place>> {
+/// The newest epoch among the Sentinels that watch this Redis, and its primary, if the user may hear them.
+fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<(u64, Place)>> {
     let counted = connection.call(cmd("PUBSUB").arg("NUMSUB").arg(SENTINELS_CHANNEL));
     let sentinels = counted.map_or(0, |(_, count): (String, usize)| count);
     if sentinels == 0 || connection.call::<()>(cmd("SUBSCRIBE").arg(SENTINELS_CHANNEL)).is_err() {
@@ -75,5 +83,5 @@ fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<Plac
             message = convert(connection.receive()?)?;
         }
     }
-    Ok(views.into_values().max().map(|(_, place)| place))
+    Ok(views.into_values().max())
 }
