@@ -7,4 +7,6 @@ Offered 60,000 queries a second for five minutes, the cluster failed 37% of them
 
 **What we would try.** A limit on an item's holders, and one on the fences that a leader may order at once. [Bug 75's](../overload.md) thousand servers suggest the same of the messages that each fence costs.
 
-**It has no test of its own.** `scripts/machines.py` repeats the run, and `scripts/thousand.py --rows tenth` shows a like collapse on one machine.
+**One stage is now shown in virtual time.** A leader whose 300 holders all answer one revocation 400 ms late fences all 300. `a_leader_that_hears_all_its_holders_late_does_not_fence_them_all` is expected to fail. It doesn't show that this is what made the large cluster collapse.
+
+`scripts/machines.py` repeats the run, and `scripts/thousand.py --rows tenth` shows a like collapse on one machine.

@@ -15,7 +15,7 @@ def check():
     settings = [
         line
         for line in Path("deploy/server.toml").read_text().splitlines(keepends=True)
-        if line.startswith(("capacity", "move-budget"))
+        if line.startswith(("capacity", "founding-capacity", "move-budget"))
     ]
     with open(f"{FOLDER}/server.toml", "w") as file:
         file.writelines(settings)

@@ -1,8 +1,11 @@
 //! A leader revokes exactly the copies that it has granted, and in batches if they are many.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_commands::changes::Change;
+use huddle_wire::control::Notice;
+use huddle_wire::copies::{GrantorSays, HolderSays, ToHolder};
 use huddle_wire::{CellId, KeyHash};
 
 use crate::holders::{fill, is_grant, revoked, say, session};
@@ -86,4 +89,34 @@ fn writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off() {
         }
     }
     assert!(shop.now - began < Duration::from_millis(60), "it waited {:?}", shop.now - began);
+}
+
+// Expected to fail: bug 213. If every answer is equally late, it is the leader that is behind.
+#[test]
+#[should_panic(expected = "holders were fenced")]
+fn a_leader_that_hears_all_its_holders_late_does_not_fence_them_all() {
+    let mut shop = with_many_holders();
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    let write = shop.begin_write(vec![Change::set(key(0), "new")]);
+    shop.run(Duration::from_millis(400));
+    for notice in shop.notices.clone() {
+        if let Notice::Copies(ToHolder { session, place, body: GrantorSays::Revoke(_), .. }) =
+            notice
+        {
+            say(&mut shop, leader, session, HolderSays::Dropped(place));
+        }
+    }
+    shop.end_write(write);
+    shop.run(Duration::from_secs(1));
+    let fenced = BTreeSet::from_iter(shop.notices.iter().filter_map(|notice| match notice {
+        Notice::Copies(ToHolder { session, body: GrantorSays::Ended(_), .. }) => {
+            Some(session.holder)
+        }
+        _ => None,
+    }));
+    assert!(
+        fenced.len() as u64 <= HOLDERS / 2,
+        "{} of {HOLDERS} holders were fenced",
+        fenced.len()
+    );
 }

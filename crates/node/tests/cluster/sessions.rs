@@ -349,3 +349,14 @@ fn a_leader_that_deletes_it_without_revoking_is_caught() {
     planted::plant(Some(Bug::ExpireWithoutRevoking));
     an_item_that_expired_during_a_freeze_stays_gone_when_the_clocks_are_set_back();
 }
+
+// Expected to fail: bug 335.
+#[test]
+#[should_panic(expected = "a sound cell's key can't be written")]
+fn a_dead_panel_and_a_silent_holder_stop_no_write_to_a_sound_cell() {
+    let mut shop = holding(LARGE);
+    let item = shop.native_of(CellId(0));
+    (12..LARGE).for_each(|server| shop.kill(server));
+    shop.freeze_router();
+    assert!(set_new(&mut shop, item), "a sound cell's key can't be written");
+}
