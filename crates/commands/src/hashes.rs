@@ -22,7 +22,7 @@ pub(crate) const ROWS: &[Row] = &[
     read(305, "hlen", 2, |key, _| collections::count(key, Hash).map(Reply::count)).narrow(),
     read(306, "hexists", 3, |key, words| Ok(Reply::flag(field(key, Hash, &words[0])?.is_some()))).narrow(),
     read(307, "hstrlen", 3, |key, words| Ok(Reply::count(field(key, Hash, &words[0])?.map_or(0, |it| it.len())))).narrow(),
-    read(308, "hscan", -3, |key, words| scan(key, Hash, words)),
+    read(308, "hscan", -3, |key, words| scan(key, Hash, words)).checked_by(crate::words::check_scan_pattern),
     Row { is_random: true, ..read(309, "hrandfield", -2, random_fields) },
     write(310, "hset", -4, |key, words| set(key, words, "hset").map(Reply::count)).narrow(),
     write(311, "hmset", -4, |key, words| set(key, words, "hmset").map(|_| Reply::OK)).narrow(),

@@ -150,6 +150,8 @@ fn put(key: &mut Key<'_>, stored: &Bytes, lifetime_millis: Option<i64>) -> Repli
 /// An error that Redis would give too is a reply.
 pub(crate) fn unless_limit(replied: Replied) -> Result<Reply, Limit> {
     match replied {
+        // Only a log entry from before format 9 gets this far with one, and its other steps took effect.
+        Err(Error::Limit(limit @ Limit::Pattern)) => Ok(Reply::Error(limit.to_string().into())),
         Err(Error::Limit(limit)) => Err(limit),
         other => Ok(other.into()),
     }

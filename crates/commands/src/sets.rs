@@ -24,7 +24,7 @@ pub(crate) const ROWS: &[Row] = &[
     read(405, "sismember", 3, |key, words| Ok(are_members(key, words)?.remove(0))).narrow(),
     read(406, "smismember", -3, |key, words| are_members(key, words).map(Reply::Array)).narrow(),
     Row { is_random: true, ..read(407, "srandmember", -2, random_members) },
-    read(408, "sscan", -3, |key, words| scan(key, Set, words)),
+    read(408, "sscan", -3, |key, words| scan(key, Set, words)).checked_by(crate::words::check_scan_pattern),
 ];
 
 /// Says how many of the members are new.

@@ -93,9 +93,17 @@ pub fn cursor(word: &[u8]) -> Result<u64, Error> {
 /// Refuses a pattern that is too long to match.
 pub fn check_pattern(pattern: &[u8]) -> Result<(), Error> {
     if pattern.len() > PATTERN_BYTES_MAX {
-        return Err(format!("ERR a pattern may take at most {PATTERN_BYTES_MAX} bytes").into());
+        return Err(crate::Limit::Pattern.into());
     }
     Ok(())
+}
+
+/// The same for the words of `HSCAN` and its like, before any cell sees them.
+pub(crate) fn check_scan_pattern(_: &str, words: &[Bytes]) -> Result<(), Error> {
+    PageOptions::parse(&words[2..], Some("novalues"))
+        .err()
+        .filter(Error::is_limit)
+        .map_or(Ok(()), Err)
 }
 
 /// The start of a client's word, made fit to repeat in an error.

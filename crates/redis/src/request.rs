@@ -64,6 +64,8 @@ pub(crate) struct Unit {
     /// The versions that its connection watches.
     pub expected: Vec<(Bytes, Version)>,
     pub is_transaction: bool,
+    /// Whether it may have changed anything, so that it can no longer fail whole.
+    pub has_acted: bool,
     /// What the connection's become if the transaction replies.
     pub settings: Option<Box<Settings>>,
     /// Whom a transaction's commands were judged as, until it has committed.
@@ -145,6 +147,10 @@ impl Request {
     /// Whether it is one of Huddle's own commands that tell of one query, and so part the reads around them.
     pub fn ends_query(&self) -> bool {
         matches!(self, Self::Plain(Form::Fetch | Form::Locate, _) | Self::Last)
+    }
+
+    pub fn has_acted(&self) -> bool {
+        matches!(self, Self::Unit(unit) if unit.has_acted)
     }
 
     /// Whether it could touch a key that it doesn't name.
@@ -229,6 +235,7 @@ impl Unit {
             writes,
             expected,
             is_transaction,
+            has_acted: false,
             settings: None,
             logins: Vec::new(),
         }
@@ -274,7 +281,7 @@ impl Unit {
 
     /// Takes its share of `replies`.
     pub fn take_replies(&mut self, replies: &mut impl Iterator<Item = Reply>) {
-        (self.data, self.logins) = (None, Vec::new());
+        (self.data, self.logins, self.has_acted) = (None, Vec::new(), self.writes);
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
                 *member = Member::Ready(combine.apply(replies.by_ref().take(*count)));

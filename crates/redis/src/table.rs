@@ -137,8 +137,21 @@ impl TaskKind {
         !matches!(self, Self::Client | Self::Info | Self::Script | Self::SlowLog | Self::Time)
     }
 
-    pub(crate) fn changes_subscriptions(self) -> bool {
+    /// Whether it is `SUBSCRIBE`, `UNSUBSCRIBE` or one of their like.
+    pub fn changes_subscriptions(self) -> bool {
         matches!(self, Self::Channels(ChannelVerb::Subscribe(_) | ChannelVerb::Unsubscribe(_)))
+    }
+
+    /// Whether it must not happen twice, as it would if its client gave up and sent it again.
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Self::Load | Self::Channels(ChannelVerb::Publish(_)))
+    }
+
+    /// Whether it changes nothing, whatever its words.
+    pub fn only_looks(self) -> bool {
+        use TaskKind::*;
+        matches!(self, Channels(ChannelVerb::PubSub) | Cluster | DbSize | Dump | Explain | HotKeys)
+            || matches!(self, Info | Keys | Scan | Status | Time)
     }
 
     pub(crate) fn is_flush(self) -> bool {

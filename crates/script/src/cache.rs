@@ -29,6 +29,12 @@ pub struct Cache {
     bytes: usize,
 }
 
+/// What a `SCRIPT` does to the cache.
+pub enum Change {
+    Add(Bytes, Origin),
+    Flush,
+}
+
 /// In lower-case hexadecimal.
 pub fn sha1(bytes: &[u8]) -> String {
     sha1_smol::Sha1::from(bytes).digest().to_string()
@@ -60,6 +66,24 @@ impl Cache {
         self.digests.insert(rank, digest.clone());
         self.scripts.insert(digest.clone(), (text.clone(), rank));
         (digest, text)
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Add(text, origin) => drop(self.add(text, *origin)),
+            Change::Flush => *self = Self::default(),
+        }
+    }
+
+    /// A copy that has only these scripts.
+    pub fn excerpt<'a>(&self, digests: impl Iterator<Item = &'a Bytes>) -> Self {
+        let mut excerpt = Self::default();
+        for (digest, text) in digests.filter_map(|digest| self.get(digest)) {
+            if !excerpt.scripts.contains_key(&digest) {
+                excerpt.add(&text, Origin::Loaded);
+            }
+        }
+        excerpt
     }
 
     pub fn remove(&mut self, digest: &str) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use huddle_commands::limits::COMMAND_KEYS_MAX;
 use huddle_commands::words::{integer, is, unknown_subcommand};
-use huddle_commands::{Access, Command, Error, Limit};
+use huddle_commands::{Access, Command, Error, Limit, Reply};
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX};
 use huddle_wire::step::Step;
@@ -25,6 +25,8 @@ pub enum Part {
     Step(Step),
     /// A script.
     Eval(Eval),
+    /// A `SCRIPT` in a transaction that has scripts.
+    Cache(CacheRequest),
 }
 
 /// One `EVAL`, `EVALSHA`, `EVAL_RO` or `EVALSHA_RO`.
@@ -43,7 +45,7 @@ pub struct Eval {
 }
 
 /// One `SCRIPT`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum CacheRequest {
     /// Compiles a script, and keeps it.
     Load(Bytes),
@@ -116,22 +118,37 @@ impl Part {
             Self::Command(command) => command.keys(),
             Self::Step(step) => std::slice::from_ref(&step.key),
             Self::Eval(eval) => eval.keys(),
+            Self::Cache(_) => &[],
         }
     }
 
-    /// Finds a script's text, or caches it for the commands after it.
+    /// Those of the scripts that it looks for.
+    pub(crate) fn digests(&self) -> &[Bytes] {
+        match self {
+            Self::Eval(eval) if eval.is_digest => &eval.words[..1],
+            Self::Cache(CacheRequest::Exists(digests)) => digests,
+            _ => &[],
+        }
+    }
+}
+
+impl Eval {
+    /// Its Lua, unless it has only a digest.
+    pub(crate) fn text(&self) -> Option<&Bytes> {
+        (!self.is_digest).then(|| &self.words[0])
+    }
+
+    /// Finds its text, or caches it for the commands after it.
     pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
-        let Eval { mut words, keys, database, is_digest, may_write, access, counted } = match self {
-            Self::Command(command) => return Task::Command(command),
-            Self::Step(step) => return Task::Step(step),
-            Self::Eval(eval) => eval,
-        };
+        let Self { mut words, keys, database, is_digest, may_write, access, counted } = self;
         let found = if is_digest {
             cache.get(&words[0])
         } else {
             Some(cache.add(&words[0], Origin::Evaluated))
         };
-        let Some((digest, text)) = found else { return Task::Refused(NO_SCRIPT.into()) };
+        let Some((digest, text)) = found else {
+            return Task::Answered(Reply::Error(NO_SCRIPT.into()).encode());
+        };
         let arguments = words.split_off(2 + keys.len());
         Task::Script(
             Script { digest, text, database, keys, arguments, may_write, access, seed, counted }

@@ -34,7 +34,7 @@ pub fn perform(work: &Work, if_never_ending: &dyn Fn(Ending)) -> Ran {
                 lua::run(script, micros, &mut overlay, &mut notes)
             }
             Task::Compile(text) => lua::compile(text),
-            Task::Refused(error) => Ok(Reply::Error(error.clone())),
+            Task::Answered(reply) => Ok(Reply::decode(reply.clone())),
         };
         lacks.extend(notes.lacks.into_iter().map(|name| (place, name)));
         invalid.extend(notes.is_invalid.then_some(place));

@@ -1,17 +1,17 @@
 //! What a gateway calls.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use huddle_client::Client;
-use huddle_commands::Reply;
+use huddle_client::{Client, Error as ClientError};
+use huddle_commands::{Error, Reply};
 use huddle_wire::commit::Version;
 use tokio::time::Instant;
 
 use crate::attempt::Circumstances;
-use crate::cache::{Cache, Origin};
-use crate::driving::{Call, Driver, Note, Unrun};
+use crate::cache::{Cache, Change, Origin, sha1};
+use crate::driving::{Call, Driver, Note, Unrun, failed};
 use crate::eval::{CacheRequest, Part};
 use crate::lock;
 use crate::queues::Queues;
@@ -24,6 +24,12 @@ const LAST_START_DIVISOR: u32 = 10;
 pub struct Scripts {
     driver: Arc<Driver>,
     queues: Arc<Queues>,
+}
+
+/// Why it isn't known whether a script is valid.
+enum Uncompiled {
+    Limit(Error),
+    NoRunner(String),
 }
 
 impl Scripts {
@@ -43,51 +49,113 @@ impl Scripts {
         reply_bytes_max: usize,
     ) -> Result<Vec<Reply>, Unrun> {
         let mut keys: Vec<_> = parts.iter().flat_map(Part::keys).cloned().collect();
-        let task = |part: Part| {
-            part.into_task(&mut lock(&self.driver.cache), RandomState::new().hash_one(0))
-        };
-        let (tasks, is_watched) = (parts.into_iter().map(task).collect(), !watched.is_empty());
+        let (tasks, changes) = self.prepare(parts, deadline).await?;
+        let (tasks, is_watched) = (tasks.into(), !watched.is_empty());
         let given = Circumstances { watched, reply_bytes_max, ..Circumstances::default() };
         let last_start = deadline - deadline.duration_since(Instant::now()) / LAST_START_DIVISOR;
         let call = Call { client: client.clone(), tasks, given, last_start, deadline };
-        if is_watched || keys.is_empty() {
-            return self.driver.drive(&call).await.0;
+        let replies = if is_watched || keys.is_empty() {
+            self.driver.drive(&call).await.0?
+        } else {
+            keys.sort_unstable();
+            keys.dedup();
+            self.queues.join(&self.driver, keys, call).await?
+        };
+        if !changes.is_empty() {
+            let mut cache = lock(&self.driver.cache);
+            changes.iter().for_each(|change| cache.apply(change));
         }
-        keys.sort_unstable();
-        keys.dedup();
-        self.queues.join(&self.driver, keys, call).await
+        Ok(replies)
     }
 
     /// Carries out a `SCRIPT`.
     pub async fn manage(&self, request: &CacheRequest, deadline: Instant) -> Reply {
         let cache = &self.driver.cache;
-        match request {
-            CacheRequest::Load(text) => match self.compile(text, deadline).await {
-                error @ Reply::Error(_) => error,
-                _ => Reply::bulk(lock(cache).add(text, Origin::Loaded).0),
-            },
-            CacheRequest::Exists(digests) => Reply::Array(
-                digests.iter().map(|it| Reply::flag(lock(cache).get(it).is_some())).collect(),
-            ),
-            CacheRequest::Flush => {
-                *lock(cache) = Cache::default();
-                Reply::OK
+        match self.consider(request, cache, deadline).await {
+            Ok((reply, change)) => {
+                change.iter().for_each(|change| lock(cache).apply(change));
+                reply
             }
+            Err(Uncompiled::Limit(error)) => Reply::Error(error),
+            Err(Uncompiled::NoRunner(why)) => Reply::Error(format!("UNAVAILABLE ({why})").into()),
         }
     }
 
-    async fn compile(&self, text: &Bytes, deadline: Instant) -> Reply {
+    /// Finds each script's text, in order. If there is a `SCRIPT` among the parts, they all work on a private copy of
+    /// the cache, and it gives the changes to make once they have taken effect.
+    async fn prepare(
+        &self,
+        parts: Vec<Part>,
+        deadline: Instant,
+    ) -> Result<(Vec<Task>, Vec<Change>), Unrun> {
+        let excerpt = || lock(&self.driver.cache).excerpt(parts.iter().flat_map(Part::digests));
+        let is_private = parts.iter().any(|part| matches!(part, Part::Cache(_)));
+        let private = is_private.then(|| Mutex::new(excerpt()));
+        let cache = private.as_ref().unwrap_or(&self.driver.cache);
+        let (mut tasks, mut changes) = (Vec::with_capacity(parts.len()), Vec::new());
+        for (place, part) in parts.into_iter().enumerate() {
+            let unrun = |why| match why {
+                Uncompiled::Limit(error) => Unrun::Stopped { part: place, error },
+                Uncompiled::NoRunner(why) => failed(ClientError::Unavailable(why)),
+            };
+            let task = match part {
+                Part::Command(command) => Task::Command(command),
+                Part::Step(step) => Task::Step(step),
+                Part::Eval(eval) => {
+                    if let Some(text) = eval.text().filter(|_| is_private) {
+                        if let Some(error) = self.flaw_in(text, deadline).await.map_err(unrun)? {
+                            tasks.push(Task::Answered(error.encode()));
+                            continue;
+                        }
+                        changes.push(Change::Add(text.clone(), Origin::Evaluated));
+                    }
+                    eval.into_task(&mut lock(cache), RandomState::new().hash_one(0))
+                }
+                Part::Cache(request) => {
+                    let (reply, change) =
+                        self.consider(&request, cache, deadline).await.map_err(unrun)?;
+                    changes.extend(change.inspect(|change| lock(cache).apply(change)));
+                    Task::Answered(reply.encode())
+                }
+            };
+            tasks.push(task);
+        }
+        Ok((tasks, changes))
+    }
+
+    /// The reply of a `SCRIPT`, and what it would change.
+    async fn consider(
+        &self,
+        request: &CacheRequest,
+        cache: &Mutex<Cache>,
+        deadline: Instant,
+    ) -> Result<(Reply, Option<Change>), Uncompiled> {
+        Ok(match request {
+            CacheRequest::Load(text) => match self.flaw_in(text, deadline).await? {
+                Some(error) => (error, None),
+                None => (Reply::bulk(sha1(text)), Some(Change::Add(text.clone(), Origin::Loaded))),
+            },
+            CacheRequest::Exists(digests) => {
+                let exists = |digest: &Bytes| Reply::flag(lock(cache).get(digest).is_some());
+                (Reply::Array(digests.iter().map(exists).collect()), None)
+            }
+            CacheRequest::Flush => (Reply::OK, Some(Change::Flush)),
+        })
+    }
+
+    /// The error reply for a script that doesn't compile.
+    async fn flaw_in(&self, text: &Bytes, deadline: Instant) -> Result<Option<Reply>, Uncompiled> {
         let tasks = [Task::Compile(text.clone())].into();
         let work = Work { tasks, reply_bytes_max: usize::MAX, ..Work::default() };
-        match self.driver.runners.run(&work, deadline).await.map(|ran| ran.ending) {
-            Ok(Ending::Done { mut replies, .. }) => {
-                Reply::decode(replies.pop().unwrap_or_default())
+        let ran = self.driver.runners.run(&work, deadline).await.map_err(Uncompiled::NoRunner)?;
+        match ran.ending {
+            Ending::Done { mut replies, .. } => {
+                Ok(replies.pop().map(Reply::decode).filter(|it| matches!(it, Reply::Error(_))))
             }
-            Ok(Ending::Stopped(stop)) => Reply::Error(stop.error),
-            Ok(Ending::Wants { .. }) => {
-                Reply::Error("ERR a script ran while it was compiled".into())
+            Ending::Stopped(stop) => Err(Uncompiled::Limit(stop.error)),
+            Ending::Wants { .. } => {
+                Err(Uncompiled::Limit("ERR a script ran while it was compiled".into()))
             }
-            Err(why) => Reply::Error(format!("UNAVAILABLE ({why})").into()),
         }
     }
 }

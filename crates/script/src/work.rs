@@ -46,8 +46,8 @@ pub enum Task {
     Script(Arc<Script>),
     /// Only finds out whether a script is valid.
     Compile(Bytes),
-    /// Only gives this error.
-    Refused(Error),
+    /// Only gives this reply, which is encoded.
+    Answered(Bytes),
 }
 
 /// All that a run depends on.
@@ -119,7 +119,7 @@ impl Task {
             Self::Command(command) => command.keys(),
             Self::Step(step) => std::slice::from_ref(&step.key),
             Self::Script(script) => &script.keys,
-            Self::Compile(_) | Self::Refused(_) => &[],
+            Self::Compile(_) | Self::Answered(_) => &[],
         }
     }
 

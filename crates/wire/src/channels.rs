@@ -17,6 +17,8 @@ use crate::CellId;
 
 /// The longest channel or pattern. Derived: it fits the channel of any key's events.
 pub const NAME_BYTES_MAX: usize = 1024;
+/// The most channels in one command, and that one connection may subscribe to. Derived: their names fit in a frame.
+pub const TOPICS_MAX: usize = 16_384;
 /// The longest message. Guessed: the hub copies it for each gateway, on the thread that serves its cell.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
 

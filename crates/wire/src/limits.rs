@@ -21,6 +21,8 @@ pub const COMMAND_KEYS_MAX: usize = 1 << 16;
 /// widest hashes, a server's thread takes a tenth of a second for it. An item that is larger than usual adds
 /// twice its size.
 pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * USUAL_ITEM_BYTES_MAX;
+/// The longest pattern. Derived: it fits the longest key with every byte escaped.
+pub const PATTERN_BYTES_MAX: usize = 1024;
 /// The longest script. Guessed.
 pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
 /// The most that a script's keys and arguments may take. Guessed: any string, and several large hashes.

@@ -6,8 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::channels::{MESSAGE_BYTES_MAX, NAME_BYTES_MAX, TOPICS_MAX};
 use crate::limits::{
-    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, KEY_BYTES_MAX,
+    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, KEY_BYTES_MAX, PATTERN_BYTES_MAX,
     SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
 };
 use crate::sharing;
@@ -80,6 +81,12 @@ pub enum Limit {
     ScriptArguments,
     #[error("ERR value is out of range: the reply would be too large")]
     Repeats,
+    #[error("ERR a message may take at most {MESSAGE_BYTES_MAX} bytes")]
+    Message,
+    #[error("ERR there may be {TOPICS_MAX} channels at once, of {NAME_BYTES_MAX} bytes each")]
+    Channels,
+    #[error("ERR a pattern may take at most {PATTERN_BYTES_MAX} bytes")]
+    Pattern,
 }
 
 impl Step {

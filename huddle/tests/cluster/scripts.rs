@@ -55,6 +55,35 @@ fn scripts_are_cached_and_ordered() {
 }
 
 #[test]
+fn a_script_command_runs_in_its_turn_and_only_if_its_transaction_does() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let mut last_reply = |commands: &str| {
+        let commands = commands.replace('@', "e0e1f9fabfc9d4800c877a703b823ac0578ff8db");
+        Vec::from_iter(commands.split(", ").map(|it| talk.ask(it))).pop().unwrap()
+    };
+    for (commands, expected) in [
+        ("MULTI, EVALSHA @ 0, SCRIPT LOAD 'return 1', EVALSHA @ 0, EXEC", "*3 -NOSCRIPT"),
+        ("WATCH a, SET a 1, MULTI, SCRIPT FLUSH, INCR a, EXEC", "*-1"),
+        ("WATCH a, SET a 2, MULTI, SCRIPT FLUSH, EVAL 'return 2' 0, EXEC", "*-1"),
+        ("MULTI, EVALSHA @ 0, SCRIPT FLUSH, INCR a, EVALSHA @ 0, EXEC", "*4 :1 +OK :3 -NOSCRIPT"),
+        (
+            "MULTI, SCRIPT EXISTS @, EVAL 'return 1' 0, SCRIPT EXISTS @, INCR a, EXEC",
+            "*4 *1 :0 :1 *1 :1 :4",
+        ),
+        ("MULTI, SCRIPT FLUSH, EVAL 'return 1' 0, EXEC, SCRIPT EXISTS @", "*1 :1"),
+        ("MULTI, EVAL 'return 1' 0, SCRIPT FLUSH, INCR a, EXEC, SCRIPT EXISTS @", "*1 :0"),
+        (
+            "MULTI, INCR a, SCRIPT LOAD 'no lua', EVAL 'return 1' 0, EXEC",
+            "*3 :6 -ERR Error compiling",
+        ),
+    ] {
+        let reply = last_reply(commands);
+        assert!(reply.starts_with(expected), "{commands}: {reply}");
+    }
+}
+
+#[test]
 fn a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting() {
     let cluster = TestCluster::start(3);
     let long_key = "k".repeat(481);

@@ -45,7 +45,7 @@ pub(crate) const ROWS: &[Row] = &[
     write(620, "zpopmax", -2, |key, words| pop(key, words, End::Tail)).narrow(),
     beside("zmpop", -4, Counted, pop_from_first).checked_by(pop_key_count),
     Row { is_random: true, ..read(621, "zrandmember", -2, random_members) },
-    read(622, "zscan", -3, scan),
+    read(622, "zscan", -3, scan).checked_by(crate::words::check_scan_pattern),
 ];
 
 /// The options of `ZADD`.

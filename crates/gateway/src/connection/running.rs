@@ -229,14 +229,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             TaskKind::FlushDb | TaskKind::FlushAll => {
                 super::flush::run(&task, &setting, &mut self.socket, other_bytes).await
             }
-            TaskKind::Channels(verb) => Reply::from(self.use_channels(verb, &task).await).into(),
+            TaskKind::Channels(verb) => {
+                let using = async { Reply::from(self.use_channels(verb, &task).await).into() };
+                tasks::in_time(task.kind, ends_by, using).await
+            }
             TaskKind::Monitor => {
                 let joined = worker.gateway.monitors.join(record.id);
                 let reply = joined.map(|monitor| self.monitor = Some(monitor)).map(|()| Reply::OK);
                 record.state().is_monitor = reply.is_ok();
                 Done { ends_connection: reply.is_ok(), ..Done::from(Reply::from(reply)) }
             }
-            _ => self.socket.attend(tasks::run(&task, &setting), holding, other_bytes).await,
+            kind => {
+                let running = tasks::in_time(kind, ends_by, tasks::run(&task, &setting));
+                self.socket.attend(running, holding, other_bytes).await
+            }
         };
         if done.ends_connection {
             self.connection.take_no_more();

@@ -90,10 +90,11 @@ async fn a_gateway_that_stops_sends_the_replies_that_it_owes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun_and_begins_nothing_else() {
-    let input = "MULTI\r\nDBSIZE\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\n\
+    let input = "MULTI\r\nSCRIPT FLUSH\r\nDBSIZE\r\nSCRIPT EXISTS a\r\nEXEC\r\n\
         MULTI\r\nSET c 1\r\nEXEC\r\n";
     let (_, replies) = stop_beside(input, read_all).await;
-    assert!(replies.lines().last().unwrap().starts_with("-UNAVAILABLE a b "), "{replies}");
+    assert!(replies.contains("*3\r\n+OK\r\n-UNAVAILABLE "), "{replies}");
+    assert_eq!(replies.lines().last(), Some(":0"));
 }
 
 #[tokio::test(start_paused = true)]

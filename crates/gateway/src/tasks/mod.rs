@@ -95,6 +95,17 @@ impl Setting<'_> {
     }
 }
 
+/// Gives a task up at `ends_by`, unless that would lose track of a write or of a subscription.
+pub async fn in_time(kind: TaskKind, ends_by: Time, running: impl Future<Output = Done>) -> Done {
+    if ends_by == Time::NEVER || kind == TaskKind::Load || kind.changes_subscriptions() {
+        return running.await;
+    }
+    timeout_at(clock::instant(ends_by), running).await.unwrap_or_else(|_| {
+        let failure = if kind.only_looks() { Failure::Unavailable } else { Failure::Unknown };
+        Reply::Error(failure.for_all([].into_iter(), TOO_LONG).into()).into()
+    })
+}
+
 /// Whether the gateway answers it without waiting for anything.
 pub fn is_instant(task: &Task) -> bool {
     use TaskKind::{Client, Config, Monitor, Time};

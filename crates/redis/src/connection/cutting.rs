@@ -15,8 +15,7 @@ use huddle_wire::step::{Action, Call, Step};
 use super::{Connection, Entry, Kind, Running};
 use crate::batch::{Asked, Batch, Work};
 use crate::failure::Failure;
-use crate::request::{Data, Form, Member, Request, Task};
-use crate::table::TaskKind;
+use crate::request::{Data, Form, Member, Request};
 
 /// A batch that could be cut has at most this many keys. Derived: one request to one server.
 pub(super) const KEYS_MAX: usize = huddle_wire::limits::REQUEST_KEYS_MAX;
@@ -76,6 +75,9 @@ impl Connection {
         if self.doubts.hold_back(oldest) {
             self.fail(0, Failure::Unavailable, IN_DOUBT);
             return None;
+        } else if now >= due + grace && oldest.has_acted() {
+            self.fail_remaining_tasks(TIME_IS_UP);
+            return None;
         } else if now >= due + grace {
             self.fail_run(0, TIME_IS_UP);
             return None;
@@ -118,18 +120,6 @@ impl Connection {
         let together = self.queue.iter().take_while(is_read).count().max(1);
         let is_held = |request: &Request| !request.is_ready() && self.doubts.hold_back(request);
         (0..together).filter(|&place| is_held(&self.queue[place].request)).collect()
-    }
-
-    /// The protocol can't say that a reply is coming, and a client that gives up may send its writes again. So a
-    /// task that may take long has a deadline only behind a write.
-    fn give_task(&mut self, task: Task, batch: &mut Batch) {
-        let may_take_long =
-            task.kind.is_walk() || task.kind.places_keys() || task.kind == TaskKind::Scan;
-        if !(may_take_long && self.pipeline.has_written) {
-            batch.ends_by = Time::NEVER;
-        }
-        self.pipeline.has_written |= task.kind == TaskKind::Load;
-        batch.work = Work::Task(task);
     }
 
     /// How many of the oldest requests go together. Only a batch of reads ends with a read.

@@ -6,6 +6,7 @@
 //! | `runs` | knows which reads must be one snapshot |
 //! | `sizes` | learns how large batches and their replies should be |
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
+//! | `tasks` | gives out the commands that the caller carries out, and takes their replies |
 //! | `refusing` | turns refusals into errors |
 //! | `rights` | judges queued commands again when the users change |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
@@ -15,7 +16,8 @@
 //! A batch that fails does nothing, or else ends as unknown. The commands that are to blame get their errors, and
 //! the others go again. One timer bounds all that: the oldest command has one deadline, from the last reply. If it has
 //! spent that on the other commands of its batch, it gets a third of one more. So a client is never left without a
-//! reply for so long that it would send its pipeline again. Only a task that follows no write is exempt.
+//! reply for so long that it would send its pipeline again. A transaction is one command, with all its tasks.
+//! Only a task that has no write before it, or in its transaction, is exempt.
 
 mod answering;
 mod committing;
@@ -27,6 +29,7 @@ mod refusing;
 mod rights;
 mod runs;
 mod sizes;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -42,8 +45,8 @@ use huddle_wire::keyspace::unqualified;
 use crate::batch::{Batch, DoubtId, Outcome};
 use crate::failure;
 use crate::request::{Form, Member, Request};
-use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words, reply_bytes};
-use crate::session::{Host, Session, TRANSACTION_BYTES_MAX, held_bytes_of};
+use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words};
+use crate::session::{Host, Session, held_bytes_of};
 use crate::settings::Login;
 use crate::table::{Spec, TaskKind};
 use doubts::Doubts;
@@ -428,28 +431,6 @@ impl Connection {
     /// Lets go of the room that it keeps for more commands.
     pub fn shrink(&mut self) {
         self.queue.shrink_to_fit();
-    }
-
-    /// Says whether the task has failed.
-    fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
-        doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
-        let entry = &mut self.queue[0];
-        let is_move = entry.request.next_task().is_some_and(|task| task.kind.places_keys());
-        let has_failed = matches!(reply, Reply::Error(_)) || is_move && reply == Reply::Integer(0);
-        match &mut entry.request {
-            Request::Unit(unit) => {
-                if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX {
-                    reply = Reply::Error("ERR the transaction's replies are too large".into());
-                }
-                entry.held_bytes += reply_bytes(&reply);
-                self.queued.held_bytes += reply_bytes(&reply);
-                let place = unit.next_task().expect("a task was running");
-                unit.members[place].1 = Member::Ready(reply);
-                (self.waiting_since, self.begun) = (None, self.begun.max(1));
-            }
-            request => *request = Request::Reply(reply),
-        }
-        has_failed
     }
 
     #[inline]

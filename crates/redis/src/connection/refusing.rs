@@ -60,10 +60,10 @@ impl Connection {
         self.set_error(place, self.queue[place].request.error(failure, reason).into());
     }
 
-    /// A transaction whose commit is behind it keeps its replies, and only its next task gets the error.
+    /// A transaction that has taken effect keeps its replies, and only its next task gets the error.
     pub(super) fn set_error(&mut self, place: usize, error: Error) {
         match &mut self.queue[place].request {
-            Request::Unit(unit) if unit.data.is_none() => {
+            Request::Unit(unit) if unit.has_acted => {
                 let task = unit.next_task().expect("it would be ready");
                 unit.members[task].1 = Member::Ready(Reply::Error(error));
             }

@@ -15,7 +15,7 @@ use huddle_wire::{CellId, ServerId};
 use super::*;
 use crate::Refusal;
 use crate::batch::{Answered, Asked, Work};
-use crate::resp::split_words;
+use crate::resp::{reply_bytes, split_words};
 use crate::settings::Right;
 
 const DEADLINE: Duration = Duration::from_secs(3);
@@ -119,7 +119,7 @@ impl Bench {
                 let run = |keys: &mut Keys, at: usize| match &parts[at] {
                     Part::Command(command) => keys.execute(command),
                     Part::Step(step) => keys.run(step).map(Reply::decode),
-                    Part::Eval(_) => panic!("this store runs no Lua"),
+                    Part::Eval(_) | Part::Cache(_) => panic!("this store runs no Lua"),
                 };
                 let keys = parts.iter().flat_map(Part::keys).cloned().collect();
                 let all = Keys::new(UnixMillis(0), 0, batch.reply_bytes);
@@ -127,6 +127,11 @@ impl Bench {
             }
             Work::Task(task) if task.kind == TaskKind::Scan => {
                 let error = format!("UNAVAILABLE (at {})", task.words[0].escape_ascii());
+                ('T', Outcome::Replied(Reply::Error(error.into()), None))
+            }
+            Work::Task(task) if task.words.first().is_some_and(|it| it.starts_with(b"down")) => {
+                self.now = ends_by;
+                let error = if task.kind.only_looks() { "UNAVAILABLE" } else { "UNKNOWN" };
                 ('T', Outcome::Replied(Reply::Error(error.into()), None))
             }
             Work::Task(_) => {
@@ -464,12 +469,59 @@ fn a_watch_that_failed_lets_no_transaction_run() {
 }
 
 #[test]
+fn nor_does_one_that_was_not_admitted() {
+    let mut bench = Bench::new();
+    assert!(bench.ask("WATCH, MULTI, INCR a, EXEC").ends_with("its WATCH failed."));
+    assert!(bench.ask("SELECT, GET a").ends_with("SELECT was refused"));
+}
+
+#[test]
+fn a_transaction_that_writes_or_publishes_has_one_deadline_for_all_its_tasks() {
+    for first in ["INCR a", "PUBLISH up 1"] {
+        let (mut bench, silent) = (Bench::new(), repeated(9, |_| "PUBLISH down 1".into()));
+        let replies = bench.ask(&format!("MULTI, {first}, {silent}, EXEC"));
+        assert!(replies.contains("*10 :") && replies.matches(" -UN").count() == 9, "{replies}");
+        assert!(bench.now - Time::ZERO <= DEADLINE / 3 * 4, "{:?}", bench.now);
+    }
+}
+
+#[test]
+fn a_transaction_that_has_done_nothing_fails_whole_with_its_task() {
+    let mut bench = Bench::new();
+    for commands in ["KEYS down, INCR a", "GET a, KEYS down"] {
+        let replies = bench.ask(&format!("MULTI, {commands}, EXEC, GET a"));
+        assert_eq!(replies, "+OK +QUEUED +QUEUED -UNAVAILABLE $-1");
+    }
+}
+
+#[test]
+fn a_task_or_a_pattern_that_passes_a_limit_aborts_its_transaction() {
+    let (mut bench, long) = (Bench::new(), "x".repeat((1 << 20) + 1));
+    for command in [
+        "PUBLISH a @",
+        "SPUBLISH @ a",
+        "PUBSUB NUMSUB @",
+        "PUBSUB CHANNELS @",
+        "KEYS @",
+        "SCAN 0 MATCH @",
+        "SCRIPT LOAD @",
+        "SSCAN set 0 MATCH @",
+    ] {
+        let passing = command.replace('@', &long);
+        let replies = bench.ask(&format!("MULTI, SADD set 1, {passing}, EXEC, EXISTS set"));
+        assert!(replies.contains("+QUEUED -") && replies.ends_with(" :0"), "{command}: {replies}");
+    }
+}
+
+#[test]
 fn a_command_on_a_whole_database_runs_before_or_after_its_transactions_commit() {
     let mut bench = Bench::new();
     assert!(
         bench.ask("MULTI, DBSIZE, SET a 1, SET b 1, DBSIZE, EXEC").ends_with("*4 :0 +OK +OK :2")
     );
-    assert_eq!(bench.batches, ["T1", "C1", "t1"], "only one that follows a write has a deadline");
+    assert_eq!(bench.batches, ["t1", "C1", "t1"]);
+    bench.ask("MULTI, DBSIZE, GET a, DBSIZE, EXEC");
+    assert_eq!(bench.batches, ["T1", "C1", "T1"], "only one beside a write has a deadline");
     assert!(bench.ask("MULTI, DEL a, DBSIZE, DEL b, EXEC").contains("-EXECABORT"));
     assert!(bench.ask("WATCH a, DEL a, MULTI, FLUSHDB, EXEC").ends_with("*-1"));
     assert_eq!(bench.batches, ["C1"; 3], "the flush ran in spite of the watch");

@@ -9,7 +9,7 @@ use huddle_commands::{Access, Error, Reply};
 use super::{NO_AUTHENTICATION, Session, handshake};
 use crate::resp::Protocol;
 use crate::settings::{DEFAULT, Right, Settings};
-use crate::table::{Own, Spec};
+use crate::table::Spec;
 use crate::users::{self, Users};
 
 /// A connection is closed after this many wrong passwords. Guessed.
@@ -91,16 +91,9 @@ impl Session {
         &*self.host.logins
     }
 
-    /// A refused `WATCH` or `SELECT` has failed, as far as later commands are concerned.
     #[inline]
-    pub(super) fn check_access(&mut self, spec: &Spec, words: &[Bytes]) -> Result<(), Error> {
-        let Some(access) = self.settings.access() else { return Ok(()) };
-        users::check(access, spec, words).inspect_err(|_| match spec {
-            _ if self.is_queueing() => {}
-            _ if spec.is(Own::Watch) => self.watching.fail(),
-            _ if spec.is(Own::Select) => self.settings.database = None,
-            _ => {}
-        })
+    pub(super) fn check_access(&self, spec: &Spec, words: &[Bytes]) -> Result<(), Error> {
+        self.settings.access().map_or(Ok(()), |access| users::check(access, spec, words))
     }
 
     /// For `default`, the password decides the right. Any other user has just what its rules allow.

@@ -157,9 +157,19 @@ impl Session {
             Err(error) if is(name, "exec") && !self.is_unauthenticated() => {
                 Err(self.refuse_execution(&error))
             }
-            Err(error) => Err(self.abort_transaction(error)),
+            Err(error) => Err(self.refuse(spec, error)),
         };
         request.unwrap_or_else(|error| Request::Reply(Reply::Error(error)))
+    }
+
+    /// Passes `error` on, and sees that no later command relies on the one that wasn't admitted.
+    fn refuse(&mut self, spec: Option<&Spec>, error: Error) -> Error {
+        match spec.filter(|_| !self.is_queueing()) {
+            Some(spec) if spec.is(Own::Watch) => self.watching.fail(),
+            Some(spec) if spec.is(Own::Select) => self.settings.database = None,
+            _ => {}
+        }
+        self.abort_transaction(error)
     }
 
     /// The request for a command that was dropped for its size. If that was meant to change the session, as

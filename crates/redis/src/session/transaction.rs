@@ -2,6 +2,7 @@
 //!
 //! Commands are queued as they were sent, and interpreted only at `EXEC`, as in Redis. All those on named keys
 //! make one commit. A command on a whole database can't be part of that, so it runs before or after it.
+//! `SCRIPT` runs in its turn among the transaction's scripts, if there are any. Any other task waits for the commit.
 //!
 //! Invariants: a transaction that can't be run so is aborted before any of it has run. One whose `EXEC` gives
 //! nil or an error leaves the session as it was.
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use huddle_commands::words::is;
 use huddle_commands::{Error, Limit, Reply};
-use huddle_script::Part;
+use huddle_script::{CacheRequest, Part};
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::COMMAND_KEYS_MAX;
 
@@ -145,7 +146,7 @@ impl Session {
             self.check_access(spec, &words)?;
             let login = self.settings.login.as_ref();
             logins.extend(login.filter(|_| login != logins.last()).cloned());
-            let meaning = match self.meaning(spec, words) {
+            let meaning = match self.meaning(spec, words).and_then(within_limits) {
                 Ok(meaning) => meaning,
                 // Redis would have run it, so the transaction must not run without it.
                 Err(error) if error.is_limit() || error == NO_DATABASE.into() => return Err(error),
@@ -160,6 +161,12 @@ impl Session {
     }
 }
 
+/// A task reads its words only when it runs, which may be after the commit.
+fn within_limits(meaning: Meaning) -> Result<Meaning, Error> {
+    let Meaning::Task(task) = &meaning else { return Ok(meaning) };
+    crate::tasks::check(task).err().filter(Error::is_limit).map_or(Ok(meaning), Err)
+}
+
 fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
     let is_data = |(_, meaning): &(_, Meaning)| matches!(meaning, Meaning::Data { .. });
     let (first, last) = (meanings.iter().position(is_data), meanings.iter().rposition(is_data));
@@ -167,6 +174,8 @@ fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
         Meaning::Data { part: Part::Command(command), .. } => command.row().runs_beside(),
         other => matches!(other, Meaning::Data { .. }),
     });
+    let has_script =
+        meanings.iter().any(|(_, it)| matches!(it, Meaning::Data { part: Part::Eval(_), .. }));
     check_flushes(&meanings)?;
     let mut unit = Unit::empty(false, true);
     for (place, (protocol, meaning)) in meanings.into_iter().enumerate() {
@@ -176,11 +185,17 @@ fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
                 unit.writes |= writes;
                 unit.add(part, runs_beside)
             }
+            Meaning::Task(task) if has_script && task.kind == TaskKind::Script => {
+                match CacheRequest::parse(&task.words) {
+                    Ok(request) => unit.add(Part::Cache(request), true),
+                    Err(error) => Member::Ready(Reply::Error(error)),
+                }
+            }
             Meaning::Task(task) => {
                 // What later commands can't depend on waits for the commit, which may yet be refused.
                 let reads_keys = task.kind.may_touch_any_key() && !task.kind.is_flush();
-                let is_early = Some(place) < last && (reads_keys || task.kind == TaskKind::Script);
-                if is_early && reads_keys && first < Some(place) {
+                let is_early = Some(place) < last && reads_keys;
+                if is_early && first < Some(place) {
                     return Err(
                         "ERR a command on a whole database can't come between others on keys"
                             .into(),

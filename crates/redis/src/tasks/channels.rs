@@ -2,14 +2,11 @@
 
 use bytes::Bytes;
 use huddle_commands::words::{check_pattern, unknown_subcommand};
-use huddle_commands::{Access, Error, Reply};
+use huddle_commands::{Access, Error, Limit, Reply};
 use huddle_wire::channels::TopicKind::{self, Channel, Pattern, Shard};
-use huddle_wire::channels::{MESSAGE_BYTES_MAX, NAME_BYTES_MAX, Publication, Topic};
+use huddle_wire::channels::{MESSAGE_BYTES_MAX, NAME_BYTES_MAX, Publication, TOPICS_MAX, Topic};
 
 use crate::table::ChannelVerb;
-
-/// The most channels in one command, and that one connection may subscribe to. Derived: their names fit in a frame.
-pub const TOPICS_MAX: usize = 16_384;
 
 /// One of them, with its words.
 #[derive(Debug)]
@@ -31,9 +28,7 @@ impl ChannelRequest {
     pub fn parse(verb: ChannelVerb, words: &[Bytes]) -> Result<Self, Error> {
         Ok(match verb {
             ChannelVerb::Publish(_) if words[1].len() > MESSAGE_BYTES_MAX => {
-                return Err(
-                    format!("ERR a message may take at most {MESSAGE_BYTES_MAX} bytes").into()
-                );
+                return Err(Limit::Message.into());
             }
             ChannelVerb::Publish(kind) => {
                 let channel = topics(kind, &words[..1])?.remove(0);
@@ -70,10 +65,7 @@ impl ChannelRequest {
 
 fn topics(kind: TopicKind, names: &[Bytes]) -> Result<Vec<Topic>, Error> {
     if names.len() > TOPICS_MAX || names.iter().any(|name| name.len() > NAME_BYTES_MAX) {
-        return Err(format!(
-            "ERR there may be {TOPICS_MAX} channels at once, of {NAME_BYTES_MAX} bytes each"
-        )
-        .into());
+        return Err(Limit::Channels.into());
     }
     // A view would keep the whole buffer that the command came in.
     Ok(names.iter().map(|name| (kind, Bytes::copy_from_slice(name))).collect())

@@ -12,9 +12,10 @@ use huddle_script::CacheRequest;
 
 use crate::request::Task;
 use crate::table::TaskKind;
-pub use channels::{ChannelRequest, TOPICS_MAX, confirmation, delivery};
+pub use channels::{ChannelRequest, confirmation, delivery};
 pub use clients::{ClientFilter, ClientRequest};
 pub use config::{ConfigRequest, SlowLogRequest, SlowLogSetting};
+pub use huddle_wire::channels::TOPICS_MAX;
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
 pub fn parse_scan(words: &[Bytes]) -> Result<(u64, PageOptions), Error> {

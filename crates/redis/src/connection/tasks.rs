@@ -1,0 +1,74 @@
+//! Giving out a task, and taking its reply.
+//!
+//! The protocol can't say that a reply is coming, and a client that gives up may send its writes again. Invariants: a
+//! task has a deadline if a write is in its transaction, or before it in its pipeline. All of such a transaction shares
+//! one deadline. A transaction that has done nothing yet fails whole if a task can't reach the cluster.
+
+use huddle_base::Time;
+use huddle_commands::{Error, Reply};
+
+use super::Connection;
+use crate::batch::{Batch, DoubtId, Work};
+use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
+use crate::request::{Member, Request, Task};
+use crate::resp::reply_bytes;
+use crate::session::TRANSACTION_BYTES_MAX;
+
+impl Connection {
+    pub(super) fn give_task(&mut self, task: Task, batch: &mut Batch) {
+        if self.may_stay_silent() {
+            batch.ends_by = Time::NEVER;
+        }
+        self.pipeline.has_written |= task.kind.is_write();
+        batch.work = Work::Task(task);
+    }
+
+    /// Whether no write would be repeated if the client gave up on the oldest request, and sent everything again.
+    fn may_stay_silent(&self) -> bool {
+        !self.pipeline.has_written && !self.queue[0].request.writes()
+    }
+
+    /// Says whether the task has failed.
+    pub(super) fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
+        doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
+        if self.may_stay_silent() {
+            self.waiting_since = None;
+        }
+        let entry = &mut self.queue[0];
+        let kind = entry.request.next_task().expect("a task was running").kind;
+        let has_failed =
+            matches!(reply, Reply::Error(_)) || kind.places_keys() && reply == Reply::Integer(0);
+        match (&mut entry.request, &mut reply) {
+            (Request::Unit(unit), Reply::Error(Error::Other(error)))
+                if !unit.has_acted && Failure::of(error) == Some(Failure::Unavailable) =>
+            {
+                error.truncate(error.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
+                entry.request = Request::Reply(reply);
+            }
+            (Request::Unit(unit), _) => {
+                if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX {
+                    reply = Reply::Error("ERR the transaction's replies are too large".into());
+                }
+                entry.held_bytes += reply_bytes(&reply);
+                self.queued.held_bytes += reply_bytes(&reply);
+                let place = unit.next_task().expect("a task was running");
+                unit.members[place].1 = Member::Ready(reply);
+                unit.has_acted |= !kind.only_looks();
+                self.begun = self.begun.max(unit.has_acted.into());
+            }
+            (request, _) => *request = Request::Reply(reply),
+        }
+        has_failed
+    }
+
+    /// The oldest request is a transaction that keeps the replies that it has.
+    pub(super) fn fail_remaining_tasks(&mut self, reason: &str) {
+        let error = Error::from(Failure::Unavailable.for_all([].into_iter(), reason));
+        let Request::Unit(unit) = &mut self.queue[0].request else { return };
+        for (_, member) in &mut unit.members {
+            if let Member::Task { .. } = member {
+                *member = Member::Ready(Reply::Error(error.clone()));
+            }
+        }
+    }
+}
