@@ -1,5 +1,7 @@
 # Keys expire by a time that two servers agree on
 
+[A cell's time](a-cells-time.md) has since replaced the rules for clocks that disagree.
+
 **The problem.** Keys expired by the leader's clock alone. One follower whose clock was two hours fast did no harm until an ordinary restart made it the leader.
 It then deleted all 1,000 keys that had an hour to live, while the status said "healthy". A slow clock is as bad: it gives new keys expiries that the next leader finds long past.
 

@@ -1,5 +1,7 @@
 # One time of day for a commit
 
+[A cell's time](a-cells-time.md) has since replaced the limits of one second, and moved the instant at which the time is taken.
+
 ## The problem
 
 Each share judged expiry by its own entry's time ([bug 192](bugs/192-expiry-in-mid-commit.md)). So a transaction could see one of two keys that expire together, or run although a watched key had expired.

@@ -31,4 +31,4 @@ We didn't give later runs the first one's seed: the script's numbers would not f
 ## The rest
 
 [Scripts on any keys](../scripts-on-any-keys.md) keep their time while they look for a key, and take a new one at most three times. So any key can be named after `TIME`.
-One whose name changes faster than that is left out of the order of times. `a_script_may_name_its_key_after_the_microsecond` passes.
+One whose name changes faster than that was left out of the order of times, until [bug 262](262-script-time-on-a-changing-key.md) was fixed. `a_script_may_name_its_key_after_the_microsecond` passes.

@@ -15,4 +15,12 @@ As for reads, a time that is over a second ahead is ignored, since a clock has t
 **The first fix was wrong too,** as an independent tester showed within half an hour. It ignored a far expiry, but kept it. Three seconds after a cell's clocks were set back by four, that expiry was near again, and entries leapt a second ahead of every clock.
 48 locks were taken early in three trials. A far expiry is now forgotten. The test is `no_life_is_cut_short_when_clocks_that_were_set_back_near_an_old_expiry_again`.
 
-**Its price.** After all of a cell's clocks are set back by 0.9 s, its entries keep the later time for that long. A `PXAT` within that span expires at once, and a `PX` lives up to 0.9 s longer.
+**Its price** was [bug 215](215-time-stands-still-after-a-step-back.md).
+
+## The rest
+
+Both floors were only in memory, and were ignored beyond a second. So queries were torn whenever two cells were 2.5 s apart, and after a restart. [A cell's time](../a-cells-time.md) is now stored, and a query waits for a slower cell or fails.
+The tests are `a_query_waits_for_a_cell_that_is_seconds_behind_or_fails` and `a_restart_doesnt_make_a_cell_forget_an_expiry`.
+
+**What is left.** If a cell's clocks were ahead, deleted a key, and are then set back by over 5 s, its twin in another cell outlives it. The same holds if the key's slot moves to a cell that is over a second behind.
+Both take two wrong clocks in one cell. `no_query_is_torn_after_a_cells_clocks_were_set_far_back` is expected to fail.

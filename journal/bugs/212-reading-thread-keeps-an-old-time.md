@@ -9,4 +9,10 @@
 **Fix.** A reading thread reads the server's own time of day for each request, and leaves the request to the node if that has been set since the state was published.
 The test is `a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_been_set`.
 
-**Limit.** If the time of day stood still too, and nothing sets it, the server learns that only from its next question to its peers, within 2 s. Keys can expire late until then.
+## The rest
+
+If the time of day stood still too, the server learned that only from its next question to its peers, within 2 s. Now every message between a cell's replicas carries the sender's time, and one that is ahead puts the receiver's in doubt.
+A witness gives its time too, and doesn't bear out an answer that had expired by then. The test is `a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key`.
+
+**What is left.** A leader that was frozen so, for less than an election takes, dates the writes that it takes before it hears a peer. Their lives are short by the length of the freeze.
+`nor_does_it_cut_a_new_life_short` is expected to fail.

@@ -1,10 +1,13 @@
 # 214. A query finds only some of the keys that expire together
 
-**Open, and not traced.** The simulation found it at `343a9505`, in seed 67017864 of `--workload expiries --wide`. That is one of about 10,000 seeds of that workload on that commit.
+**Fixed.** The simulation found it at `343a9505`, in seed 67017864 of `--workload expiries --wide`. That was one of about 10,000 seeds of that workload.
 
 **How it showed.** Four keys in two cells had one expiry. A query that had waited nearly 3 s for a cell without a leader found three of them gone, and the fourth alive.
-That cell's two running servers had clocks 400 ms apart, and the faster had just become its leader.
 
-**What we know.** That leader's last reply was dated 350 ms before the expiry, though its own time had passed it. So the other cell wasn't made to wait for the expiry. We haven't found why the query kept the earlier time.
+**Cause.** We traced the seed on `03c64072`. The query's time was 3,565. The new leader found three twins due, held the read, and proposed an entry to delete them, which it dated by its own clock, after 6,101.
+An entry just ahead of it wrote the twins again, to expire at 6,101. So the read's entry deleted those new ones. A change by a read's own entry doesn't move its date, so the reply showed them absent at 3,565.
+The election and the clocks, which we had suspected, only made the gaps wide enough.
 
-**Test.** `no_query_is_torn_when_a_spare_with_a_fast_clock_takes_over` replays the seed, and is expected to fail. A change to the servers can shift the seed, so it needs a test of the node.
+**Fix.** The entry for a held read has that read's time as its date.
+
+**Test.** `the_entry_for_a_held_read_deletes_nothing_that_outlives_the_querys_time`, in `crates/node/tests/cluster/commits/expiry.rs`. The seed passes too, but it plays another run now.

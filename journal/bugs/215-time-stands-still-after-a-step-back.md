@@ -1,9 +1,13 @@
 # 215. Expiries are wrong just after a cell's clocks are set back a little
 
-**Open.** An independent tester found it on real processes. [Bug 211's fix](211-entry-dated-before-an-expiry.md) caused it.
+**Fixed.** A model testing [bug 211's fix](211-entry-dated-before-an-expiry.md), which caused it, found it on real processes.
 
-**How it shows.** All clocks were set back by 0.9 s. For 0.6 s, a key that was set with a `PXAT` 300 ms ahead was absent at once, in 60 of 197 tries. One that was set with `PX 100` had a `PTTL` of up to 979.
+**How it showed.** All clocks were set back by 0.9 s. For 0.6 s, a key that was set with a `PXAT` 300 ms ahead was absent at once, in 60 of 197 tries. One that was set with `PX 100` had a `PTTL` of up to 979.
 
-**Cause.** An entry is dated no earlier than the leader's last, so the cell's time stands still until its clocks catch up.
+**Cause.** An entry was dated no earlier than the leader's last, so it ran and deleted by a time that no clock showed.
 
-**What we would try.** Let writes wait until the clocks have passed the last entry's time, as a move does. There is no test in the repository yet.
+**Fix.** Entries are dated by the clocks alone. While those are behind [a cell's time](../a-cells-time.md), the time is in doubt, and a write that depends on the difference waits.
+
+**Test.** `just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for`, in `crates/node/tests/cluster/wrong_clocks.rs`.
+
+**Cost.** After a step back of up to 5 s, such writes wait or fail for that long.

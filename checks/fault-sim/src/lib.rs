@@ -109,6 +109,8 @@ pub enum Workload {
     Transactions,
     /// Each transaction also has short-lived keys, and cells' clocks differ.
     Expiries,
+    /// The same, with one server's time of day wrong, and each life judged by the true time.
+    Clocks,
     /// Most transactions only overwrite their keys, or change nothing.
     Overwrites,
 }

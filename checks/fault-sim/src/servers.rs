@@ -165,6 +165,8 @@ impl World {
         let now = self.servers[server].clock.read(self.now);
         if let Some(commands) = &self.commands {
             Some(commands.wall_clocks.of(server, self.now, now))
+        } else if let Some(lives) = self.transactions.as_ref().and_then(|it| it.lives.as_ref()) {
+            Some(lives.wrong_clock.of(server, self.now, now))
         } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
             Some(crate::transactions::wall_clock(all.seed, server, self.now, now))
         } else {

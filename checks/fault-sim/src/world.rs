@@ -173,9 +173,11 @@ impl World {
         if workload == Workload::Collections {
             Commands::make_room_for_collections(&mut scenario);
         }
-        let transactions =
-            matches!(workload, Workload::Transactions | Workload::Expiries | Workload::Overwrites)
-                .then(|| Transactions::plan(&mut scenario, workload, seed));
+        let transactions = matches!(
+            workload,
+            Workload::Transactions | Workload::Expiries | Workload::Clocks | Workload::Overwrites
+        )
+        .then(|| Transactions::plan(&mut scenario, workload, seed));
         if options.siblings {
             crate::siblings::plan(&mut scenario);
         }

@@ -122,3 +122,21 @@ fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
         assert!(found.values().any(|it| it.detail.contains("twins differ")), "{bug:?}: {found:?}");
     }
 }
+
+#[test]
+fn one_wrong_clock_makes_no_life_shorter_or_longer() {
+    let probes = [
+        "sim: a life was judged by the true time",
+        "node: its cell overruled a server's time of day",
+        "node: the time of day was in doubt",
+    ];
+    check(100, Options { workload: Workload::Clocks, ..usual() }, &probes);
+}
+
+/// The seed of bug 214.
+#[test]
+fn no_query_is_torn_when_a_spare_with_a_fast_clock_takes_over() {
+    let options = Options { workload: Workload::Expiries, wide: true, ..Options::default() };
+    let tally = run_all(67_017_864..67_017_865, 1, options);
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+}

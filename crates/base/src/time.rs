@@ -56,6 +56,11 @@ impl UnixMillis {
     pub fn plus(self, millis: i64) -> Self {
         Self(self.0.saturating_add(millis))
     }
+
+    /// Zero if `earlier` is in fact later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0).max(0) as u64)
+    }
 }
 
 /// One process's time of day, as an offset from its monotonic clock. The offset changes when
@@ -77,6 +82,62 @@ impl WallClock {
     pub fn when(self, time: UnixMillis) -> Time {
         let micros = i128::from(time.0) * 1000 - i128::from(self.offset_micros);
         Time { micros: micros.clamp(0, i128::from(u64::MAX)) as u64 }
+    }
+}
+
+/// What a server knows of the time of day, from the clocks of its cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CellClock {
+    /// The time is no earlier than this shows.
+    pub earliest: WallClock,
+    /// It may be so much later. This is zero unless the clocks disagree, and none is known to be right.
+    pub doubt_millis: i64,
+}
+
+impl CellClock {
+    /// That of a server which has compared no clocks yet.
+    pub const UNKNOWN: Self =
+        Self { earliest: WallClock { offset_micros: 0 }, doubt_millis: 1 << 50 };
+
+    /// The time is no later than this shows.
+    pub fn latest(self) -> WallClock {
+        let doubt_micros = self.doubt_millis.saturating_mul(1000);
+        WallClock { offset_micros: self.earliest.offset_micros.saturating_add(doubt_micros) }
+    }
+
+    /// The possible times of day when the monotonic clock reads `now`.
+    #[inline]
+    pub fn at(self, now: Time) -> TimeSpan {
+        let earliest = self.earliest.at(now);
+        TimeSpan { earliest, latest: earliest.plus(self.doubt_millis) }
+    }
+}
+
+/// The times of day that it may be. Nothing expires by a later one than the first, and nothing counts
+/// as alive that may have expired by the last. They are mostly the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeSpan {
+    /// The first.
+    pub earliest: UnixMillis,
+    /// The last.
+    pub latest: UnixMillis,
+}
+
+impl TimeSpan {
+    /// A time that is in no doubt.
+    pub fn exactly(time: UnixMillis) -> Self {
+        Self { earliest: time, latest: time }
+    }
+
+    /// The same, if it may also be as late as `time`.
+    #[must_use]
+    pub fn through(self, time: UnixMillis) -> Self {
+        Self { latest: self.latest.max(time), ..self }
+    }
+
+    /// How far its ends are apart.
+    pub fn doubt_millis(self) -> i64 {
+        self.latest.0.saturating_sub(self.earliest.0)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_base::{Time, UnixMillis, WallClock};
+use huddle_base::{CellClock, Time};
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -23,8 +23,7 @@ use crate::proposal::{Purpose, Requester};
 use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
-use crate::state::{Command, SlotRole, State, Step};
-use crate::time_of_day::{is_near, time_of_state};
+use crate::state::{CellTime, Command, SlotRole, State, Step};
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
@@ -34,9 +33,9 @@ pub(crate) struct Context {
     pub replica: Replica,
     pub state: State,
     pub map: Arc<Map>,
-    pub wall_clock: WallClock,
-    /// The latest expiry for which one of its own entries, applied or not, may delete an item.
-    dated_through: Option<UnixMillis>,
+    pub clock: CellClock,
+    /// The last change to the cell's time that it has proposed, and what that makes of it.
+    pub proposed_time: Option<(Position, CellTime)>,
     pub outbox: Outbox,
     round: Round,
     outputs: VecDeque<Output>,
@@ -64,8 +63,8 @@ impl Context {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
         Self {
             state: State::load(config.id, replica.table()),
-            wall_clock: WallClock::default(),
-            dated_through: None,
+            clock: CellClock::UNKNOWN,
+            proposed_time: None,
             outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),
@@ -84,26 +83,6 @@ impl Context {
             replica,
             map,
         }
-    }
-
-    /// The time of day for its next entry. That is after every expiry on which an earlier entry has acted, or will.
-    pub fn entry_time(&mut self, now: Time) -> UnixMillis {
-        self.date_entry(self.wall_clock.at(now))
-    }
-
-    /// The same, if the clock shows `shown`.
-    pub fn date_entry(&mut self, shown: UnixMillis) -> UnixMillis {
-        self.forget_far_expiries(shown);
-        let expired_through = self.state.changes.read().expired_through;
-        let time = time_of_state(shown, expired_through.max(self.dated_through));
-        self.dated_through = Some(time.plus(-1));
-        time
-    }
-
-    /// After its clocks were set far back, its time would otherwise leap ahead when they near those expiries again.
-    pub fn forget_far_expiries(&mut self, shown: UnixMillis) {
-        self.dated_through.take_if(|it| !is_near(shown, *it));
-        self.state.changes.forget_expiry_unless(|it| is_near(shown, it));
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {

@@ -3,8 +3,8 @@
 //! Clocks differ, and can be set back. So no replica ever tells a reader that an item has expired
 //! on the strength of its own clock. An item expires only by a delete in the log, which the leader
 //! proposes, and which reaches followers, copies and moves as any other delete does. Once anybody
-//! has seen the key absent, the item is gone for good. The clock is the one on which the cell's
-//! servers agree, which the node supplies.
+//! has seen the key absent, the item is gone for good. It goes by the earliest time that the cell's
+//! clocks allow (`time_of_day`).
 //!
 //! Nor does a replica serve an item that is *due*: one whose expiry has passed on its own clock. A
 //! follower sends the reader to the leader. The leader deletes the item at once, and holds the read
@@ -152,6 +152,6 @@ fn propose(
     keys: Vec<(Bytes, Option<MoveId>)>,
     wall_time: UnixMillis,
 ) -> Option<Position> {
-    let wall_time = context.date_entry(wall_time);
+    context.log_doubt().ok()?;
     context.propose_untracked(&Command::Commit(CommitCommand::Expire { keys, wall_time })).ok()
 }

@@ -127,7 +127,7 @@ mod writing;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_base::{Time, WallClock};
+use huddle_base::{CellClock, Time};
 pub use huddle_copies::BundleConfig;
 use huddle_copies::Bundles;
 use huddle_replica::Replica;
@@ -250,9 +250,9 @@ impl Cell {
     }
 
     /// Says what the time of day is, from now until the next call.
-    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.context.wall_clock = wall_clock;
-        self.context.replica.set_wall_clock(wall_clock);
+    pub fn set_clock(&mut self, clock: CellClock) {
+        self.context.clock = clock;
+        self.context.replica.set_wall_clock(clock.earliest);
     }
 
     /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and
@@ -268,15 +268,17 @@ impl Cell {
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
-        let wall_clock = self.context.wall_clock;
-        self.context.forget_far_expiries(wall_clock.at(now));
+        let clock = self.context.clock;
+        if self.leader.is_some() {
+            self.context.follow_clocks_back(now);
+        }
         if let Some(backing_up) = &mut self.backing_up {
-            backing_up.advance(now, &mut self.context, wall_clock.at(now));
+            backing_up.advance(now, &mut self.context, clock.at(now).earliest);
         }
         self.advance_bundles(now);
         self.reading().advance(now);
         self.evict(now);
-        self.copies.advance(now, &mut self.context, wall_clock);
+        self.copies.advance(now, &mut self.context, clock.latest());
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
@@ -346,14 +348,14 @@ impl Cell {
         if self.has_backlog {
             return Time::ZERO;
         }
-        let sweep_at = || self.expiry.sweep_at(&self.context.state, self.context.wall_clock);
+        let sweep_at = || self.expiry.sweep_at(&self.context.state, self.context.clock.earliest);
         (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
             .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
             .min(self.locked_out.poll_timeout())
             .min(self.context.read_holds.poll_timeout())
-            .min(self.copies.poll_timeout(self.context.wall_clock))
+            .min(self.copies.poll_timeout(self.context.clock.latest()))
             .min(self.bundles.poll_timeout())
             .min(self.borrowers.poll_timeout())
             .min(self.traffic.evidence.poll_timeout())
@@ -388,7 +390,6 @@ impl Cell {
 
     fn reading(&mut self) -> Reading<'_> {
         Reading {
-            wall_clock: self.context.wall_clock,
             context: &mut self.context,
             pending: &self.pending,
             backlog: &self.backlog,

@@ -39,6 +39,7 @@ pub(crate) const ROWS: &[Row] = &[
     })
     .on_head(),
     write(STAMP, "stamp", 2, stamp),
+    crate::shown_time::ROW,
 ];
 
 /// Asks for an item as it is stored, for [`item_of`]. The reply is a string, or null.

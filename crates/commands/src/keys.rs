@@ -3,6 +3,8 @@
 //! Commands change only the overlay, and count their work and replies as they go. So nothing need
 //! predict what a command does: if a limit is passed, the overlay is dropped, and nothing is done.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use huddle_base::{Seeded, UnixMillis};
 use huddle_wire::step::{Action, Step};
@@ -26,6 +28,9 @@ pub struct Keys {
     pub(crate) reply_bytes_max: usize,
     /// Whether the script that is running has read the time.
     has_shown_clock: bool,
+    has_run_script: bool,
+    /// The expiries that were given as a time from now, and yet don't run from the commit.
+    fixed_expiries: BTreeSet<UnixMillis>,
     /// That of the scripts which have ended.
     time_use: TimeUse,
 }
@@ -63,6 +68,8 @@ impl Keys {
             reply_bytes: 0,
             reply_bytes_max,
             has_shown_clock: false,
+            has_run_script: false,
+            fixed_expiries: BTreeSet::new(),
             time_use: TimeUse::None,
         }
     }
@@ -139,13 +146,30 @@ impl Keys {
     /// the time or the item's expiry, it runs from the script's own time: one that is read and written
     /// back would otherwise grow.
     pub fn end_script(&mut self) {
+        self.has_run_script = true;
+        self.fix_shown_expiries();
+    }
+
+    fn fix_shown_expiries(&mut self) {
         self.time_use = self.time_use();
         let has_shown_clock = std::mem::take(&mut self.has_shown_clock);
         let short_life_end = Some(self.context.time.plus(SHORT_LIFE_MILLIS_MAX));
         for draft in self.drafts.values_mut() {
             let has_shown_time = std::mem::take(&mut draft.has_shown_time);
-            draft.is_expiry_relative &=
-                !(has_shown_time || has_shown_clock && draft.expires_at > short_life_end);
+            if (has_shown_time || has_shown_clock && draft.expires_at > short_life_end)
+                && std::mem::take(&mut draft.is_expiry_relative)
+            {
+                self.fixed_expiries.extend(draft.expires_at);
+            }
+        }
+    }
+
+    /// Commands count all their times to live from one instant. Beside scripts, at least equal ones are.
+    fn fix_other_expiries(&mut self) {
+        let fixes_all = !self.has_run_script && !self.fixed_expiries.is_empty();
+        for draft in self.drafts.values_mut() {
+            let has_twin = draft.expires_at.is_some_and(|it| self.fixed_expiries.contains(&it));
+            draft.is_expiry_relative &= !(fixes_all || has_twin);
         }
     }
 
@@ -158,7 +182,8 @@ impl Keys {
 
     /// The same, as steps for the owning cells.
     pub fn into_steps(mut self) -> Vec<Step> {
-        self.end_script();
+        self.fix_shown_expiries();
+        self.fix_other_expiries();
         let time = self.context.time;
         let step = |(key, draft): (Bytes, Draft)| {
             let expires_at = draft.expires_at.filter(|_| draft.is_expiry_relative);

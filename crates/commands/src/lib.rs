@@ -58,6 +58,7 @@ mod reply;
 mod row;
 mod running;
 mod sets;
+mod shown_time;
 mod sketches;
 mod sorted_sets;
 mod stored;
@@ -77,6 +78,7 @@ pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignore
 pub use reply::Reply;
 pub use row::{KeyPlaces, Row};
 pub use running::{growth_bytes_max, is_blind, needs_value, only_reads, page_bytes_max};
+pub use shown_time::ShownTime;
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_sought_placeholder,
     is_watched_placeholder, placeholder, sought_placeholder, watched_placeholder,

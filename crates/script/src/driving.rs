@@ -8,10 +8,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use huddle_base::{UnixMillis, stretched};
+use huddle_base::UnixMillis;
 use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted};
 use huddle_commands::{Error, Reply};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Seen};
@@ -24,6 +24,7 @@ use crate::cache::Cache;
 use crate::lock;
 use crate::performing::perform;
 use crate::runners::Runners;
+use crate::slowest_clock::SlowestClock;
 use crate::work::{Ending, Ran, Stop, Task, Work};
 
 /// The most that the records of one attempt may take. Derived: it may write them all back.
@@ -121,12 +122,18 @@ impl Driver {
         mut next: Next,
         last_run: &mut Option<Ran>,
     ) -> Result<Vec<Reply>, Unrun> {
-        let (mut read_at, mut room) = (Instant::now(), None);
+        let (mut clock, mut room) = (SlowestClock::default(), None);
         loop {
+            match attempt.take_awaited_time().and_then(|time| clock.reaches(time)) {
+                Some(at) if at <= Instant::now() => {}
+                Some(at) if *last_start < at => return Err(unreachable(attempt.keys())),
+                Some(at) => sleep_until(at).await,
+                None => {}
+            }
             next = match next {
                 Next::Read(keys) => {
                     let seen = read(client, keys, tasks.len() - 1).await?;
-                    read_at = Instant::now();
+                    clock.note(Instant::now(), &seen, attempt.reads_all_keys());
                     attempt.seen(seen, None)
                 }
                 Next::Lock(lock) => {
@@ -134,7 +141,7 @@ impl Driver {
                         ClientError::Unreachable { .. } => unreachable(attempt.keys()),
                         other => failed(other),
                     })?;
-                    read_at = Instant::now();
+                    clock.note(Instant::now(), &locked.seen, attempt.reads_all_keys());
                     attempt.seen(locked.seen, Some(locked.rank))
                 }
                 Next::Run(_) if *last_start < Instant::now() => {
@@ -149,12 +156,7 @@ impl Driver {
                     self.take_room(&mut room, attempt.record_bytes() + bytes_of(&ran.ending))?;
                     attempt.ran(last_run.insert(ran).ending.clone())
                 }
-                Next::Commit { commit, outlasts_millisecond } => {
-                    if outlasts_millisecond {
-                        sleep_until(read_at + stretched(Duration::from_millis(1))).await;
-                    }
-                    self.commit(client, attempt, commit).await?
-                }
+                Next::Commit { commit } => self.commit(client, attempt, commit).await?,
                 Next::End(result) => return result.map_err(stopped),
                 Next::Changed => return Err(uncommitted(Uncommitted::Conflict)),
             };

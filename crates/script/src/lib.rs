@@ -28,6 +28,7 @@ mod queues;
 mod runner;
 mod runners;
 mod scripts;
+mod slowest_clock;
 mod work;
 
 pub use attempt::{Attempt, Circumstances, Next};

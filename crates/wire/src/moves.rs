@@ -22,14 +22,20 @@ pub enum MoveMessage {
     /// Target to source: offer them now.
     Invite { offer: OfferId },
     /// Source to target: please stage this payload. Until it has moved, queries pay
-    /// `rent_per_second` visits.
-    Offer { offer: OfferId, reason: Reason, rent_per_second: f32, payload: Payload },
+    /// `rent_per_second` visits. No script has seen a later time than `shown_time` with its keys.
+    Offer {
+        offer: OfferId,
+        reason: Reason,
+        rent_per_second: f32,
+        payload: Payload,
+        shown_time: Option<UnixMillis>,
+    },
     /// Target to source: nothing is staged.
     Declined { offer: OfferId },
     /// Target to source: `contents` is staged. Please release it, and give the decision.
     Staged { request: Request, contents: StagedContents },
     /// Source to target: the committed decision on the target's move with this number. If it hands over
-    /// slots, none of their keys was deleted for an expiry after `expired_through`.
+    /// slots, none of their keys was deleted for an expiry after `expired_through`, or seen by a script then.
     Settle { number: u64, decision: Decision, expired_through: Option<UnixMillis> },
     /// Target to source: the decision is committed here too.
     Settled { number: u64 },

@@ -93,8 +93,8 @@ pub struct TimeOfDay {
     pub asked_at: Time,
     /// By its own clock.
     pub own_micros: i64,
-    /// As its cell last agreed, carried forward by its monotonic clock.
-    pub agreed_micros: Option<i64>,
+    /// The time that it last believed, carried forward by its monotonic clock: the least and the most.
+    pub remembered_micros: Option<(i64, i64)>,
 }
 
 /// Where a message goes in a link's queue. That bears only on speed.

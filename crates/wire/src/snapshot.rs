@@ -18,9 +18,9 @@ use crate::commit::Times;
 /// The longest that a [`Hold`] lasts. Guessed: several round trips of the widest network.
 pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
 
-/// A time of day that is further ahead of a cell's than this is neither awaited there, nor used for its
-/// keys. Guessed: a third of a deadline.
-pub const CLOCK_SKEW_MILLIS_MAX: i64 = 1000;
+/// Nothing keeps keys from others while it waits for a clock that is further behind than this. Guessed: a
+/// third of a deadline.
+pub const CLOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A cell's clocks agree if they differ by no more than this. Guessed: well above what NTP leaves on one site.
 pub const CLOCK_TOLERANCE_MILLIS: i64 = 20;
@@ -84,6 +84,8 @@ pub struct Dates {
     pub age: Age,
     /// The times of day at which they held. Those that are unchanged count only toward the last.
     pub times: Times,
+    /// How far the cell's clock may still be from the first of them.
+    pub behind_millis: i64,
 }
 
 /// The terms of a read whose query has been answered once already.

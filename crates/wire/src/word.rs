@@ -18,7 +18,7 @@
 //! process. No clock is involved, and it doesn't matter which spoke first.
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::probe;
+use huddle_base::{UnixMillis, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::KeyHash;
@@ -44,6 +44,8 @@ pub struct Word {
     pub covers: Position,
     /// What the last entries up to `reach` touch.
     pub changes: LastChanges,
+    /// The time of day is no earlier. A server that was frozen with its clocks may not know that.
+    pub time: UnixMillis,
 }
 
 /// A witness may have taken entries since the answer was given. Few of them touch its keys, and this shows which.

@@ -41,6 +41,11 @@ impl WallClocks {
         self.errors_seen = Span(self.errors_seen.0.min(error), self.errors_seen.1.max(error));
     }
 
+    /// Commands wait while a cell can't tell the time, so wrong clocks end with the other faults.
+    pub fn set_all_right(&mut self) {
+        self.errors_millis.fill(0);
+    }
+
     pub fn true_time(now: Micros) -> i64 {
         START_UNIX_MILLIS + (now / MILLISECOND) as i64
     }

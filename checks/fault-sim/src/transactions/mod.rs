@@ -6,10 +6,12 @@
 //! | seats | takes one, and deletes the others | exactly one exists |
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
-//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and
+//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and that of clocks
+//! judges their `lives`, and
 //! that of `overwrites` uses those keys in its own way.
 
 mod cycles;
+mod lives;
 mod overwrites;
 mod twins;
 
@@ -27,6 +29,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use self::cycles::Call;
+pub(crate) use self::lives::Lives;
+use self::lives::true_millis;
 pub(crate) use self::twins::wall_clock;
 use crate::Workload;
 use crate::checks::{Checked, Promise, Violation, ensure};
@@ -44,6 +48,7 @@ pub(crate) struct Transactions {
     pub has_twins: bool,
     overwrites: bool,
     pub seed: u64,
+    pub lives: Option<Lives>,
     calls: Vec<Call>,
     /// Each with its call, and the keys that it reads.
     queries: BTreeMap<(usize, Ticket), (usize, Vec<usize>)>,
@@ -67,13 +72,16 @@ struct OpenCommit {
 impl Transactions {
     /// Operations come often, so that many overlap.
     pub fn plan(scenario: &mut Scenario, workload: Workload, seed: u64) -> Self {
-        let (has_twins, overwrites) =
-            (workload == Workload::Expiries, workload == Workload::Overwrites);
+        let (has_twins, overwrites) = (
+            matches!(workload, Workload::Expiries | Workload::Clocks),
+            workload == Workload::Overwrites,
+        );
         scenario.keys = LISTS.end + if has_twins || overwrites { twins::COUNT } else { 0 };
         scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
         scenario.write_odds = if overwrites { 0.7 } else { scenario.write_odds / 2.0 };
-        Self { has_twins, overwrites, seed, ..Self::default() }
+        let lives = (workload == Workload::Clocks).then(|| Lives::new(seed));
+        Self { has_twins, overwrites, seed, lives, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -200,8 +208,9 @@ impl World {
             && let Some(Ok(ticket)) = self.give_router(router, |it, now| it.query(now, request))
         {
             self.checks.fanout.began(router, ticket, names);
-            let all = self.transactions();
+            let (start, all) = (true_millis(self.now), self.transactions());
             let call = all.begin(Vec::new());
+            all.lives.iter_mut().for_each(|it| it.begin(call, start, None));
             for (_, &(earlier, _)) in all.queries.iter().filter(|(at, _)| at.0 == router) {
                 all.calls[earlier].precedes.push(call);
             }
@@ -222,6 +231,7 @@ impl World {
             return self.commit_steps(router, steps, Default::default(), false);
         }
         let has_twins = self.transactions().has_twins;
+        let life_scale = if self.transactions().lives.is_some() { 10 } else { 1 };
         let (keys, random) = (&self.clients.keys, &mut self.random);
         let mut some_lists = |counts: &[usize]| {
             let count = pick(random, counts);
@@ -247,7 +257,13 @@ impl World {
             steps.extend(accounts.into_iter().zip([amount, -amount]).map(add));
         }
         if has_twins {
-            steps.extend(twins::steps(random, &keys[LISTS.end..]));
+            let (more, life_millis) = twins::steps(random, &keys[LISTS.end..], life_scale);
+            steps.extend(more);
+            let start = true_millis(self.now);
+            self.transactions()
+                .lives
+                .iter_mut()
+                .for_each(|it| it.begin(number.into(), start, life_millis));
         }
         self.commit_steps(router, steps, (reads, appends), takes_seat)
     }
@@ -280,6 +296,10 @@ impl World {
         let instant = self.transactions().instant;
         self.digest(instant);
         self.tally.operations += 1;
+        let end = true_millis(self.now);
+        self.transactions()
+            .judge_lives(router, &output, end)
+            .map_err(|it| Violation::new(Promise::Latest, it))?;
         match output {
             Output::Answered(ticket, answered) => {
                 self.checks.fanout.ended(router, ticket, answered.fanout)?;

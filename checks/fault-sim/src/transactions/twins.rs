@@ -14,10 +14,15 @@ use crate::world::{MILLISECOND, Micros};
 
 pub(super) const COUNT: usize = 4;
 
-/// The last steps of a transaction. They ask for each twin's expiry, and then may change it.
-pub(super) fn steps(random: &mut SmallRng, twins: &[Bytes]) -> Vec<Step> {
+/// The last steps of a transaction. They ask for each twin's expiry, and then may give it this life.
+pub(super) fn steps(
+    random: &mut SmallRng,
+    twins: &[Bytes],
+    scale: i32,
+) -> (Vec<Step>, Option<i64>) {
     let life_max = pick(random, &[20, 100, 500]);
-    let life = random.random_range(1..life_max).to_string();
+    let life_millis = random.random_range(1..life_max * scale);
+    let life = life_millis.to_string();
     let (name, words): (_, &[&str]) = match random.random_range(0..4) {
         0 => ("pttl", &[]),
         1 => ("pexpire", &[&life]),
@@ -25,7 +30,8 @@ pub(super) fn steps(random: &mut SmallRng, twins: &[Bytes]) -> Vec<Step> {
     };
     let words = || words.iter().map(|word| word.as_bytes().to_vec());
     let asks = twins.iter().map(|twin| step("pexpiretime", twin, None));
-    asks.chain(twins.iter().map(|twin| step(name, twin, words()))).collect()
+    let steps = asks.chain(twins.iter().map(|twin| step(name, twin, words()))).collect();
+    (steps, (name != "pttl").then_some(life_millis.into()))
 }
 
 /// Judges all the replies of a transaction.

@@ -217,7 +217,12 @@ impl Gate {
                     {
                         let own =
                             (0..).zip(share.commit.keys()).filter(|it| in_doubt.contains(it.1));
-                        reply(context, requester, Outcome::InDoubt(own.map(|it| it.0).collect()));
+                        reply(
+                            now,
+                            context,
+                            requester,
+                            Outcome::InDoubt(own.map(|it| it.0).collect()),
+                        );
                     }
                     (requester, _) => context.refuse(requester, Refusal::Overloaded),
                 }

@@ -78,16 +78,28 @@ impl Committing {
 }
 
 /// Answers from this leader's memory.
-pub(crate) fn reply(context: &mut Context, requester: Requester, outcome: Outcome) {
-    context.reply(requester, reply_body(context, outcome, false));
+pub(crate) fn reply(now: Time, context: &mut Context, requester: Requester, outcome: Outcome) {
+    context.reply(requester, reply_body(now, context, outcome, false));
 }
 
 /// Answers with what the request's own entry did.
-pub(crate) fn reply_from_log(context: &mut Context, requester: Requester, outcome: Outcome) {
-    context.reply(requester, reply_body(context, outcome, true));
+pub(crate) fn reply_from_log(
+    now: Time,
+    context: &mut Context,
+    requester: Requester,
+    outcome: Outcome,
+) {
+    context.reply(requester, reply_body(now, context, outcome, true));
 }
 
-fn reply_body(context: &Context, outcome: Outcome, is_logged: bool) -> ReplyBody {
+fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -> ReplyBody {
     let (applied, clock) = (context.replica.applied(), context.rank_clock);
-    ReplyBody::Commit(CommitReply { applied, clock, is_logged, outcome })
+    ReplyBody::Commit(CommitReply {
+        applied,
+        clock,
+        time: context.time_of_day(now),
+        time_reached: context.state.time_reached(),
+        is_logged,
+        outcome,
+    })
 }

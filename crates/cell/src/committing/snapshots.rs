@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, UnixMillis};
+use huddle_base::{Time, TimeSpan};
 use huddle_commands::{Stored, is_placeholder};
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::commit::{HOLD_MAX, Rank, Seen, Version};
@@ -85,7 +85,7 @@ impl Committing {
     }
 
     /// Answers the locks whose wait is over, up to one full reply in a turn.
-    pub fn answer_locks(&mut self, now: Time, context: &mut Context, wall_time: UnixMillis) {
+    pub fn answer_locks(&mut self, now: Time, context: &mut Context) {
         let mut bytes = 0;
         for waiting in std::mem::take(&mut self.snapshots.waiting) {
             let is_ready = waiting.index <= context.replica.applied()
@@ -99,22 +99,18 @@ impl Committing {
             if lock.keys.iter().all(|(key, _)| self.holders.turn_of(key) == Some(lock.rank)) {
                 self.hold(now, requester, &lock, lock.hold.min(HOLD_MAX));
             }
-            let outcome = Outcome::Seen(see_all(context, &lock, wall_time));
+            let outcome = Outcome::Seen(see_all(context, &lock, context.time_of_day(now)));
             bytes += outcome.size_bytes();
-            reply(context, requester, outcome);
+            reply(now, context, requester, outcome);
         }
         self.snapshots.is_behind = bytes >= REPLY_BYTES_MAX;
     }
 }
 
-fn see_all(
-    context: &Context,
-    lock: &LockRequest,
-    wall_time: UnixMillis,
-) -> Vec<Result<Seen, Redirect>> {
+fn see_all(context: &Context, lock: &LockRequest, time: TimeSpan) -> Vec<Result<Seen, Redirect>> {
     let mut bytes = 0;
     let see_next = |(key, proof): &(Bytes, _)| {
-        let seen = (bytes < REPLY_BYTES_MAX).then(|| see(context, key, *proof, wall_time))?;
+        let seen = (bytes < REPLY_BYTES_MAX).then(|| see(context, key, *proof, time))?;
         bytes += seen.iter().flat_map(|seen| &seen.stored).map(Bytes::len).sum::<usize>();
         Some(seen)
     };
@@ -126,7 +122,7 @@ fn see(
     context: &Context,
     key: &[u8],
     proof: Option<MoveId>,
-    wall_time: UnixMillis,
+    time: TimeSpan,
 ) -> Result<Seen, Redirect> {
     let (state, table, key) = (&context.state, context.replica.table(), ItemKey::new(key));
     let record = State::copy_of_record(table, key).unwrap_or_default();
@@ -142,7 +138,8 @@ fn see(
             Location::Elsewhere(redirect) => return Err(redirect),
         },
     };
-    let stored = stored.filter(|it| !is_placeholder(it) && !Stored::parse(it).is_due(wall_time));
+    let stored =
+        stored.filter(|it| !is_placeholder(it) && !Stored::parse(it).is_due(time.earliest));
     let version = if stored.is_some() { state.versions().of(index, true) } else { Version::ABSENT };
-    Ok(Seen { stored, version, wall_time })
+    Ok(Seen { stored, version, wall_time: time.earliest, doubt_millis: time.doubt_millis() })
 }

@@ -142,13 +142,13 @@ impl Leader {
                 self.consider_ask(now, context, (from, offer), reason, size)
             }
             MoveMessage::Invite { offer } => self.offers.invited(context, from, offer),
-            MoveMessage::Offer { offer, reason, rent_per_second, payload } => {
+            MoveMessage::Offer { offer, reason, rent_per_second, payload, shown_time } => {
                 self.consider_offer(
                     now,
                     context,
                     (from, offer),
                     (reason, rent_per_second),
-                    payload,
+                    (payload, shown_time),
                 );
             }
             MoveMessage::Declined { offer } => self.declined(now, from, offer),

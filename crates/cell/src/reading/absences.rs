@@ -112,7 +112,7 @@ impl Absences {
             return;
         }
         // A placeholder must not be dated before the expiry that made its key absent.
-        let wall_time = context.entry_time(now);
+        let wall_time = context.clock.at(now).earliest.max(context.state.time_reached());
         let capacity_bytes = context.capacity_bytes();
         let life = Duration::from_millis(SOUGHT_MILLIS as u64);
         keys.sort_unstable();

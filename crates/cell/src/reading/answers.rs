@@ -8,18 +8,18 @@ use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
-use huddle_wire::commit::{Seen, Times, Version};
+use huddle_wire::commit::{Seen, Version};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::snapshot::{Age, CLOCK_SKEW_MILLIS_MAX, Dates};
+use huddle_wire::snapshot::{Age, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
+use super::read_time::{ReadTime, Reliance};
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
 use crate::state::{
     Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, lend_all,
     missing_records,
 };
-use crate::time_of_day::time_of_state;
 
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
 /// routers have heard of it.
@@ -69,34 +69,6 @@ pub(super) struct ReadResults {
     pub may_await: bool,
 }
 
-/// The time of day by which a read sees its items.
-#[derive(Clone, Copy)]
-pub(super) struct ReadTime {
-    /// Only items that had expired by then are due, so that a read is held at most once.
-    pub arrived: UnixMillis,
-    pub now: UnixMillis,
-    /// The entry that has deleted those for it, if it was held.
-    pub held_for: Option<u64>,
-}
-
-impl ReadTime {
-    pub fn at(now: UnixMillis) -> Self {
-        Self { arrived: now, now, held_for: None }
-    }
-
-    /// A later round goes by its query's time, or a query might never catch up with keys that keep expiring.
-    fn no_later_than(self, time: Option<UnixMillis>) -> Self {
-        Self { arrived: time.map_or(self.arrived, |it| it.min(self.arrived)), ..self }
-    }
-
-    /// An item that expired while the read was held is seen in its last millisecond. Any other is seen
-    /// as of now, since it may have been written meanwhile.
-    fn of(self, stored: &[u8]) -> UnixMillis {
-        let expires_at = Stored::parse(stored).expires_at;
-        expires_at.map_or(self.now, |at| at.max(self.arrived).min(self.now))
-    }
-}
-
 /// What to fetch first, if [`look_up`] would wait for the disk.
 pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
     if read.mode == ReadMode::SignOfLife || !is_within_limits(read) {
@@ -130,17 +102,13 @@ pub(super) fn look_up(
 ) -> ReadResults {
     let keys: Vec<_> = read.keys.iter().map(ItemKey::new).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
-    let query_time = read.repeat.as_ref().and_then(|repeat| repeat.time);
-    let time = time.no_later_than(query_time);
+    let time = time.for_query_of(read);
     let (records, framed) = get_records(table, &keys, read, since, time);
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
-    let state_time = time_of_state(time.now, remembered.expired_through);
-    let (mut from, mut until) = (time.arrived, UnixMillis::NEVER);
+    let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
     let mut recent = Vec::with_capacity(keys.len());
     let mut note_date = |item, changed: u64| {
-        if time.held_for != Some(changed) {
-            from = state_time;
-        }
+        shows_table |= time.held_for != Some(changed);
         let is_recent = changed + RECENT_ENTRIES > applied;
         recent.extend(is_recent.then_some((changed, item)));
         age = age.and(Age { changed, joint: if is_recent { 0 } else { changed } });
@@ -187,14 +155,19 @@ pub(super) fn look_up(
         if stored.take_if(|it| commands::is_placeholder(it)).is_some() && read.wants_values {
             served.push(key.hash);
         }
-        let wall_time = stored.as_deref().map_or(time.now, |it| time.of(it));
-        let is_due = stored.take_if(|it| Stored::parse(it).is_due(wall_time)).is_some();
+        let seen_at = time.of(stored.as_deref().and_then(|it| Stored::parse(it).expires_at));
+        let is_due = stored.take_if(|it| Stored::parse(it).is_due(seen_at.earliest)).is_some();
         if is_due && !planted::is_on(Bug::ExpireOnOwnClock) {
             due.push(position);
             return Answer::AskLeader;
         }
         if let Some(expires_at) = stored.as_deref().and_then(|it| Stored::parse(it).expires_at) {
+            // The leader may know the time better.
+            if !leads && expires_at < seen_at.latest {
+                return Answer::AskLeader;
+            }
             until = until.min(expires_at);
+            tells_life |= asks.iter().any(|it| matches!(it, Ask::Call { needs_leader: true, .. }));
         }
         let date = date();
         if is_unchanged(Some(date), since) {
@@ -208,8 +181,11 @@ pub(super) fn look_up(
             stored => {
                 let version = versions.of(index, true);
                 let version = if stored.is_some() { version } else { Version::ABSENT };
-                let (seen, pages) =
-                    (Seen { stored, version, wall_time }, PageReader::new(table, key));
+                let (wall_time, doubt_millis) = (seen_at.earliest, seen_at.doubt_millis());
+                let (seen, pages) = (
+                    Seen { stored, version, wall_time, doubt_millis },
+                    PageReader::new(table, key),
+                );
                 let (answer, spent_bytes) =
                     commands::answer(key.bytes, &seen, asks, &|page| pages.get(page));
                 work_bytes += spent_bytes + pages.read_bytes();
@@ -224,17 +200,16 @@ pub(super) fn look_up(
     });
     let answers = answers.collect();
     age.joint = age.joint.max(remembered.joint.latest_date_of(recent));
-    if query_time > Some(time.now.plus(CLOCK_SKEW_MILLIS_MAX))
-        || planted::is_on(Bug::ExpireInMidQuery)
-    {
-        until = UnixMillis::NEVER;
-    }
+    let first_expiry =
+        if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
+    let times = time.times(Reliance { shows_table, tells_life, first_expiry });
+    let behind_millis = times.from.0.saturating_sub(time.span.earliest.0);
     ReadResults {
         answers,
         framed,
         served,
         due,
-        dates: Dates { applied, age, times: Times { from, until } },
+        dates: Dates { applied, age, times, behind_millis },
         lent: None,
         lent_items: Vec::new(),
         may_await: false,
@@ -251,7 +226,7 @@ fn get_records(
 ) -> (Vec<Got>, Bytes) {
     let records = match since {
         None if read.wants_values && read.asks.is_empty() => {
-            return frame_strings(table, keys, lent_bytes_max(read), time.now.max(time.arrived));
+            return frame_strings(table, keys, lent_bytes_max(read), time.span.latest);
         }
         None => lend_all(table, Section::Records, keys, lent_bytes_max(read), read.wants_values),
         Some(since) => lend_changed(table, keys, lent_bytes_max(read), since),

@@ -16,13 +16,14 @@ mod checks;
 mod fence_news;
 mod lending;
 mod locked;
+mod read_time;
 mod reader;
 mod records;
 mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, WallClock, probe};
+use huddle_base::{Time, probe};
 use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
@@ -31,12 +32,13 @@ use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, Placement};
 
 use self::absences::{Absences, missed_keys};
-use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
+use self::answers::{Holdings, ReadAuthority, ReadResults};
 pub use self::checks::Arrival;
 pub(crate) use self::checks::{Question, Unchecked};
 use self::fence_news::LoggedFences;
 pub(crate) use self::lending::Borrowers;
 pub(crate) use self::locked::LockedOut;
+use self::read_time::ReadTime;
 use self::reader::Advised;
 pub use self::reader::{Attempt, Reader, Served};
 pub use self::waiting_reads::WaitCounts;
@@ -84,7 +86,6 @@ pub(crate) struct Reading<'a> {
     pub traffic: &'a mut Traffic,
     pub bundles: &'a mut Bundles,
     pub borrowers: &'a mut Borrowers,
-    pub wall_clock: WallClock,
 }
 
 /// A read with a smaller part of its query than one in this many is of no gathered set. Guessed.
@@ -189,7 +190,8 @@ impl Reading<'_> {
                 !leader.in_flight.is_frozen(now, key)
                     && self.copies.clear_for_expiry(now, context, key)
             };
-            self.expiry.sweep_if_due(now, self.context, self.wall_clock, may_delete);
+            let clock = self.context.clock.earliest;
+            self.expiry.sweep_if_due(now, self.context, clock, may_delete);
         }
     }
 
@@ -233,11 +235,11 @@ impl Reading<'_> {
 
     fn answer_ping(&mut self, now: Time, requester: Requester, ping: &Read) {
         let news = LoggedFences::of(&self.context.state, self.pending)
-            .news(ping.fences_after, self.wall_clock.at(now));
+            .news(ping.fences_after, self.context.time_of_day(now).latest);
         self.traffic.pings += 1;
         self.context.reply(
             requester,
-            ReplyBody::keyless(news, self.context.replica.applied(), self.word(ping)),
+            ReplyBody::keyless(news, self.context.replica.applied(), self.word(now, ping)),
         );
     }
 
@@ -247,12 +249,13 @@ impl Reading<'_> {
     }
 
     /// For a read that is being answered. It may have waited, while writes to its keys came in.
-    fn word(&self, read: &Read) -> Word {
+    fn word(&self, now: Time, read: &Read) -> Word {
         let (replica, is_checked) = (&self.context.replica, read.mode == ReadMode::Checked);
-        match !is_checked && !replica.leads() && self.has_pending_key(read) {
+        let word = match !is_checked && !replica.leads() && self.has_pending_key(read) {
             true => replica.word(),
             false => Word { is_checked, ..self.pending.word(replica) },
-        }
+        };
+        Word { time: self.context.clock.at(now).earliest, ..word }
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
@@ -272,8 +275,8 @@ impl Reading<'_> {
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_read(now);
         }
-        let wall_time = self.wall_clock.at(now);
-        let mut results = self.look_up(now, read, ReadTime::at(wall_time), pending_keys);
+        let time = self.read_time(now).for_query_of(read);
+        let mut results = self.look_up(now, read, time, pending_keys);
         if self.hold_for_adoption(requester, read, &results.answers) {
             return;
         }
@@ -290,7 +293,7 @@ impl Reading<'_> {
                 keys.filter(|key| !may_delete(key)).count() == 0
             })
             && pending_keys == PendingKeys::Answer
-            && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
+            && self.expiry.hold_read(self.context, time.arrived, requester, read, &results.due);
         if !is_held {
             self.answer(now, requester, read, results);
         }
@@ -304,10 +307,14 @@ impl Reading<'_> {
         entry.is_some_and(|entry| self.context.adopting.hold(entry, requester, read))
     }
 
+    fn read_time(&self, now: Time) -> ReadTime {
+        ReadTime::new(self.context.clock.at(now), self.context.state.time_reached())
+    }
+
     /// Answers a read that was held, as if it had only just come.
     fn read_again(&mut self, now: Time, held: &HeldRead) {
         let &HeldRead { entry, requester, ref read, wall_time: arrived } = held;
-        let time = ReadTime { arrived, now: self.wall_clock.at(now), held_for: Some(entry.index) };
+        let time = ReadTime { arrived, held_for: Some(entry.index), ..self.read_time(now) };
         let authority = ReadAuthority::of(&self.context.replica);
         let pending_keys =
             if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };
@@ -352,7 +359,7 @@ impl Reading<'_> {
         let ReadResults { mut answers, framed, served, dates, lent, lent_items, .. } = results;
         self.advise(read, &mut answers);
         let news = LoggedFences::of(&self.context.state, self.pending)
-            .news(read.fences_after, self.wall_clock.at(now));
+            .news(read.fences_after, self.context.time_of_day(now).latest);
         self.traffic.meter.count_reads(
             1,
             (served.len() + lent_items.len()) as u64,
@@ -362,7 +369,7 @@ impl Reading<'_> {
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
         self.traffic.absences.count_misses(now, &missed_keys(read, &answers));
-        let word = self.word(read);
+        let word = self.word(now, read);
         self.context.reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);

@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededSet, Time, WallClock, probe};
+use huddle_base::{CellClock, SeededSet, Time, UnixMillis, WallClock, probe};
 use huddle_copies::{Held, Lock};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
@@ -32,11 +32,12 @@ use huddle_wire::word::Word;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::absences::missed_keys;
-use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
+use super::answers::{self, Holdings, ReadAuthority, ReadResults};
 use super::checks::{Arrival, Arrivals, Question};
 use super::fence_news::LoggedFences;
 use super::lending;
 use super::locked::meets_lock;
+use super::read_time::ReadTime;
 use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
@@ -69,7 +70,8 @@ pub struct Reader {
     /// These aren't frozen: a copy leaves them before its revocation is answered.
     copies: Arc<Lock<Held>>,
     advised: Arc<SeededSet<KeyHash>>,
-    wall_clock: WallClock,
+    clock: CellClock,
+    time_reached: UnixMillis,
     /// The server's own time of day, as it was when the cell's was agreed on.
     own_clock: WallClock,
     term: u64,
@@ -143,7 +145,8 @@ impl Cell {
             locks: state.shares.locks().clone(),
             copies: Arc::clone(self.bundles.held()),
             advised: self.traffic.advised.items.clone(),
-            wall_clock: self.context.wall_clock,
+            clock: self.context.clock,
+            time_reached: state.time_reached(),
             own_clock,
             term: replica.term(),
             leader: replica.leader(),
@@ -234,7 +237,9 @@ impl Reader {
     }
 
     fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
-        let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
+        let time = ReadTime::new(self.clock.at(now), self.time_reached);
+        let word = Word { time: time.span.earliest, ..word };
+        let news = self.fences.news(read.fences_after, time.span.latest);
         if read.keys.is_empty() {
             let served = Served { pings: 1, ..Served::default() };
             return Attempt::Answered(
@@ -258,7 +263,6 @@ impl Reader {
             staged,
             changes: &self.changes,
         };
-        let time = ReadTime::at(self.wall_clock.at(now));
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =
             lending::look_up(now, &self.copies, read, own);

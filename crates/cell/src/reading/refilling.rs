@@ -8,7 +8,7 @@ use huddle_copies::{Grantor, Wish};
 use huddle_wire::data::{Read, ReadMode};
 use huddle_wire::snapshot::Age;
 
-use super::answers::{ReadResults, ReadTime};
+use super::answers::ReadResults;
 use super::{PendingKeys, Reading};
 use crate::state::{ItemKey, State};
 
@@ -64,13 +64,13 @@ impl Reading<'_> {
     /// The item's value, age and expiry, if it may be copied. One that is still staged may not: the loss
     /// of its source would drop it without a revocation.
     fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
-        let (table, wall_time) = (self.context.replica.table(), self.wall_clock.at(now));
+        let (table, time) = (self.context.replica.table(), self.read_time(now));
         let header = State::header(table, ItemKey::new(key))?.owned()?;
         let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
         if !Grantor::may_copy(
             header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
             expires_at,
-            wall_time,
+            time.span.latest,
         ) {
             return None;
         }
@@ -78,7 +78,7 @@ impl Reading<'_> {
         let read =
             Read { mode: ReadMode::Checked, wants_values: true, keys, ..Read::sign_of_life() };
         let ReadResults { answers, framed, dates, .. } =
-            self.look_up(now, &read, ReadTime::at(wall_time), PendingKeys::Answer);
+            self.look_up(now, &read, time, PendingKeys::Answer);
         Some((answers.first()?.value(&framed)?, dates.age, expires_at))
     }
 }

@@ -9,8 +9,8 @@
 use std::collections::BinaryHeap;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use huddle_base::SeededMap;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededMap, UnixMillis};
 use huddle_wire::KeyHash;
 
 /// It remembers at least so many, and at most twice that. Guessed: a third of a second of a full
@@ -28,8 +28,6 @@ pub(crate) struct Kinds {
     /// Those of a write that changes other keys too. It still counts once the key has been written
     /// alone, since that may have built on it. An item that is staged may have had one in another cell.
     pub joint: Remembered,
-    /// The latest expiry for which an item was deleted. A leader's clock had passed it, even if this one's hasn't.
-    pub expired_through: Option<UnixMillis>,
 }
 
 #[derive(Debug, Default)]
@@ -66,18 +64,6 @@ impl Changes {
 
     pub(super) fn note_joint(&self, index: u64, item: KeyHash) {
         self.write().joint.note(index, item);
-    }
-
-    pub fn note_expired(&self, expires_at: Option<UnixMillis>) {
-        let latest = &mut self.write().expired_through;
-        *latest = expires_at.max(*latest);
-    }
-
-    pub fn forget_expiry_unless(&self, holds: impl Fn(UnixMillis) -> bool) {
-        let latest = self.read().expired_through;
-        if !latest.is_none_or(holds) {
-            self.write().expired_through = None;
-        }
     }
 
     pub(super) fn note_staged(&self, index: u64, item: KeyHash) {

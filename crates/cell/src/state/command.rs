@@ -42,6 +42,8 @@ pub(crate) enum Command {
     PayForCopies { granted_total: u64, paid_total: u64 },
     /// Takes up later rules for eviction and events.
     SetRules(LoggedRules),
+    /// A change to the cell's time of day.
+    Time(super::TimeCommand),
 }
 
 /// One step of a move.

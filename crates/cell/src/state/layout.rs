@@ -61,6 +61,9 @@ pub(crate) enum Section {
     /// Whether the backup keeps pages apart, and what has become of each that has changed.
     KeepsPages = 40,
     KeptPages = 41,
+    /// The cell's time of day, and the latest that scripts have seen with each group of keys.
+    Time = 44,
+    ScriptTimes = 45,
     /// The sessions that may hold copies, and the counters of those that have ended.
     Roster = 48,
     Fences = 49,

@@ -8,7 +8,7 @@
 //! has a record here if it exists anywhere; permits spent and returned never exceed those granted.
 //!
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
-//! time, leadership or other servers.
+//! clocks, leadership or other servers.
 
 mod backup;
 mod changes;
@@ -34,6 +34,7 @@ mod slots;
 mod source;
 mod sweeps;
 mod target;
+mod time;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,6 +73,7 @@ use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
 use target::Incoming;
 pub(crate) use target::{Staged, offered_bytes};
+pub(crate) use time::{CellTime, TimeCommand};
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -89,6 +91,7 @@ pub(crate) struct State {
     pub shares: Shares,
     pub roster: Roster,
     pub logged: LoggedRules,
+    pub time: Option<CellTime>,
     /// The part of [`Permits::moved_total`] that was spent on copies, and moved nothing.
     pub paid_for_copies: u64,
     pub backup: Option<Backup>,
@@ -178,6 +181,7 @@ impl State {
             shares: Shares::load(table),
             roster: Roster::load(table),
             logged: layout::load(table, Section::Rules, ()).unwrap_or_default(),
+            time: layout::load(table, Section::Time, ()),
             paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),
             leaving: layout::load_all(table, Section::Leaving),
@@ -277,6 +281,7 @@ impl Applier<'_> {
             Command::PayForCopies { granted_total, paid_total } => {
                 self.pay_for_copies(granted_total, paid_total)
             }
+            Command::Time(command) => self.change_time(command),
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
             Command::SetRules(rules) => self.set_rules(rules),

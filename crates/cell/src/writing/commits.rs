@@ -52,7 +52,7 @@ impl Writing<'_> {
             _ => None,
         };
         match (known, request) {
-            (Some(outcome), _) => reply(context, requester, outcome),
+            (Some(outcome), _) => reply(now, context, requester, outcome),
             (_, CommitRequest::Decide { id, share, prepared })
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
@@ -137,8 +137,10 @@ impl Writing<'_> {
     /// The share has nothing left to wait for but the gate.
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
-        let setting =
-            Setting { room_bytes: self.room_bytes(now), wall_time: self.context.entry_time(now) };
+        let setting = Setting {
+            room_bytes: self.room_bytes(now),
+            wall_time: self.context.clock.at(now).earliest,
+        };
         let rank = write.rank();
         let Some(committing) = self.committing.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
@@ -165,7 +167,7 @@ impl Writing<'_> {
             ),
             Role::Prepare { id, .. } if committing.holders.is_aborted(id) => {
                 probe::hit("cell: a share was overtaken by its abort");
-                return reply(self.context, requester, Outcome::Cancelled);
+                return reply(now, self.context, requester, Outcome::Cancelled);
             }
             Role::Prepare { .. } if committing.holders.is_silent(now, requester.connection) => {
                 probe::hit("cell: a share had waited until its router was silent");
@@ -181,10 +183,12 @@ impl Writing<'_> {
             }
         };
         let (command, purpose) = (Command::Commit(command), Purpose::Commit(asker));
-        let index = match self.context.propose_writes(&command, work.bytes, purpose) {
-            Ok(position) => position.index,
-            Err(error) => return self.context.refuse(requester, refusal_of(error)),
-        };
+        let dated = self.context.log_doubt();
+        let index =
+            match dated.and_then(|()| self.context.propose_writes(&command, work.bytes, purpose)) {
+                Ok(position) => position.index,
+                Err(error) => return self.context.refuse(requester, refusal_of(error)),
+            };
         if let Some((id, terms, patience)) = holding {
             committing.holders.add(now, (id, index), terms, (requester.connection, patience));
         }
@@ -215,8 +219,7 @@ impl Writing<'_> {
             }
         }
         if let Some(committing) = self.committing.as_deref_mut() {
-            let wall_time = self.context.entry_time(now);
-            committing.answer_locks(now, self.context, wall_time);
+            committing.answer_locks(now, self.context);
             committing.advance_verdicts(now, self.context);
         }
     }
@@ -245,7 +248,9 @@ impl Writing<'_> {
             }
         }
         match (asker.requester(), outcome) {
-            (Some(requester), Some(outcome)) => reply_from_log(self.context, requester, outcome),
+            (Some(requester), Some(outcome)) => {
+                reply_from_log(now, self.context, requester, outcome)
+            }
             (Some(requester), None) => self.context.refuse(requester, Refusal::Overloaded),
             (None, _) => {}
         }

@@ -24,6 +24,7 @@ use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::usage::{CpuTime, ThreadTime};
 use huddle_wire::{CellId, Group, Map, ServerId};
 use rand::rngs::SmallRng;
@@ -135,7 +136,7 @@ impl Node {
     fn tell_time_of_day(&mut self) {
         // A replica would save any stand-in, as the time at which its disk was complete.
         let Some(agreed) = self.time_of_day.clock() else { return };
-        self.cell_mut().into_iter().for_each(|cell| cell.set_wall_clock(agreed));
+        self.cell_mut().into_iter().for_each(|cell| cell.set_clock(agreed));
     }
 
     /// The other two servers of its cell.
@@ -421,7 +422,14 @@ impl Node {
         }
     }
 
-    fn send(&mut self, to: ServerId, message: PeerMessage) {
+    fn send(&mut self, to: ServerId, mut message: PeerMessage) {
+        if let PeerMessage::Cell {
+            message: CellMessage::Replica(ReplicaMessage::Linked { time, .. }),
+            ..
+        } = &mut message
+        {
+            *time = self.time_of_day.earliest(self.advanced_at);
+        }
         if to == self.id() {
             self.to_self.push_back(message);
         } else {

@@ -205,6 +205,12 @@ impl Node {
         cell: CellId,
         message: CellMessage,
     ) {
+        if let CellMessage::Replica(ReplicaMessage::Linked { time: Some(time), .. }) = message
+            && self.cell().is_some_and(|it| it.id() == cell)
+        {
+            self.time_of_day.note_peers_time(now, time);
+            self.tell_time_of_day();
+        }
         let is_from_successor =
             || self.map().is_some_and(|it| it.seating.successor_in(cell) == Some(from));
         let message = match message {

@@ -1,14 +1,17 @@
-//! One server's time of day is wrong, and keys still expire when they should.
+//! Some times of day in a cell are wrong. Keys still expire when they should, or else their commands wait.
 
 use std::time::Duration;
 
 use huddle_base::WallClock;
 use huddle_commands::Reply;
-use huddle_router::{Output, Want};
+use huddle_router::{Output, Uncommitted, Want};
 use huddle_wire::CellId;
+use huddle_wire::peer::PeerMessage;
 
 use crate::commits::{on_all, replies};
+use crate::harness::Packet;
 use crate::items::{CARTS, HOUR_MILLIS, count_present, run_all, set_clocks, set_for};
+use crate::seconds;
 use crate::shop::{Shop, key};
 
 const LIFE_MILLIS: i64 = 20_000;
@@ -90,4 +93,178 @@ fn a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_been_set()
     let reader = shop.node(server.0).reader().unwrap();
     assert!(reader.is_for(&request, WallClock { offset_micros: 1000 }));
     assert!(!reader.is_for(&request, WallClock { offset_micros: 500_000 }));
+}
+
+fn true_millis(shop: &Shop) -> i64 {
+    shop.now.micros as i64 / 1000
+}
+
+fn is_time_from(packet: &Packet, server: u32) -> bool {
+    matches!(packet, Packet::Peer { from, message: PeerMessage::TimeOfDay(_), .. } if from.0 == server)
+}
+
+fn take_lock(shop: &mut Shop) -> bool {
+    replies(shop.commit(on_all("set", &["lock".into()], &["mine", "nx"]))) != [Reply::Null]
+}
+
+/// Takes a lock for so long, and returns its end.
+fn hold_lock(shop: &mut Shop, millis: i64) -> i64 {
+    let end = true_millis(shop) + millis;
+    shop.commit(on_all("set", &["lock".into()], &["theirs", "pxat", &end.to_string()])).unwrap();
+    end
+}
+
+#[test]
+fn two_restarted_servers_that_disagree_set_no_time_to_live_until_the_third_has_answered() {
+    for (slow, late) in [(0, 1), (1, 2), (2, 0)] {
+        let mut shop = Shop::open(3, 3);
+        shop.kill_cell(0);
+        shop.loses = Box::new(move |packet| is_time_from(packet, late));
+        (0..3).for_each(|server| shop.start(server));
+        set_clocks(&mut shop, [slow], -24 * HOUR_MILLIS);
+        shop.wait_until_ready();
+        shop.write(0..10);
+        let keys = ["session".into()];
+        let ticket = shop.begin(on_all("set", &keys, &["cart", "ex", "3600"]));
+        shop.run(seconds(1));
+        shop.loses = Box::new(|_| false);
+        shop.end(ticket).unwrap();
+        shop.run(seconds(3));
+        let life = replies(shop.commit(on_all("ttl", &keys, &[])));
+        assert!(matches!(life[0], Reply::Integer(3595..3600)), "{life:?}");
+    }
+}
+
+#[test]
+fn a_late_answer_doesnt_side_with_a_fast_clock() {
+    for error in [HOUR_MILLIS, 1500] {
+        let mut shop = Shop::open(3, 3);
+        let wrong = leader(&shop);
+        set_clocks(&mut shop, [wrong], error);
+        shop.run(seconds(3));
+        let is_answer = |packet: &Packet| {
+            is_time_from(packet, (wrong + 1) % 3)
+                && matches!(packet, Packet::Peer { to, .. } if to.0 == wrong)
+        };
+        shop.wait_until("a follower answers", |it| it.network.iter().any(is_answer));
+        let at = shop.network.iter().position(is_answer).unwrap();
+        let Some(Packet::Peer { from, to, message: PeerMessage::TimeOfDay(answer) }) =
+            shop.network.remove(at)
+        else {
+            unreachable!()
+        };
+        let end = hold_lock(&mut shop, 3000);
+        shop.run(Duration::from_millis(1800));
+        // The follower gets the question only now, as after a pause.
+        let message = PeerMessage::AskTimeOfDay { asked_at: answer.asked_at };
+        shop.network.push_back(Packet::Peer { from: to, to: from, message });
+        while !take_lock(&mut shop) {}
+        let late_millis = true_millis(&shop) - end;
+        assert!((-25..100).contains(&late_millis), "it was free {late_millis} ms after its end");
+    }
+}
+
+#[test]
+fn beside_a_dead_server_a_drifting_clock_ends_no_life_early() {
+    for drifts in [1, 0] {
+        let mut shop = Shop::open(3, 3);
+        let leader = leader(&shop);
+        shop.kill((leader + 2) % 3);
+        let end = hold_lock(&mut shop, 60_000);
+        shop.run(seconds(9));
+        let mut ahead_millis = 0;
+        while !take_lock(&mut shop) {
+            shop.run(seconds(1) / 5);
+            ahead_millis += 3;
+            set_clocks(&mut shop, [(leader + drifts) % 3], ahead_millis);
+        }
+        let late_millis = true_millis(&shop) - end;
+        assert!((0..1000).contains(&late_millis), "it was free {late_millis} ms after its end");
+
+        // A time to live still runs from an instant of its command.
+        let (keys, start) = (["session".into()], true_millis(&shop));
+        shop.commit(on_all("set", &keys, &["cart", "px", "9000"])).unwrap();
+        let right = start + 9000..=true_millis(&shop) + 9000;
+        let expiry = replies(shop.commit(on_all("pexpiretime", &keys, &[])));
+        assert!(matches!(expiry[0], Reply::Integer(at) if right.contains(&at)), "{expiry:?}");
+    }
+}
+
+#[test]
+fn two_clocks_that_leap_dont_overrule_the_third() {
+    for (right_seat, error, gap) in [(0, 2, 0), (0, 2, 5), (1, 2, 0), (0, -2, 0)] {
+        let mut shop = Shop::open(3, 3);
+        set_clocks(&mut shop, 0..3, 24 * HOUR_MILLIS);
+        let wrong = [1, 2].map(|seat| (leader(&shop) + right_seat + seat) % 3);
+        let keys = ["session".into()];
+        shop.commit(on_all("set", &keys, &["cart", "ex", "3600"])).unwrap();
+        for server in wrong {
+            set_clocks(&mut shop, [server], (24 + error) * HOUR_MILLIS);
+            shop.run(seconds(gap));
+        }
+        shop.trade_for(seconds(10));
+        assert_ne!(shop.values(&keys), ["-"]);
+        let renewed = shop.commit(on_all("expire", &keys, &["3600"]));
+        assert!(matches!(renewed, Err(Uncommitted::Unreachable { .. })), "{renewed:?}");
+        set_clocks(&mut shop, wrong, 24 * HOUR_MILLIS);
+        assert_eq!(shop.values(&keys), ["cart"]);
+    }
+}
+
+#[test]
+fn just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for() {
+    for is_relative in [false, true] {
+        let mut shop = Shop::open(3, 3);
+        set_clocks(&mut shop, 0..3, 900);
+        shop.run(seconds(1));
+        shop.write(0..1);
+        set_clocks(&mut shop, 0..3, 0);
+        let (keys, end) = (["lock".into()], true_millis(&shop) + 300);
+        let life = if is_relative { ["px", "300"] } else { ["pxat", &end.to_string()] };
+        shop.commit(on_all("set", &keys, &["mine", life[0], life[1]])).unwrap();
+        let is_over = !is_relative && true_millis(&shop) >= end;
+        assert!(is_over || shop.values(&keys) == ["mine"]);
+        shop.run(Duration::from_millis(300));
+        assert_eq!(shop.values(&keys), ["-"]);
+    }
+}
+
+/// Takes a lock for 100 ms, and freezes the leader with both its clocks for twice that.
+fn with_frozen_leader() -> Shop {
+    let mut shop = Shop::open(3, 3);
+    let frozen = leader(&shop);
+    shop.wait_until("it has the time", |it| it.network.iter().any(|it| is_time_from(it, frozen)));
+    hold_lock(&mut shop, 100);
+    let node = shop.servers[frozen as usize].node.take();
+    shop.run(seconds(1) / 5);
+    let server = &mut shop.servers[frozen as usize];
+    (server.node, server.clock_lag) = (node, seconds(1) / 5);
+    shop
+}
+
+#[test]
+fn a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key() {
+    assert_eq!(with_frozen_leader().values(&["lock".into()]), ["-"]);
+}
+
+/// What is left of bug 212.
+#[test]
+#[should_panic(expected = "it was cut short")]
+fn nor_does_it_cut_a_new_life_short() {
+    let (mut shop, keys) = (with_frozen_leader(), ["session".into()]);
+    shop.commit(on_all("set", &keys, &["cart", "px", "3000"])).unwrap();
+    shop.run(Duration::from_millis(2900));
+    assert_eq!(shop.values(&keys), ["cart"], "it was cut short");
+}
+
+/// What is left of bug 258.
+#[test]
+#[should_panic(expected = "it went early")]
+fn two_clocks_that_were_fast_from_the_start_delete_nothing_early() {
+    let mut shop = Shop::open(3, 3);
+    hold_lock(&mut shop, HOUR_MILLIS);
+    shop.kill_cell(0).into_iter().for_each(|server| shop.start(server));
+    set_clocks(&mut shop, 1..3, 2 * HOUR_MILLIS);
+    shop.run(seconds(5));
+    assert_ne!(shop.values(&["lock".into()]), ["-"], "it went early");
 }

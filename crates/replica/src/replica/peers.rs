@@ -75,7 +75,7 @@ impl Replica {
             {
                 probe::hit("replica: a seat's new holder isn't answered yet");
             }
-            ReplicaMessage::Linked { token, term, body } => {
+            ReplicaMessage::Linked { token, term, body, .. } => {
                 if token == self.fencing.incoming_token(peer) {
                     return (term < NUMBER_MAX).then_some((peer, term, body));
                 }
@@ -110,8 +110,9 @@ impl Replica {
         let token = self.fencing.outgoing_token(peer).filter(|_| !self.is_contested(peer))?;
         let may_precede_welcome =
             matches!(body, Body::Pull(_) | Body::Pulled(_) | Body::Exclusions(_));
-        (may_precede_welcome || self.fencing.is_answered(peer))
-            .then(|| Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
+        (may_precede_welcome || self.fencing.is_answered(peer)).then(|| {
+            Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body, time: None })
+        })
     }
 
     /// When the next hello or report of exclusions is due.

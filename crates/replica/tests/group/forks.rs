@@ -259,7 +259,11 @@ fn a_sound_disk_does_not_fork_on_a_claim_that_only_it_has_heard() {
     let ReplicaMessage::Linked { token, term, .. } = lost[0].2 else { unreachable!() };
     let mut lineage = Box::<Lineage>::default();
     lineage.eras[0] = Era { count: 10, name: 1, generation: 0 };
-    group.deliver((2, 0, ReplicaMessage::Linked { token, term, body: Body::Claim(lineage) }));
+    group.deliver((
+        2,
+        0,
+        ReplicaMessage::Linked { token, term, body: Body::Claim(lineage), time: None },
+    ));
     group.cuts.insert((0, 2));
     group.run(300);
     group.heal();

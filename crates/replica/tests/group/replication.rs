@@ -385,7 +385,11 @@ fn nonsense_from_a_peer_panics_nobody() {
             now.micros += 30_000;
             group.servers[to].disk.sync_all();
             let replica = group.replica_mut(to);
-            replica.handle_message(now, from, ReplicaMessage::Linked { token, term, body });
+            replica.handle_message(
+                now,
+                from,
+                ReplicaMessage::Linked { token, term, body, time: None },
+            );
             replica.advance(now);
             while replica.next_to_apply(now, u64::MAX).is_some() {}
         }

@@ -110,7 +110,7 @@ impl Asks {
 
     /// Gives each position the answer to its own ask, where a cell sent any. They share their bytes.
     /// `time_of` gives the time of day for a key, by its first position.
-    pub fn distribute(self, found: &mut [Found], time_of: impl Fn(usize) -> UnixMillis) {
+    pub fn distribute(self, found: &mut [Found], time: UnixMillis) {
         for (found, &(first, place)) in found.iter_mut().zip(&self.places) {
             let exists = match found {
                 Found::Present(_) => true,
@@ -126,7 +126,6 @@ impl Asks {
         }
         for (position, countdown, _) in self.countdowns {
             if let Found::Replied { reply, .. } = &mut found[position as usize] {
-                let time = time_of(self.places[position as usize].0 as usize);
                 *reply = countdown.reply(std::mem::take(reply), time);
             }
         }
@@ -143,7 +142,7 @@ mod tests {
         let mut found = [Found::Unreachable];
         let asks =
             Asks { lists, places: vec![(0, 0)], told, shared: Vec::new(), countdowns: Vec::new() };
-        asks.distribute(&mut found, |_| UnixMillis(0));
+        asks.distribute(&mut found, UnixMillis(0));
         assert_eq!(found, [Found::Unreachable]);
     }
 }

@@ -14,6 +14,8 @@ mod sampling;
 mod search;
 mod waits;
 
+use std::time::Duration;
+
 use huddle_base::Time;
 use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, ServerId};
@@ -26,6 +28,10 @@ pub(crate) use query::Query;
 use crate::Output;
 use crate::in_flight::SentRequest;
 use crate::shared::Shared;
+
+/// The longest pause before a cell whose clock is behind is asked again. Guessed: the clock may be set
+/// meanwhile, or a doubt may end.
+const CLOCK_PAUSE_MAX: Duration = Duration::from_millis(200);
 
 /// How a request came to have no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::data::{Reply, ReplyBody};
+use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 
 use super::Router;
 use crate::Ticket;
@@ -71,8 +72,11 @@ impl Router {
             let from =
                 if planted::is_on(Bug::CountEarlierWitness) { Mark::default() } else { mark };
             let keys = sent.positions.iter().map(|&position| query.hash_at(position));
-            if let ReplyBody::Read { word, .. } = &reply.body
-                && guard.has_witness(sent.cell, from, |it| it.bears_out(word, keys.clone()))
+            if let ReplyBody::Read { word, dates, .. } = &reply.body
+                && guard.has_witness(sent.cell, from, |it| {
+                    it.bears_out(word, keys.clone())
+                        && it.time <= dates.times.until.plus(CLOCK_TOLERANCE_MILLIS)
+                })
             {
                 probe::hit("router: a witness bore an answer out");
                 let Held { sent, reply, .. } = self.held.take(at);

@@ -5,18 +5,22 @@
 //! error. One record alone needs no such commit.
 //!
 //! **The time.** A run sees the latest of its keys' leaders' clocks. One that has read it gives a new
-//! version to every key that it touched, once that millisecond is over. So a script that saw an earlier
-//! time can't commit afterwards, and a later one sees a later time. An absent key has no version to show
-//! that, so it is watched first, and the run begins again with a later time.
+//! version to every key that it touched, once that millisecond is over in all their cells. So a script that
+//! saw an earlier time can't commit afterwards, and a later one sees a later time. An absent key has no
+//! version to show that, so it is watched first, and the run begins again with a later time.
+//!
+//! So it does if it came to a key only after it had read the time, but not for ever, since the key may be
+//! named after that. In the end the key's cell checks the order, by the [`ShownTime`] of earlier commits.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, probe};
-use huddle_commands::TimeUse;
 use huddle_commands::dump::stamp_step;
+use huddle_commands::{ShownTime, TimeUse};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Version};
+use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::step::{Action, Step};
 use indexmap::IndexMap;
 
@@ -30,6 +34,7 @@ const NEW_TIMES_MAX: u32 = 3;
 impl Attempt {
     /// Takes the ending of the work.
     pub fn ran(&mut self, ending: Ending) -> Next {
+        self.awaited_time = None;
         match ending {
             Ending::Wants { keys, has_read_clock } => {
                 probe::hit("script: a run wanted more keys");
@@ -48,6 +53,11 @@ impl Attempt {
                 if let Some(next) = self.order_by_time(&keys, time_use, rests_on_time) {
                     return next;
                 }
+                self.awaited_time = match time_use {
+                    TimeUse::None => None,
+                    TimeUse::Expiry => Some(self.given.time.plus(-CLOCK_TOLERANCE_MILLIS)),
+                    TimeUse::Clock => Some(self.given.time.plus(1)),
+                };
                 let last_tasks: IndexMap<_, _, Seeded> = touched.into_iter().collect();
                 let writers = steps
                     .iter()
@@ -83,11 +93,7 @@ impl Attempt {
             return Some(self.start_again());
         }
         probe::hit("script: an absent key was watched for the sake of the time");
-        Some(self.send(
-            Sent::Anchors(watched.clone()),
-            Commit { watched, ..Commit::default() },
-            false,
-        ))
+        Some(self.send(Sent::Anchors(watched.clone()), Commit { watched, ..Commit::default() }))
     }
 
     fn end(
@@ -109,6 +115,10 @@ impl Attempt {
             steps.extend(
                 touched.iter().filter(|key| !written.contains(*key)).cloned().map(stamp_step),
             );
+            steps.extend(touched.iter().map(|key| {
+                let is_key_late = self.keys.get(key).is_some_and(|held| held.is_late);
+                ShownTime { time: self.given.time, is_key_late }.step(key.clone())
+            }));
         }
         // A lock's records may be old.
         let needs_check = touched.len() > usize::from(self.rank.is_none());
@@ -126,6 +136,6 @@ impl Attempt {
             return self.ran(Ending::Stopped(Stop { task: self.tasks.len() - 1, error }));
         }
         self.keep_only(touched.clone());
-        self.send(Sent::Ending { result, writers, touched }, commit, has_read_clock)
+        self.send(Sent::Ending { result, writers, touched }, commit)
     }
 }

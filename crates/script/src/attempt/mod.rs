@@ -53,8 +53,6 @@ pub enum Next {
     Commit {
         /// What to send.
         commit: Commit,
-        /// Whether a millisecond must first have passed, on any clock, since the last records came.
-        outlasts_millisecond: bool,
     },
     /// The tasks have taken effect, and have these replies. Or one has passed a limit, and none has.
     End(Result<Vec<Reply>, Stop>),
@@ -71,6 +69,7 @@ pub struct Attempt {
     /// Whether a run has read the time and then missed a key, which may be named after it.
     is_time_pinned: bool,
     new_times: u32,
+    awaited_time: Option<UnixMillis>,
     rank: Option<Rank>,
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
@@ -116,6 +115,7 @@ impl Attempt {
             keys,
             is_time_pinned,
             new_times,
+            awaited_time: None,
             rank,
             locked,
             conflicts,
@@ -128,6 +128,16 @@ impl Attempt {
     /// Whether another writer has made it begin again.
     pub fn has_conflicted(&self) -> bool {
         self.conflicts > 0
+    }
+
+    /// The time of day that the clocks of all its keys' cells must have reached before the next step.
+    pub fn take_awaited_time(&mut self) -> Option<UnixMillis> {
+        self.awaited_time.take()
+    }
+
+    /// Whether it has no record from an earlier read.
+    pub fn reads_all_keys(&self) -> bool {
+        self.keys.values().all(|held| held.seen.is_none())
     }
 
     /// The keys that it is about just now.
@@ -160,7 +170,11 @@ impl Attempt {
             (held.seen, held.is_late) = (Some(seen), self.is_time_pinned);
         }
         if !self.is_time_pinned {
-            let times = self.keys.values().filter_map(|held| Some(held.seen.as_ref()?.wall_time));
+            let times = self
+                .keys
+                .values()
+                .flat_map(|held| &held.seen)
+                .map(|it| it.wall_time.plus(it.doubt_millis));
             self.given.time = times.max().unwrap_or(self.given.time);
         }
         self.fetch()
@@ -197,7 +211,6 @@ impl Attempt {
         self.send(
             Sent::Watches,
             Commit { expected: self.given.watched.clone(), ..Commit::default() },
-            false,
         )
     }
 
@@ -258,9 +271,9 @@ impl Attempt {
         }
     }
 
-    fn send(&mut self, sent: Sent, commit: Commit, outlasts_millisecond: bool) -> Next {
+    fn send(&mut self, sent: Sent, commit: Commit) -> Next {
         self.sent = sent;
-        Next::Commit { commit: Commit { rank: self.rank, ..commit }, outlasts_millisecond }
+        Next::Commit { commit: Commit { rank: self.rank, ..commit } }
     }
 }
 

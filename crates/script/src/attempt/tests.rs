@@ -33,6 +33,10 @@ impl Store {
         Some(Stored::parse(self.items.get(key.as_bytes())?.0.as_ref()?).payload)
     }
 
+    fn expiry(&self, key: &str) -> i64 {
+        Stored::parse(self.items[key.as_bytes()].0.as_ref().unwrap()).expires_at.unwrap().0
+    }
+
     fn version(&self, key: &Bytes) -> Option<Version> {
         let (stored, index) = self.items.get(key)?;
         Some(Version { cell: CellId(0), index: *index, exists: stored.is_some() })
@@ -44,6 +48,7 @@ impl Store {
             stored: self.items.get(key).and_then(|item| item.0.clone()),
             version: self.version(key).filter(|it| it.exists).unwrap_or(Version::ABSENT),
             wall_time: UnixMillis(self.millis),
+            doubt_millis: 0,
         };
         keys.iter().map(seen).collect()
     }
@@ -251,4 +256,34 @@ fn a_key_may_be_named_after_the_microsecond() {
     let text = "return redis.call('INCR', 'at:' .. redis.call('TIME')[2])";
     assert_eq!(Caller::script(text, &[]).finish(store), Reply::Integer(1));
     assert_eq!(store.items.values().filter(|item| item.0.is_some()).count(), 1);
+}
+
+#[test]
+fn commands_give_keys_one_time_to_live_from_one_instant_though_they_have_read_one_of_them() {
+    let store = &mut Store::default();
+    Caller::script("redis.call('SET', 'a', 1, 'PX', 900)", &["a"]).finish(store);
+    let task = |line: &'static str| {
+        let mut words = line.split(' ').map(Bytes::from);
+        let row = find(&words.next().unwrap()).unwrap();
+        Task::Command(Command::new(row, Default::default(), words.collect()).unwrap())
+    };
+    let tasks = ["pttl a", "pexpire a 500", "set b 1 px 500", "set c 1 px 501"].map(task);
+    let given = Circumstances { reply_bytes_max: usize::MAX, ..Circumstances::default() };
+    let (attempt, next) = Attempt::begin(tasks.into(), given);
+    let caller = Caller(attempt, next).pause(store);
+    store.millis += 20;
+    caller.finish(store);
+    let [a, b, c] = ["a", "b", "c"].map(|key| store.expiry(key));
+    assert_eq!([b - a, c - a], [0, 1]);
+}
+
+#[test]
+fn so_does_a_script() {
+    let store = &mut Store::default();
+    Caller::script("redis.call('SET', 'a', 1, 'PX', 900)", &["a"]).finish(store);
+    let text = "redis.call('PTTL', 'a') redis.call('PEXPIRE', 'a', 500) redis.call('SET', 'b', 1, 'PX', 500)";
+    let caller = Caller::script(text, &["a", "b"]).pause(store);
+    store.millis += 20;
+    caller.finish(store);
+    assert_eq!(store.expiry("a"), store.expiry("b"));
 }

@@ -186,4 +186,6 @@ pub struct Seen {
     pub version: Version,
     /// The time of day on the leader that read it.
     pub wall_time: UnixMillis,
+    /// How much later it may have been. This is zero unless that cell's clocks disagree, or were set back.
+    pub doubt_millis: i64,
 }

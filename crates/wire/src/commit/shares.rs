@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::UnixMillis;
+use huddle_base::{TimeSpan, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::{Commit, Committed, Rank, Seen, Times};
@@ -30,6 +30,11 @@ pub const MARK_LIFETIME: Duration = Duration::from_secs(60);
 /// A router holds no key in a cell that has had no request from it for this long. Derived: an election
 /// takes less, and whoever waits for a router that has stalled keeps half of a deadline.
 pub const SILENCE_MAX: Duration = Duration::from_millis(1500);
+
+/// The longest that a deciding entry is taken to be hidden from readers. A commit that relies on an item with
+/// less to live prepares all its shares. Derived: more than a deadline, so only one whose outcome is unknown
+/// can take longer.
+pub const ENTRY_DELAY_MAX: Duration = Duration::from_secs(4);
 
 /// Whoever numbers a series of commits: a router, and its place among its siblings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,7 +87,7 @@ pub struct Share {
     pub commit: Commit,
     /// From redirects: these moves released the keys at these positions to the cell now asked.
     pub proofs: Vec<(u32, MoveId)>,
-    /// Those of the shares that are prepared. It runs as of no earlier time, and decides at no later one.
+    /// Those of the shares that are prepared. It decides at one of them.
     pub times: Option<Times>,
 }
 
@@ -139,6 +144,10 @@ pub struct CommitReply {
     pub applied: u64,
     /// The highest clock that it has seen in a [`Rank`].
     pub clock: u64,
+    /// The times of day that it may be.
+    pub time: TimeSpan,
+    /// Its cell's time, which is after every expiry for which an item was deleted.
+    pub time_reached: UnixMillis,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
     /// The result.

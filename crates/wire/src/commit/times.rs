@@ -1,15 +1,19 @@
 //! The one time of day at which a commit takes effect, though its shares run at different times, on
 //! clocks that differ.
 //!
-//! Each share says for which [`Times`] its run holds. The commit's time is the latest at which any share
-//! ran, and must be among the times of all. By then every key is locked, so none can expire meanwhile.
-//! A time to live that a share has set is made to run from the commit's time, when the share is settled.
+//! Each share runs as of its own cell's clock, and says for which [`Times`] its run holds. The commit's time
+//! is the latest that any cell's clock showed once its keys were locked, and must be among the times of all.
+//! A time to live that a share has set is made to run from the commit's time, when its changes are made.
 //!
 //! A prepared share that doesn't hold until then is run again as of that time, and keeps its lock. If it
 //! is the last share that comes too late, the next attempt prepares that one too, and its Decide has no
 //! keys. The time then stands still, so a commit gets through however fast its keys expire.
 //!
-//! No key expires before its own cell's clock says so. A commit whose time is ahead of that waits for it.
+//! No share runs as of a time that its own cell's clock hasn't reached. A commit that needs one to waits for
+//! that. So does one whose cell is in doubt of the time, if the difference matters: it takes the latest time
+//! that is possible, and runs once that has surely come.
+
+use std::time::Duration;
 
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
@@ -35,6 +39,12 @@ impl Times {
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self { from: self.from.max(other.from), until: self.until.min(other.until) }
+    }
+
+    /// These end before `time`, and their cell's clock showed `clock`. This is how long it will take until
+    /// the cell can say something else.
+    pub fn wait_for(self, time: UnixMillis, clock: UnixMillis) -> Duration {
+        if clock < self.until { self.until.plus(1) } else { time }.since(clock)
     }
 
     /// Whether there is none.

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, TokenBucket, probe};
+use huddle_base::{Time, TokenBucket, UnixMillis, probe};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
@@ -114,7 +114,7 @@ impl Leader {
         context: &mut Context,
         (source, offer): (CellId, OfferId),
         (reason, rent_per_second): (Reason, f32),
-        payload: Payload,
+        (payload, shown_time): (Payload, Option<UnixMillis>),
     ) {
         if self.arrivals.has_admitted(source, offer) || !is_well_formed(&payload) {
             return;
@@ -137,7 +137,9 @@ impl Leader {
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);
         self.admission.inbound.spend(now, self.span_of(now, context, size.bytes));
-        self.arrivals.staging.insert((source, offer), pace);
+        self.arrivals
+            .staging
+            .insert((source, offer), (pace, super::clocks::passed_at(now, context, shown_time)));
     }
 }
 

@@ -2,17 +2,18 @@
 //!
 //! A key that has expired at the source arrives as absent: as a placeholder, or by being left out of a
 //! directory. If this cell's clock is behind, it would call the key absent at a time when others with the
-//! same expiry still live. So the move waits until this cell's clocks have passed that expiry.
+//! same expiry still live. So the move waits until this cell's clocks have passed that expiry. So it
+//! does for the last time that a script has seen.
 
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::snapshot::{CLOCK_SKEW_MILLIS_MAX, CLOCK_TOLERANCE_MILLIS};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 
 use crate::context::Context;
 
 /// When this cell may take keys whose expiry, if they have expired, was no later than `expiry`.
 pub(super) fn passed_at(now: Time, context: &Context, expiry: Option<UnixMillis>) -> Time {
-    let clock = context.wall_clock;
-    let near = expiry.filter(|&it| it < clock.at(now).plus(CLOCK_SKEW_MILLIS_MAX));
+    let clock = context.clock.earliest;
+    let near = expiry.filter(|&it| it.since(clock.at(now)) < CLOCK_WAIT_MAX);
     let at = near.map_or(now, |it| clock.when(it.plus(1 + CLOCK_TOLERANCE_MILLIS)).max(now));
     if now < at {
         probe::hit("cell: a move waited for its target's clock");

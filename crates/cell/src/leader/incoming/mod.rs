@@ -32,7 +32,7 @@ const EPOCH_MAX: u64 = u64::MAX / 2;
 #[derive(Debug)]
 pub(super) struct Arrivals {
     /// Offers whose Stage is on its way through the log.
-    staging: BTreeMap<(CellId, OfferId), Pace>,
+    staging: BTreeMap<(CellId, OfferId), (Pace, Time)>,
     /// Moves that are staged, by number.
     staged: BTreeMap<u64, Arrival>,
     /// The offers of those moves.
@@ -85,10 +85,13 @@ impl Arrivals {
         (source, offer): (CellId, OfferId),
         number: Option<u64>,
     ) {
-        let pace = self.staging.remove(&(source, offer)).unwrap_or(Pace::Ordered);
+        let (pace, asks_at) = self.staging.remove(&(source, offer)).unwrap_or((Pace::Ordered, now));
         let Some(number) = number else { return admission::decline(context, source, offer) };
         let mut retry = Retry::default();
-        ask_for_release(now, context, number, &mut retry);
+        match now < asks_at {
+            true => retry.at = asks_at,
+            false => ask_for_release(now, context, number, &mut retry),
+        }
         self.retry_timer.fire_by(retry.at);
         self.insert(number, Arrival { source, offer, pace, retry: Some(retry), settles_at: None });
     }
@@ -127,11 +130,9 @@ impl Arrivals {
             arrival.retry.insert(Retry::default()).put_off(settles_at);
             return self.retry_timer.fire_by(settles_at);
         }
-        // These slots may be handed on at once.
-        context
-            .state
-            .changes
-            .note_expired(expired_through.min(Some(context.wall_clock.at(now).plus(-1))));
+        if expired_through.is_some_and(|it| context.inherit_expiry(now, it).is_err()) {
+            return;
+        }
         arrival.retry = None;
         context.add_step(now, Step::Settle { number, decision }, arrival.pace);
     }

@@ -98,7 +98,8 @@ impl Offer {
             Contents::Items(items) => Payload::Items(offered_items(context, items)),
         };
         let Route { reason, rent_per_second, .. } = self.route;
-        MoveMessage::Offer { offer: id, reason, rent_per_second, payload }
+        let shown_time = context.state.time.map(|it| it.shown).filter(|it| it.0 > 0);
+        MoveMessage::Offer { offer: id, reason, rent_per_second, payload, shown_time }
     }
 }
 

@@ -164,7 +164,8 @@ pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decisio
         return;
     }
     let has_slots = !matches!(decision, Decision::Items(_));
-    let expired_through = context.state.changes.read().expired_through.filter(|_| has_slots);
+    let expired_through =
+        context.state.time.map(|it| it.expired.max(it.shown)).filter(|it| has_slots && it.0 > 0);
     context
         .outbox
         .send(id.target, MoveMessage::Settle { number: id.number, decision, expired_through });

@@ -5,6 +5,8 @@
 //! | `running` | runs one share on the table, and makes its changes |
 //! | `outcomes` | decides commits, and keeps each lane's latest outcome |
 //! | `shares` | prepares and settles the shares that another entry decides |
+//! | `timing` | says at which times of day a run may take effect |
+//! | `script_times` | keeps the times that scripts see in order |
 //! | `locks` | the keys of those shares |
 //! | `claims` | the room of those that hold keys together |
 
@@ -12,7 +14,9 @@ mod claims;
 mod locks;
 mod outcomes;
 mod running;
+mod script_times;
 mod shares;
+mod timing;
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
@@ -71,7 +75,7 @@ pub(crate) enum CommitCommand {
 pub(crate) struct Setting {
     /// The fill up to which its bytes are admitted.
     pub room_bytes: u64,
-    /// The time of day by which expiries are set, and found to have passed.
+    /// The entry's date, as of which the share runs.
     pub wall_time: UnixMillis,
 }
 
@@ -79,6 +83,14 @@ impl CommitCommand {
     pub fn share(&self) -> Option<&Share> {
         match self {
             Self::Decide { share, .. } | Self::Prepare { share, .. } => Some(share),
+            _ => None,
+        }
+    }
+
+    fn date(&self) -> Option<UnixMillis> {
+        match self {
+            Self::Decide { setting, .. } | Self::Prepare { setting, .. } => Some(setting.wall_time),
+            Self::Expire { wall_time, .. } => Some(*wall_time),
             _ => None,
         }
     }
@@ -96,6 +108,7 @@ impl CommitCommand {
 
 impl Applier<'_> {
     pub(super) fn commit(&mut self, command: CommitCommand) -> Applied {
+        command.date().into_iter().for_each(|date| self.reach(date));
         let outcome = match command {
             CommitCommand::Decide { id, share, prepared, setting } => {
                 self.decide_commit(id, &share, prepared, setting)

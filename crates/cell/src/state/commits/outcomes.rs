@@ -20,6 +20,7 @@ use huddle_wire::commit::shares::{
 use serde::{Deserialize, Serialize};
 
 use super::running::RunKey;
+use super::timing::delayed;
 use super::{Setting, Sharing};
 use crate::state::Applier;
 use crate::state::layout::{self, Section};
@@ -188,11 +189,10 @@ impl Applier<'_> {
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
         let run = self.run_share(id, share, Sharing::Nobody, setting)?;
-        let times = share.times.map_or(run.times, |others| others.and(run.times));
-        if times.is_empty() {
+        let Some(times) = self.times_to_decide(share, &run, setting.wall_time) else {
             probe::hit("cell: a commit's last share came too late");
             return Err(Outcome::Late);
-        }
+        };
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
         let growth_bytes = run.keys.iter().map(growth).sum::<i64>().max(0) as u64;
         let fits = self.check_room(&run, setting.room_bytes, growth);
@@ -207,7 +207,11 @@ impl Applier<'_> {
         if has_other_shares || changed.clone().count() > 1 {
             changed.for_each(|key| self.state.changes.note_joint(self.index, key.key.hash));
         }
-        for key in run.keys {
+        for mut key in run.keys {
+            if key.is_expiry_relative {
+                key.new =
+                    key.new.map(|it| delayed(it, times.from.0.saturating_sub(run.times.from.0)));
+            }
             key.new.inspect(|value| self.store(key.key, key.old, value.as_deref(), key.version));
         }
         Ok(done)

@@ -44,6 +44,8 @@ pub(super) struct Run<'s> {
     pub keys: Vec<RunKey<'s>>,
     pub yielded: Committed,
     pub times: Times,
+    /// That of the items which it relies on.
+    pub first_expiry: UnixMillis,
 }
 
 pub(super) struct RunKey<'s> {
@@ -158,16 +160,17 @@ impl Applier<'_> {
                 return Err(Outcome::Conflict);
             }
         }
-        let from = match share.times {
-            Some(others) if commit.is_empty() => others.from,
-            others => others.map_or(wall_time, |it| it.from.max(wall_time)),
-        };
+        self.note_script_times(commit)?;
+        let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, from)?;
-        let times = Times { from, until: holds_until.min(first_expiry(commit, &keys, &places)) };
+        let first_expiry = first_expiry(commit, &keys, &places);
+        let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        Ok(Run { keys, yielded: Committed { replies, versions }, times })
+        let mut run = Run { keys, yielded: Committed { replies, versions }, times, first_expiry };
+        self.limit_by_doubt(&mut run, wall_time);
+        Ok(run)
     }
 
     fn find_keys<'s>(
@@ -322,7 +325,7 @@ impl Applier<'_> {
         // Other keys may expire at the same instant, and no read may see only a part of that.
         if item.exists {
             self.state.changes.note_joint(self.index, key.hash);
-            self.state.changes.note_expired(item.expires_at);
+            self.pass_expiry(item.expires_at);
             self.state.removals.note_expired(key.bytes);
         }
         // Away from home, an item leaves a placeholder.

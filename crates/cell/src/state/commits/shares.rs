@@ -13,7 +13,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, UnixMillis, probe};
-use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
 use huddle_store::Table;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share, ShareId, Verdict};
@@ -24,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::Claims;
 use super::running::RunKey;
+use super::timing::delayed;
 use super::{Locks, Setting, Sharing};
 use crate::state::layout::{self, Header, ItemKey, Section, charge_bytes};
 use crate::state::{Applier, State, Totals};
@@ -64,12 +64,7 @@ struct Change {
 impl Change {
     /// What is stored, if the commit's time is so much after its share's.
     fn into_value(self, delay_millis: i64) -> Option<Bytes> {
-        if !self.is_expiry_relative || delay_millis == 0 || planted::is_on(Bug::LiveFromOwnShare) {
-            return self.value;
-        }
-        let stored = Stored::parse(self.value.as_deref()?);
-        let expires_at = stored.expires_at.map(|at| at.plus(delay_millis));
-        Some(Stored { expires_at, ..stored }.encode().into())
+        delayed(self.value, if self.is_expiry_relative { delay_millis } else { 0 })
     }
 }
 

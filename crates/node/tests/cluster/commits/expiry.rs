@@ -3,13 +3,18 @@
 use std::cell::OnceCell;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_commands::Reply;
 use huddle_router::{Found, Output, QueryRequest, Ticket, Uncommitted, Want};
 use huddle_wire::commit::Commit;
 use huddle_wire::coordination::Order;
+use huddle_wire::data::{Answer, Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::moves::{MoveMessage, StagedContents};
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
+use huddle_wire::snapshot::Repeat;
 use huddle_wire::step::Call;
-use huddle_wire::{CellId, KeyHash, SlotRange};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, SlotRange};
 
 use super::{is_settle, on_all, replies, step};
 use crate::harness::Packet;
@@ -248,7 +253,11 @@ fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
     set_ahead(&mut shop, 1, 3_600_000);
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
     let ticket = ask_lives(&mut shop, "ttl", &keys);
-    assert_eq!(lives(&mut shop, ticket), [60, -2].map(Reply::Integer));
+    // The absent key might be its twin.
+    let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+    assert_eq!(answered.found[0], Found::Unreachable);
+    let ticket = ask_lives(&mut shop, "ttl", &keys[..1]);
+    assert_eq!(lives(&mut shop, ticket), [Reply::Integer(57)]);
 }
 
 #[test]
@@ -259,5 +268,137 @@ fn a_cell_whose_clocks_are_far_ahead_ends_no_life_in_another() {
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
     let ended = shop.commit(on_all("incr", &keys, &[]));
     assert!(matches!(ended, Err(Uncommitted::Unreachable { .. })), "{ended:?}");
-    assert_eq!(shop.values(&keys), ["1", "-"]);
+    assert_eq!([shop.values(&keys[..1]), shop.values(&keys[1..])], [["1"], ["-"]]);
+    assert_eq!(shop.values(&keys), ["?", "-"]);
+}
+
+#[test]
+fn a_query_waits_for_a_cell_that_is_seconds_behind_or_fails() {
+    for (ahead_millis, found) in [(2500, "-"), (60_000, "?")] {
+        let mut shop = Shop::open(6, 6);
+        let keys = shop.spread_keys();
+        set_ahead(&mut shop, 1, ahead_millis);
+        shop.commit(on_all("set", &keys, &["1", "px", "100"])).unwrap();
+        shop.run(seconds(1) / 5);
+        assert_eq!(shop.values(&keys)[0], found);
+        shop.trade_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_cell_that_is_far_ahead_doesnt_make_anothers_write_expire_at_once() {
+    for fast_cell in [0, 1] {
+        let mut shop = Shop::open(6, 6);
+        let keys = shop.spread_keys();
+        set_ahead(&mut shop, fast_cell as u16, 3_600_000);
+        let end = ((shop.now + seconds(60)).micros / 1000).to_string();
+        let lasting = step("set", &keys[1 - fast_cell], &["1", "pxat", &end]);
+        let ended = shop.commit(Commit::of(vec![lasting, step("incr", &keys[fast_cell], &[])]));
+        assert!(matches!(ended, Err(Uncommitted::Unreachable { .. })), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_restart_doesnt_make_a_cell_forget_an_expiry() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    set_ahead(&mut shop, 1, 4000);
+    shop.commit(on_all("set", &keys, &["1", "px", "100"])).unwrap();
+    shop.run(seconds(1) / 5);
+    // They come back with right clocks.
+    shop.kill_cell(1).into_iter().for_each(|server| shop.start(server));
+    loop {
+        let values = shop.values(&keys);
+        assert_ne!(values, ["1", "-"]);
+        if values == ["-", "-"] {
+            break;
+        }
+    }
+}
+
+/// The story of seed 67017864, in which the twin was written again while its read was held.
+#[test]
+fn the_entry_for_a_held_read_deletes_nothing_that_outlives_the_querys_time() {
+    let mut shop = Shop::open(3, 3);
+    let (keys, leader) = (shop.spread_keys(), shop.leader_of(CellId(0)).unwrap());
+    let start = shop.now.micros as i64 / 1000;
+    let set_until =
+        |millis: i64| on_all("set", &keys, &["1", "pxat", &(start + millis).to_string()]);
+    shop.commit(set_until(50)).unwrap();
+    shop.loses = Box::new(|packet| matches!(packet, Packet::Peer { .. }));
+    shop.begin(set_until(90));
+    shop.run(seconds(1) / 10);
+    let repeat = Some(Box::new(Repeat { time: Some(UnixMillis(start + 60)), ..Repeat::default() }));
+    let read = Read {
+        mode: ReadMode::Witnessed,
+        keys: keys.iter().collect(),
+        repeat,
+        ..Read::sign_of_life()
+    };
+    let request =
+        Request { id: RequestId(1), cell: CellId(0), history: 0, body: RequestBody::Read(read) };
+    let (now, connection) = (shop.now, ConnectionId(0));
+    shop.node(leader).handle_request(now, connection, request);
+    shop.loses = Box::new(|_| false);
+    let reply_in = |packet: &Packet| match packet {
+        Packet::Reply(to, reply) if *to == connection => Some(reply.body.clone()),
+        _ => None,
+    };
+    shop.wait_until("it is answered", |it| it.network.iter().any(|it| reply_in(it).is_some()));
+    let Some(ReplyBody::Read { answers, dates, .. }) = shop.network.iter().find_map(reply_in)
+    else {
+        panic!("it was refused")
+    };
+    assert!(answers[0] == Answer::Present || dates.times.from.0 > start + 90, "{answers:?}");
+}
+
+#[test]
+fn a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive() {
+    for lead_millis in 1..16 {
+        let mut shop = Shop::open(6, 6);
+        let (offer, [hold, paid]) =
+            (shop.keys_of(0, 1).remove(0), <[_; 2]>::try_from(shop.keys_of(1, 2)).unwrap());
+        let end = (shop.now.micros / 1000 + 100).to_string();
+        let buys_at = shop.now + seconds(100 - lead_millis) / 1000;
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "pxat", &end])).unwrap();
+        shop.wait_until("it is time to buy", |it| it.now >= buys_at);
+        let buying =
+            shop.begin(Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]));
+        // The second cell's entries take long to reach its followers.
+        shop.loses = Box::new(|packet| {
+            let Packet::Peer { message: PeerMessage::Cell { cell: CellId(1), message }, .. } =
+                packet
+            else {
+                return false;
+            };
+            matches!(
+                message,
+                CellMessage::Replica(ReplicaMessage::Linked {
+                    body: Body::Raft(RaftMessage::Append { .. }),
+                    ..
+                })
+            )
+        });
+        shop.run(seconds(1) / 50);
+        let (now, request) = (shop.now, QueryRequest::new(vec![offer, paid], Want::Values));
+        let reading = shop.router().query(now, request).unwrap();
+        shop.run(seconds(1) / 10);
+        shop.loses = Box::new(|_| false);
+        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+        let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
+        assert!(matches!(answered.found[0], Found::Absent(_)));
+        assert!(!was_in_time || matches!(answered.found[1], Found::Value(_)), "{lead_millis} ms");
+    }
+}
+
+/// What is left of bug 211.
+#[test]
+#[should_panic(expected = "it saw one key without the other")]
+fn no_query_is_torn_after_a_cells_clocks_were_set_far_back() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["1", "ex", "600"])).unwrap();
+    set_ahead(&mut shop, 1, 3_600_000);
+    set_ahead(&mut shop, 1, 0);
+    assert_whole(&mut shop, &keys);
 }

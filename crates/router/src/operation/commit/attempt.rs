@@ -5,9 +5,12 @@
 
 use std::time::Duration;
 
-use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, SILENCE_MAX, Share, ShareId};
+use huddle_base::{Time, TimeSpan, UnixMillis, probe};
+use huddle_wire::commit::shares::{
+    CommitId, CommitRequest, ENTRY_DELAY_MAX, Prepared, SILENCE_MAX, Share, ShareId,
+};
 use huddle_wire::commit::{Committed, Times};
+use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
@@ -40,12 +43,27 @@ pub(super) struct Run {
     pub yielded: Committed,
     pub changed_bytes: u64,
     pub times: Times,
+    /// Its time of day as it said so, and when that was heard.
+    pub clock: (TimeSpan, Time),
 }
 
 pub(super) struct ShareCall {
     pub cut: Cut,
     pub call: Call,
     pub progress: Progress,
+    /// Whether it is being run again, as of the attempt's time.
+    is_repeated: bool,
+}
+
+impl ShareCall {
+    fn new(cut: Cut) -> Self {
+        Self {
+            call: Call::new(cut.cell, PROMPT),
+            cut,
+            progress: Progress::Open,
+            is_repeated: false,
+        }
+    }
 }
 
 pub(super) struct Attempt {
@@ -56,9 +74,11 @@ pub(super) struct Attempt {
     patience: Duration,
     /// When its first share was prepared.
     locked_at: Option<Time>,
-    /// The latest time as of which a share has run. It never falls, since a cell drops a run that
-    /// doesn't hold until then.
+    /// The latest time at which a share had locked its keys. It never falls, since a cell drops a run
+    /// that doesn't hold until then.
     time: Option<UnixMillis>,
+    /// Whether it would have to keep its keys locked for too long, until a cell's clock reaches that.
+    pub is_far_ahead: bool,
     /// Whether its recorded outcome is large.
     pub is_large: bool,
 }
@@ -66,18 +86,14 @@ pub(super) struct Attempt {
 impl Attempt {
     pub fn new(cuts: Vec<Cut>, bytes: usize, shared: &mut Shared) -> Self {
         let decider = cuts.last().expect("a commit that is attempted has a key").cell;
-        let share = |cut: Cut| ShareCall {
-            call: Call::new(cut.cell, PROMPT),
-            cut,
-            progress: Progress::Open,
-        };
         Self {
             id: shared.lanes.begin(decider),
-            shares: cuts.into_iter().map(share).collect(),
+            shares: cuts.into_iter().map(ShareCall::new).collect(),
             cancel: Call::new(decider, PROMPT),
             patience: SILENCE_MAX + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
+            is_far_ahead: false,
             is_large: false,
         }
     }
@@ -119,7 +135,8 @@ impl Attempt {
     /// shares, which may have redirects too.
     pub fn has_failed(&self, now: Time) -> bool {
         !self.is_in_doubt()
-            && (self.awaited().next().is_none()
+            && (self.is_far_ahead
+                || self.awaited().next().is_none()
                 || self.awaited().any(|(_, share)| share.call.is_failing())
                 || self.locked_at.is_some_and(|at| now - at >= self.patience))
     }
@@ -172,9 +189,8 @@ impl Attempt {
 
     fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {
         let times = self.time.map(|from| {
-            self.runs()
-                .map(|run| run.times)
-                .fold(Times { from, until: UnixMillis::NEVER }, Times::and)
+            let until = self.runs().map(|run| run.times.until).min();
+            Times { from, until: until.unwrap_or(UnixMillis::NEVER) }
         });
         let cut = &self.shares[number].cut;
         let share = |bytes_max| Share { times, ..cutter.share(cut, &search.per_key, bytes_max) };
@@ -203,17 +219,27 @@ impl Attempt {
     }
 
     /// Once all are prepared, it opens those again that don't hold until the latest one's time.
-    pub fn note_prepared(&mut self, now: Time, times: Times) {
+    pub fn note_prepared(&mut self, now: Time, number: usize, locked_by: UnixMillis) {
         self.locked_at.get_or_insert(now);
-        self.time = self.time.max(Some(times.from));
+        if !self.shares[number].is_repeated {
+            self.time = self.time.max(Some(locked_by));
+        }
         let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
+        let Cut { cell, ref positions, .. } = self.last().cut;
+        if !positions.is_empty()
+            && self.runs().any(|it| it.times.until.since(time) < ENTRY_DELAY_MAX)
+        {
+            // The last share would most likely be late, so it is prepared too.
+            return self.shares.push(ShareCall::new(Cut { cell, positions: Vec::new(), bytes: 0 }));
+        }
         for share in &mut self.shares {
-            if let Progress::Done(Run { times, .. }) = share.progress
+            if let Progress::Done(Run { times, clock: (clock, heard_at), .. }) = share.progress
                 && times.until < time
             {
-                // Without any times, it waits for its cell's clock to reach an expiry.
-                share.call.repeat(if times.is_empty() { now + PROMPT } else { now });
-                share.progress = Progress::Open;
+                let ready_at = heard_at + times.wait_for(time, clock.earliest);
+                self.is_far_ahead |= ready_at - now > CLOCK_WAIT_MAX;
+                share.call.repeat(ready_at);
+                (share.progress, share.is_repeated) = (Progress::Open, true);
             }
         }
     }

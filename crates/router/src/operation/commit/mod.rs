@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, backoff, probe};
+use huddle_base::{Time, TimeSpan, backoff, probe};
 use huddle_wire::commit::shares::{CommitReply, MARK_LIFETIME, Outcome, SMALL_OUTCOME_BYTES_MAX};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
@@ -38,9 +38,9 @@ pub(crate) use self::closing::Closings;
 use self::closing::Ending;
 use self::cutting::Cutter;
 pub(crate) use self::lanes::Lanes;
-use super::Failure;
 use super::key_search::{KeySearch, Stage};
 use super::search::Search;
+use super::{CLOCK_PAUSE_MAX, Failure};
 use crate::in_flight::{Part, Purpose, SentRequest};
 use crate::outages::Service;
 use crate::shared::Shared;
@@ -157,6 +157,10 @@ impl Committing {
         if !cells.is_empty() {
             self.pause(now, cells);
         }
+        if attempt.is_far_ahead {
+            probe::hit("router: a commit waited for clocks that differ widely");
+            self.next_at = now + CLOCK_PAUSE_MAX;
+        }
         attempt.close(Ending::Aborted, shared);
         shared.write_windows.leave(self.search.ticket);
     }
@@ -233,13 +237,13 @@ impl Committing {
                 }
                 attempt.is_large =
                     number == last && reply.outcome.size_bytes() > SMALL_OUTCOME_BYTES_MAX;
-                self.take_outcome(now, number, reply.outcome, shared);
+                self.take_outcome(now, number, reply, shared);
             }
             _ => attempt.handle_failure(now, (reply.id, part), Failure::Lost, shared),
         }
     }
 
-    fn take_outcome(&mut self, now: Time, number: usize, outcome: Outcome, shared: &mut Shared) {
+    fn take_outcome(&mut self, now: Time, number: usize, reply: CommitReply, shared: &mut Shared) {
         let attempt = self.attempt.as_mut().expect("the outcome is of its attempt");
         let is_last = number == attempt.shares.len() - 1;
         let earlier_bytes = if is_last { attempt.reply_bytes() as u64 } else { 0 };
@@ -247,7 +251,7 @@ impl Committing {
         let (cut, steps) = (&share.cut, self.cutter.commit.steps.len());
         let step_at = |position: u32| cut.positions[position as usize] as usize;
         share.progress = Progress::Refused;
-        let refusal = match outcome {
+        let refusal = match reply.outcome {
             Outcome::Done { yielded, index, changed_bytes, times } => {
                 for &position in &cut.positions {
                     let key_search = &mut self.search.per_key[position as usize];
@@ -255,14 +259,27 @@ impl Committing {
                         key_search.note_answer(cut.cell, shared);
                     }
                 }
-                share.progress = Progress::Done(Run { index, yielded, changed_bytes, times });
+                share.progress = Progress::Done(Run {
+                    index,
+                    yielded,
+                    changed_bytes,
+                    times,
+                    clock: (reply.time, now),
+                });
                 if is_last {
                     let ending = Ending::Decided(index, times.from);
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
                     return;
                 }
-                attempt.note_prepared(now, times);
+                // In doubt it takes the latest time, but only if that makes a difference.
+                let TimeSpan { earliest, latest } = reply.time;
+                let locked_by = if times.until < latest { latest } else { earliest };
+                attempt.note_prepared(
+                    now,
+                    number,
+                    locked_by.max(reply.time_reached).max(times.from),
+                );
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }
             Outcome::Conflict => Some(Uncommitted::Conflict),

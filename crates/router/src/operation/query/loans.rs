@@ -246,7 +246,7 @@ impl Query {
             (key_search.stage, key_search.reason, key_search.cell) =
                 (Stage::Done, Reason::Copy, origin.cell);
             let age = if is_undated { Age::default() } else { origin.age };
-            self.rounds.take_copy(position, round, Origin { age, ..origin });
+            self.rounds.take_copy(position, round, Origin { age, ..origin }, expires_at);
             self.unanswered -= 1;
             shared.counters.copy_hits += u64::from(is_own);
             // The router's own copy takes no more memory.

@@ -252,8 +252,7 @@ impl Query {
             self.unframe(|_| {});
         }
         if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
-            let age = now - self.search.began_at;
-            asks.distribute(&mut self.found, |position| self.rounds.time_of(position, age));
+            asks.distribute(&mut self.found, self.rounds.time().unwrap_or_default());
         }
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);

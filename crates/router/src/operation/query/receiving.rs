@@ -45,7 +45,8 @@ impl Query {
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
-                self.rounds.begin_reply(round, origin, applied, dates.times);
+                let clock = dates.times.from.plus(dates.behind_millis.saturating_neg());
+                self.rounds.begin_reply(round, origin, applied, (dates.times, clock));
                 self.take_answers(now, (&sent, round), answers, shared);
                 if borrows {
                     self.note_lacks(&sent, shared);

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::data::{Read, ReadMode, RequestBody};
-use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold, Repeat};
+use huddle_wire::snapshot::{CLOCK_WAIT_MAX, HOLD_SPAN_MAX, Hold, Repeat};
 use huddle_wire::{CellId, ServerId};
 
 use super::Query;
 use super::rounds::Round;
 use crate::Found;
 use crate::in_flight::Purpose;
+use crate::operation::CLOCK_PAUSE_MAX;
 use crate::operation::key_search::{Reason, Stage};
 use crate::server::Link;
 use crate::shared::Shared;
@@ -31,7 +32,7 @@ const HOLD_SPAN_MIN: Duration = Duration::from_millis(50);
 /// They must go together even if those never come. Guessed: several hedges.
 const ROUND_PATIENCE: Duration = Duration::from_millis(80);
 /// The least pause before a cell whose clock is behind is asked again. Derived: expiries are in milliseconds.
-const CLOCK_PAUSE: Duration = Duration::from_millis(1);
+const CLOCK_PAUSE_MIN: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(super) struct Repeating {
@@ -72,7 +73,17 @@ impl Query {
         }
         probe::hit("router: a query's answers may not have held together");
         let round = self.rounds.latest() + 1;
-        if round >= HOLDING_ROUND {
+        let is_far_ahead =
+            outrun.iter().any(|&at| self.rounds.clock_wait(at) > Some(CLOCK_WAIT_MAX));
+        if is_far_ahead {
+            probe::hit("router: a query waited for clocks that differ widely");
+            self.end_hold(now, shared);
+            // The doubt may end. But keys that it doesn't concern must have their answers by the deadline.
+            if self.unanswered == 0 && self.search.deadline - now > CLOCK_WAIT_MAX {
+                outrun = (0..self.keys.len()).filter(|&at| self.rounds.stands(at)).collect();
+                self.rounds.forget_time();
+            }
+        } else if round >= HOLDING_ROUND {
             let span = (waited * HELD_ROUNDS).clamp(HOLD_SPAN_MIN, HOLD_SPAN_MAX);
             let (query, is_strict) = (self.search.ticket.0, round >= STRICT_ROUND);
             self.repeating.hold = Some(Hold { query, span, is_strict });
@@ -86,12 +97,14 @@ impl Query {
         let mut copied = Vec::new();
         for position in outrun {
             let key_search = &mut self.search.per_key[position];
-            if key_search.reason == Reason::Copy && round < HOLDING_ROUND {
+            if key_search.reason == Reason::Copy && round < HOLDING_ROUND && !is_far_ahead {
                 copied.push(position as u32);
             }
             key_search.ask_again();
-            if self.rounds.awaits_clock(position) {
-                key_search.stage = Stage::Ready(now + CLOCK_PAUSE);
+            if is_far_ahead {
+                key_search.stage = Stage::Ready(now + CLOCK_PAUSE_MAX);
+            } else if self.rounds.clock_wait(position).is_some() {
+                key_search.stage = Stage::Ready(now + CLOCK_PAUSE_MIN);
             }
         }
         self.read_copies_again(now, &mut copied, shared);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::commit::Times;
-use huddle_wire::snapshot::{CLOCK_SKEW_MILLIS_MAX, Entry, Origin};
+use huddle_wire::snapshot::{Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
 use crate::progress::{Dating, Heard};
@@ -28,8 +28,10 @@ struct Part {
     born: Round,
     /// Its answers held at this entry. None for copies.
     held_at: Option<Entry>,
-    /// From its cell's time of day to the first expiry of its items. A copy ends well before its own.
+    /// From its cell's time of day to the first expiry of its items.
     times: Times,
+    /// What that cell's clock had surely reached. None for copies.
+    clock: Option<UnixMillis>,
 }
 
 /// One key's latest answer.
@@ -57,6 +59,7 @@ pub(super) struct Rounds {
     has_young_part: bool,
     /// The times that all replies so far have in common.
     times: Option<Times>,
+    first_copy_expiry: UnixMillis,
 }
 
 impl Rounds {
@@ -67,6 +70,7 @@ impl Rounds {
         Self {
             has_young_part,
             times: None,
+            first_copy_expiry: UnixMillis::NEVER,
             at_first: heard,
             dating: Dating::default(),
             at_later: Vec::new(),
@@ -90,25 +94,27 @@ impl Rounds {
         self.times.map(|times| times.from)
     }
 
-    /// The time from which an answered key's life is counted, in a query of this age. It is the
-    /// query's, unless that is of a clock far ahead of the key's own.
-    pub fn time_of(&self, position: usize, age: Duration) -> UnixMillis {
-        let own = self.part_of(position).expect("it has an answer").times.from;
-        let latest = own.plus(age.as_millis() as i64 + CLOCK_SKEW_MILLIS_MAX);
-        self.time().filter(|&time| time <= latest).unwrap_or(own)
+    /// Lets the query take a new time, which may be earlier. Every key must then be asked for again, and
+    /// none will be called unchanged.
+    pub fn forget_time(&mut self) {
+        self.times = None;
+        self.parts.iter_mut().for_each(|part| part.held_at = None);
     }
 
     fn has_expired(&self, part: &Part) -> bool {
         Some(part.times.until) < self.time()
     }
 
-    /// Whether the key was asked for again, and its cell's clock may not have reached the query's time.
-    pub fn awaits_clock(&self, position: usize) -> bool {
-        self.part_of(position).is_some_and(|part| part.asked > 0 && self.has_expired(part))
+    /// How long the key's cell needs to reach the query's time, if it was asked again and hadn't.
+    pub fn clock_wait(&self, position: usize) -> Option<Duration> {
+        let part =
+            self.part_of(position).filter(|part| part.asked > 0 && self.has_expired(part))?;
+        Some(part.times.wait_for(self.time()?, part.clock?))
     }
 
     fn may_be_mixed(&self) -> bool {
-        self.has_young_part || self.times.is_some_and(Times::is_empty)
+        self.has_young_part
+            || self.times.is_some_and(|it| it.until.min(self.first_copy_expiry) < it.from)
     }
 
     /// What had been heard before the first round, if each of these keys is being asked for again.
@@ -134,6 +140,7 @@ impl Rounds {
     pub fn into_dating(self) -> Dating {
         let mut dating = self.dating;
         (dating.heard, dating.times) = (Some(self.at_first), self.times.unwrap_or_default());
+        dating.times.until = dating.times.until.min(self.first_copy_expiry);
         dating
     }
 
@@ -175,10 +182,16 @@ impl Rounds {
     }
 
     /// Begins the part of a cell's reply, whose answers then go to [`Self::take`].
-    pub fn begin_reply(&mut self, asked: Round, origin: Origin, held_at: Entry, times: Times) {
+    pub fn begin_reply(
+        &mut self,
+        asked: Round,
+        origin: Origin,
+        held_at: Entry,
+        (times, clock): (Times, UnixMillis),
+    ) {
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
-        self.begin_part(Part { asked, born, held_at: Some(held_at), times });
+        self.begin_part(Part { asked, born, held_at: Some(held_at), times, clock: Some(clock) });
     }
 
     fn begin_part(&mut self, part: Part) {
@@ -202,12 +215,27 @@ impl Rounds {
 
     /// Copies that are no newer than the query all held at the start of their round, and share a part.
     #[inline]
-    pub fn take_copy(&mut self, position: usize, asked: Round, origin: Origin) {
+    pub fn take_copy(
+        &mut self,
+        position: usize,
+        asked: Round,
+        origin: Origin,
+        expires_at: UnixMillis,
+    ) {
         let born = self.born(origin);
         let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
         if born > 0 || !self.parts.last().is_some_and(is_alike) {
-            self.begin_part(Part { asked, born, held_at: None, times: Times::default() });
+            self.begin_part(Part {
+                asked,
+                born,
+                held_at: None,
+                times: Times::default(),
+                clock: None,
+            });
         }
+        let part = self.parts.last_mut().expect("it has begun");
+        part.times.until = part.times.until.min(expires_at);
+        self.first_copy_expiry = self.first_copy_expiry.min(expires_at);
         self.is_in_doubt = self.may_be_mixed();
         self.take(position);
     }
@@ -271,7 +299,7 @@ mod tests {
             rounds.latest(),
             origin(key, changed.unwrap_or(0), 0),
             applied,
-            Times::default(),
+            Default::default(),
         );
         match changed {
             Some(_) => rounds.take(key.into()),
@@ -320,7 +348,7 @@ mod tests {
     #[test]
     fn two_new_copies_of_one_cell_did_not_hold_together() {
         let mut query = rounds(2);
-        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11, 0)));
+        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11, 0), UnixMillis::NEVER));
         assert_eq!(next(&mut query), [0, 1]);
     }
 }

@@ -71,6 +71,8 @@ impl FakeCluster {
             RequestBody::Commit(request) => {
                 let outcome = self.serve_commit(cell, *request);
                 ReplyBody::Commit(CommitReply {
+                    time: Default::default(),
+                    time_reached: Default::default(),
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,

@@ -1,0 +1,108 @@
+//! A cell's time of day, as its log has it.
+//!
+//! Each entry that needs the time has a *date*: the earliest that its leader's clocks allowed. The cell's
+//! time is the latest date so far. So it is after every expiry for which an item was deleted, on every
+//! replica and after any restart.
+//!
+//! Invariant: only [`TimeCommand::SetBack`] lowers it.
+
+use huddle_base::{TimeSpan, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use super::layout::{self, Section};
+use super::{Applier, State};
+
+/// A cell has this from its first [`TimeCommand`] on. Entries before that do what they did in format 8.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CellTime {
+    pub reached: UnixMillis,
+    /// How much later than its date it may have been when an entry was proposed.
+    pub doubt_millis: i64,
+    /// The latest that a script has seen with one of its keys.
+    pub shown: UnixMillis,
+    /// The latest expiry for which one of its keys is absent.
+    pub expired: UnixMillis,
+}
+
+/// One log entry about the time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum TimeCommand {
+    /// This is the doubt of the entries that follow.
+    Doubt { millis: i64 },
+    /// The cell's clocks have been set back too far to wait for them.
+    SetBack(UnixMillis),
+    /// A key is absent for this expiry. Slots may arrive with such keys.
+    Expired(UnixMillis),
+}
+
+impl CellTime {
+    #[must_use]
+    pub fn after(self, command: TimeCommand) -> Self {
+        match command {
+            TimeCommand::Doubt { millis } => Self { doubt_millis: millis, ..self },
+            TimeCommand::SetBack(reached) => Self {
+                reached,
+                shown: self.shown.min(reached),
+                expired: self.expired.min(reached),
+                ..self
+            },
+            TimeCommand::Expired(at) => {
+                Self { expired: self.expired.max(at), ..self.reaching(at.plus(1)) }
+            }
+        }
+    }
+
+    #[must_use]
+    pub fn reaching(self, date: UnixMillis) -> Self {
+        Self { reached: self.reached.max(date), ..self }
+    }
+}
+
+impl State {
+    /// The cell's time.
+    pub fn time_reached(&self) -> UnixMillis {
+        self.time.unwrap_or_default().reached
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn change_time(&mut self, command: TimeCommand) {
+        self.set_time(self.state.time.unwrap_or_default().after(command));
+    }
+
+    /// The entry has this date.
+    pub(super) fn reach(&mut self, date: UnixMillis) {
+        if let Some(time) = self.state.time {
+            self.set_time(time.reaching(date));
+        }
+    }
+
+    /// An item with this expiry has been deleted.
+    pub(super) fn pass_expiry(&mut self, expires_at: Option<UnixMillis>) {
+        if let Some((time, at)) = self.state.time.zip(expires_at) {
+            self.set_time(time.after(TimeCommand::Expired(at)));
+        }
+    }
+
+    /// A script has seen this time with one of the cell's keys.
+    pub(super) fn pass_shown_time(&mut self, shown: UnixMillis) {
+        if let Some(time) = self.state.time {
+            self.set_time(CellTime {
+                shown: time.shown.max(shown),
+                ..time.reaching(shown.plus(1))
+            });
+        }
+    }
+
+    /// The times at which an entry with this date must do the same, if it is to count.
+    pub(super) fn span_of(&self, date: UnixMillis) -> TimeSpan {
+        let span = TimeSpan::exactly(date);
+        self.state.time.map_or(span, |it| span.through(date.plus(it.doubt_millis).max(it.reached)))
+    }
+
+    fn set_time(&mut self, time: CellTime) {
+        if self.state.time.replace(time) != Some(time) {
+            layout::save(self.table, Section::Time, (), &time);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! What a server knows of the time of day, from the three clocks of its cell. Keys expire by it, so
+//! that one wrong clock neither deletes them early nor keeps them late.
+//!
+//! Each server asks its two peers for their time, and `verdict` makes one span of the answers. That is
+//! mostly a point. If it is wider, the time is *in doubt*, and whatever depends on the difference waits.
+//!
+//! After a start, or a step of its own clock, a server can't tell whether that is wrong or has just
+//! been set right, as after a freeze. It serves nobody until a peer has answered.
+
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
+use huddle_wire::ServerId;
+use huddle_wire::peer::{PeerMessage, TimeOfDay};
+
+use self::verdict::{Clock, Span, TOLERANCE_MICROS, verdict};
+
+/// Guessed. A wrong clock is noticed at once, and the interval only bounds how old a reading is.
+const ASK_INTERVAL: Duration = Duration::from_secs(2);
+/// The same while nobody is served, or the time is in doubt. Guessed: under a router's wait before it
+/// asks again.
+const URGENT_INTERVAL: Duration = Duration::from_millis(50);
+/// A reading is kept for this long after it was asked for. Derived: two may be lost.
+const READING_AGE_MAX: Duration = Duration::from_secs(7);
+/// One that was asked for so long before another may be from before a freeze. Derived: that of the
+/// question before is older.
+const ROUND_SPAN: Duration = ASK_INTERVAL.checked_div(2).unwrap();
+
+struct Reading {
+    asked_at: Time,
+    clock: Clock,
+}
+
+/// Times of day are offsets from the monotonic clock, in microseconds.
+#[derive(Default)]
+pub(crate) struct AgreedTime {
+    own: i64,
+    /// None before the first answer.
+    agreed: Option<Span>,
+    /// The last time that it had reason to believe, and when.
+    memory: Option<(i64, Time)>,
+    /// Whether a peer has answered since the last step of `own`.
+    is_settled: bool,
+    /// When the first and the last question since that step were asked. Answers to earlier ones don't count.
+    asked_at: Option<(Time, Time)>,
+    readings: BTreeMap<ServerId, Reading>,
+}
+
+impl AgreedTime {
+    pub fn set_own(&mut self, WallClock { offset_micros }: WallClock) {
+        if offset_micros.abs_diff(self.own) > TOLERANCE_MICROS as u64 {
+            (self.is_settled, self.asked_at) = (false, None);
+        }
+        self.own = offset_micros;
+    }
+
+    pub fn own(&self) -> WallClock {
+        WallClock { offset_micros: self.own }
+    }
+
+    /// While it isn't settled this is the last agreement, if there was one.
+    pub fn clock(&self) -> Option<CellClock> {
+        self.agreed.map(|span| CellClock {
+            earliest: WallClock { offset_micros: span.least },
+            doubt_millis: span.width().saturating_add(999) / 1000,
+        })
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// How far this server's own clock is ahead of its cell's. In doubt, that is the time which it last
+    /// believed, or else the middle.
+    pub fn skew_millis(&self) -> i64 {
+        self.agreed.map_or(0, |span| {
+            let believed = self.memory.filter(|_| span.width() > 0);
+            self.own.saturating_sub(believed.map_or(span.middle(), |it| it.0)) / 1000
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let is_sure = self.is_settled && self.agreed.is_some_and(|span| span.width() == 0);
+        let interval = if is_sure { ASK_INTERVAL } else { URGENT_INTERVAL };
+        self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
+    }
+
+    /// The question for both peers, if it is time to ask.
+    pub fn poll_question(&mut self, now: Time) -> Option<PeerMessage> {
+        if now < self.poll_timeout() {
+            return None;
+        }
+        self.asked_at.get_or_insert((now, now)).1 = now;
+        Some(PeerMessage::AskTimeOfDay { asked_at: now })
+    }
+
+    pub fn answer(&self, now: Time, asked_at: Time) -> PeerMessage {
+        let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
+        let remembered_micros = self.own_clock(now).memory.map(|it| (at(it.least), at(it.most)));
+        PeerMessage::TimeOfDay(TimeOfDay { asked_at, own_micros: at(self.own), remembered_micros })
+    }
+
+    /// Takes an answer from one of the cell's other two `seats`.
+    pub fn handle_answer(&mut self, now: Time, seats: &[ServerId], from: ServerId, it: TimeOfDay) {
+        let TimeOfDay { asked_at, own_micros, remembered_micros } = it;
+        let is_fresh = |asked_at: Time| now - asked_at <= READING_AGE_MAX;
+        let Some((first_asked_at, _)) = self.asked_at else { return };
+        let is_ours = (first_asked_at..=now).contains(&asked_at);
+        let last = self.readings.get(&from);
+        let is_latest = last.is_none_or(|last| last.asked_at < asked_at);
+        if !(is_ours && is_latest && is_fresh(asked_at) && seats.contains(&from)) {
+            return;
+        }
+        // The peer looked at some instant between the question and now.
+        let offsets = |(least, most): (i64, i64)| Span {
+            least: least.saturating_sub_unsigned(now.micros),
+            most: most.saturating_sub_unsigned(asked_at.micros),
+        };
+        let shown = offsets((own_micros, own_micros));
+        // A late answer says little, so the last one still holds unless the two contradict each other.
+        let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
+        let clock = Clock { shown: known.unwrap_or(shown), memory: remembered_micros.map(offsets) };
+        self.readings.insert(from, Reading { asked_at, clock });
+        self.readings.retain(|peer, reading| seats.contains(peer) && is_fresh(reading.asked_at));
+        self.agree(now, first_asked_at);
+    }
+
+    /// What it tells its peers with every message of its replica.
+    pub fn earliest(&self, now: Time) -> Option<UnixMillis> {
+        self.clock().filter(|_| self.is_settled).map(|clock| clock.at(now).earliest)
+    }
+
+    /// Takes that from a peer. If it is too late to be true, this machine may have been frozen with both
+    /// of its clocks, and the time is in doubt until the next answer.
+    pub fn note_peers_time(&mut self, now: Time, time: UnixMillis) {
+        let offset = time.0.saturating_mul(1000).saturating_sub_unsigned(now.micros);
+        // Each of the two may be off by the tolerance.
+        if let Some(span) = &mut self.agreed
+            && span.most.saturating_add(2 * TOLERANCE_MICROS) < offset
+        {
+            probe::hit("node: a peer's time of day was ahead");
+            span.most = offset;
+        }
+    }
+
+    fn own_clock(&self, now: Time) -> Clock {
+        let memory = self.memory.map(|(offset, since)| Span::point(offset).aged(now - since));
+        Clock { shown: Span::point(self.own), memory }
+    }
+
+    fn agree(&mut self, now: Time, first_asked_at: Time) {
+        let mut readings = Vec::from_iter(self.readings.values());
+        readings.sort_by_key(|it| it.asked_at);
+        let (Some(newer), older) = (readings.pop(), readings.pop()) else { return };
+        let is_current = |it: &Reading| {
+            it.asked_at >= first_asked_at && newer.asked_at - it.asked_at < ROUND_SPAN
+        };
+        // One from before a step only bridges the wait for the next.
+        let counts =
+            |it: &&Reading| it.asked_at >= first_asked_at || now - first_asked_at < ROUND_SPAN;
+        let third = older.filter(counts).map(|it| (it.clock, is_current(it)));
+        let (agreed, believed) = verdict(self.own_clock(now), newer.clock, third);
+        self.memory = believed.map(|offset| (offset, now)).or(self.memory);
+        let is_overruled = agreed.width() == 0 && agreed.least != self.own;
+        if is_overruled {
+            probe::hit("node: its cell overruled a server's time of day");
+        } else if agreed.width() > 0 {
+            probe::hit("node: the time of day was in doubt");
+        }
+        // Round trips differ, which must not make the time jitter.
+        let is_near = |last: &Span| {
+            last.width() == 0 && last.least.abs_diff(agreed.least) < TOLERANCE_MICROS as u64 / 2
+        };
+        self.agreed = self.agreed.filter(|last| is_overruled && is_near(last)).or(Some(agreed));
+        self.is_settled = true;
+    }
+}

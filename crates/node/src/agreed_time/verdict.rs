@@ -1,0 +1,118 @@
+//! Which times of day are possible, given two or three clocks of a cell.
+//!
+//! The median of three is right if two are. Of two that disagree, either may be right.
+//!
+//! Each server also remembers the time that it last believed, and carries that forward on its monotonic
+//! clock. A clock that fits no such memory has *leapt*. One that has leapt alone is wrong. Two that have
+//! leapt may have been set right or wrong, so they don't overrule a third that hasn't.
+
+use std::time::Duration;
+
+use huddle_base::stretched;
+use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
+
+pub(super) const TOLERANCE_MICROS: i64 = CLOCK_TOLERANCE_MILLIS * 1000;
+/// A reading that is any wider confirms no clock. Guessed: the round trip of the widest network.
+const CONFIRMING_MICROS_MAX: i64 = 200_000;
+
+/// The offsets from this server's monotonic clock that a time of day may have, in microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Span {
+    pub least: i64,
+    pub most: i64,
+}
+
+impl Span {
+    pub fn point(offset: i64) -> Self {
+        Self { least: offset, most: offset }
+    }
+
+    pub fn width(self) -> i64 {
+        self.most.saturating_sub(self.least)
+    }
+
+    /// What is known after so long, since clocks drift.
+    pub fn aged(self, age: Duration) -> Self {
+        self.widened((stretched(age) - age).as_micros() as i64)
+    }
+
+    pub fn shared_with(self, other: Self) -> Option<Self> {
+        let shared = Self { least: self.least.max(other.least), most: self.most.min(other.most) };
+        (shared.least <= shared.most).then_some(shared)
+    }
+
+    /// The least that covers both.
+    pub fn or(self, other: Self) -> Self {
+        Self { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+
+    fn widened(self, micros: i64) -> Self {
+        Self { least: self.least.saturating_sub(micros), most: self.most.saturating_add(micros) }
+    }
+
+    fn agrees_with(self, other: Self) -> bool {
+        self.widened(TOLERANCE_MICROS).shared_with(other).is_some()
+    }
+
+    pub fn middle(self) -> i64 {
+        self.least.midpoint(self.most)
+    }
+
+    /// A point, if it is narrow enough to pass for one.
+    fn sharpened(self, own: Self) -> Self {
+        match self.width() <= TOLERANCE_MICROS {
+            true if self.agrees_with(own) => own,
+            true => Self::point(self.middle()),
+            false => self,
+        }
+    }
+}
+
+/// What is known of one server's time of day.
+#[derive(Clone, Copy)]
+pub(super) struct Clock {
+    pub shown: Span,
+    pub memory: Option<Span>,
+}
+
+/// The possible times, and the one to remember, if any. The `third` clock comes with whether it was
+/// read along with the `peer`'s. If it was read earlier, it can only cast doubt.
+pub(super) fn verdict(
+    own: Clock,
+    peer: Clock,
+    third: Option<(Clock, bool)>,
+) -> (Span, Option<i64>) {
+    let current_third = third.and_then(|(clock, is_current)| is_current.then_some(clock));
+    let memories = [own.memory, peer.memory, current_third.and_then(|it| it.memory)];
+    let goes_on = |span: Span| memories.iter().flatten().any(|it| it.agrees_with(span));
+    // A memory loses time in a freeze, so only its own shows that a clock has leapt ahead.
+    let overrules = |right: Clock, wrong: Clock| {
+        goes_on(right.shown)
+            && !goes_on(wrong.shown)
+            && (wrong.memory.is_some() || wrong.shown.most < right.shown.least)
+    };
+    let sharpest = current_third.filter(|it| it.shown.width() < peer.shown.width()).unwrap_or(peer);
+    let is_confirmed =
+        sharpest.shown.agrees_with(own.shown) && sharpest.shown.width() <= CONFIRMING_MICROS_MAX;
+    let voted = match current_third {
+        _ if is_confirmed => own.shown,
+        Some(third) => median([own, peer, third].map(|it| it.shown)),
+        None if overrules(own, peer) => own.shown,
+        None if overrules(peer, own) => peer.shown,
+        None => own.shown.or(peer.shown),
+    }
+    .sharpened(own.shown);
+    let mut all = [own, peer].into_iter().chain(third.map(|it| it.0)).map(|it| it.shown);
+    match all.find(|&shown| goes_on(shown) && !goes_on(voted) && !shown.agrees_with(voted)) {
+        Some(steady) => (voted.or(steady), Some(steady.middle())),
+        None => {
+            let is_believed = voted.width() == 0 && (goes_on(voted) || current_third.is_some());
+            (voted, is_believed.then_some(voted.least))
+        }
+    }
+}
+
+fn median(spans: [Span; 3]) -> Span {
+    let of = |mut ends: [i64; 3]| *ends.select_nth_unstable(1).1;
+    Span { least: of(spans.map(|it| it.least)), most: of(spans.map(|it| it.most)) }
+}

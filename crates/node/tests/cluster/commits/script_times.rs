@@ -1,0 +1,70 @@
+//! What cells do with the times that scripts have seen.
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_commands::ShownTime;
+use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
+use huddle_wire::CellId;
+use huddle_wire::ask::Ask;
+use huddle_wire::commit::Commit;
+
+use super::Ended;
+use crate::items::set_clocks;
+use crate::seconds;
+use crate::shop::{Shop, key};
+
+/// The time that a script on the key would see.
+fn time_of(shop: &mut Shop, key: &Bytes) -> UnixMillis {
+    let (now, request) = (shop.now, QueryRequest::new(vec![key.clone()], Want::Values));
+    let ticket = shop.router().query(now, QueryRequest { asks: vec![Ask::Record], ..request });
+    let Output::Answered(_, answered) = shop.finish(ticket.unwrap()) else { unreachable!() };
+    let Found::Record(seen) = &answered.found[0] else { panic!("{answered:?}") };
+    seen.wall_time.plus(seen.doubt_millis)
+}
+
+fn show(shop: &mut Shop, key: &Bytes, time: UnixMillis, is_key_late: bool) -> Ended {
+    shop.commit(Commit::of(vec![ShownTime { time, is_key_late }.step(key.clone())]))
+}
+
+#[test]
+fn a_script_that_comes_to_a_key_late_conflicts_with_one_that_saw_a_later_time() {
+    let mut shop = Shop::open(3, 3);
+    for key in [key(0), "absent".into()] {
+        let [early, late] = [(); 2].map(|()| time_of(&mut shop, &key));
+        show(&mut shop, &key, late, false).unwrap();
+        assert_eq!(show(&mut shop, &key, early, true), Err(Uncommitted::Conflict));
+        show(&mut shop, &"another".into(), early, true).unwrap();
+    }
+}
+
+#[test]
+fn the_next_script_sees_a_later_time_though_the_clocks_were_set_back_before_the_commit() {
+    let mut shop = Shop::open(3, 3);
+    set_clocks(&mut shop, 0..3, 900);
+    shop.run(seconds(1));
+    let time = time_of(&mut shop, &key(0));
+    set_clocks(&mut shop, 0..3, 0);
+    show(&mut shop, &key(0), time, false).unwrap();
+    assert!(time < time_of(&mut shop, &key(0)));
+}
+
+#[test]
+fn so_it_does_after_the_key_has_moved_to_a_slower_cell() {
+    let mut shop = Shop::open(6, 6);
+    let servers = shop.map().cell(CellId(1)).unwrap().seats.servers.map(|it| it.0);
+    set_clocks(&mut shop, servers, 800);
+    shop.run(seconds(1));
+    let item = shop.native_of(CellId(1));
+    let time = time_of(&mut shop, &key(item));
+    show(&mut shop, &key(item), time, false).unwrap();
+    assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+    assert!(time < time_of(&mut shop, &key(item)));
+}
+
+#[test]
+fn a_time_from_before_a_long_step_back_doesnt_keep_the_cell_in_doubt() {
+    let mut shop = Shop::open(3, 3);
+    let time = time_of(&mut shop, &key(0)).plus(3_600_000);
+    show(&mut shop, &key(0), time, false).unwrap();
+    shop.commit(super::on_all("expire", &[key(1)], &["60"])).unwrap();
+}
