@@ -13,4 +13,4 @@ The first version let streams of `MGET`s escape refusals for overload, since tho
 
 **Tests.** `the_queries_of_a_backlog_go_again_as_one_unless_they_were_one_snapshot`, and `two_queries_are_one_snapshot_only_if_each_had_heard_of_the_others_answers` in the node's tests.
 
-**Cost.** Such a run is read twice if any of its keys has just been written. A backlog of `MGET`s is now parsed whole, as one of `GET`s is, and no longer a turn at a time.
+**Cost.** Such a run is read twice if any of its keys has just been written. A backlog of `MGET`s is now parsed whole, as one of `GET`s is, and no longer a turn at a time. Its replies need their memory all at once, so a gateway that is short of it may refuse them as overloaded.

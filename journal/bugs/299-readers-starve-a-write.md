@@ -16,4 +16,4 @@ With no patience at all, two cells would often disagree on who came first, and a
 
 **Tests.** `holds_that_overlap_for_ever_keep_no_write_out` and the next, in the node's tests.
 
-**Cost.** A query that holds its keys can still be overtaken, by writes that were waiting before it.
+**Cost.** A query that holds its keys can still be overtaken, by writes that were waiting before it. With a development build on four crowded cores, the load above then had 5 and 10 of 16,000 reads fail at their deadline, where none did before, and 40% fewer other writes.

@@ -108,7 +108,7 @@ pub enum Refusal {
     Invalid(String),
     /// A query's values took at least so many bytes, for which there was no room.
     Overflow(usize),
-    /// There is no room for a batch that can be cut.
+    /// There is no room for a batch of several commands.
     TooMany,
 }
 

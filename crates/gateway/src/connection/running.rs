@@ -175,7 +175,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             return Some(Outcome::Postponed);
         }
         let has_room = self.reserve(bytes, batch.ends_by).await;
-        (!has_room).then(|| Outcome::Refused(Refusal::Unavailable(NO_ROOM.into())))
+        // Reads are told what those are that come too late, since a backlog may end in either way.
+        let refusal = match batch.work {
+            Work::Queries(_) if batch.commands > 1 => Refusal::TooMany,
+            _ => Refusal::Unavailable(NO_ROOM.into()),
+        };
+        (!has_room).then_some(Outcome::Refused(refusal))
     }
 
     /// Waits in line for memory. Says whether it came in time.
