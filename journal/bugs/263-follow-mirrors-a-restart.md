@@ -18,8 +18,3 @@ lost.
 
 **Cost.** One more round trip to Redis for each 500 keys, and one more pass after a failover. A Redis that restarts
 whole but is written at once also stops the import, since a new value looks like an old one.
-
-**What a test of the fix found.** The survey weighed only keys that this run had copied, so a second run with
-`--replace` mirrored a restart during its first pass. It also missed keys that a restart had brought back. Both now
-stop it. And it took renewed expiries for losses when another database was flushed. After a flush it now compares
-contents, and allows for four fifths. The same file has a test for each.

@@ -16,7 +16,3 @@ lost.
 
 **Cost.** Clients can see one more key until the last shard is done, and the restore's user must be allowed to write
 it.
-
-**What a test of the fix found.** A shard that was restored once more began a new note, which stayed for ever. One
-that writes nothing now begins none. The note expires after a week, a whole restore deletes it, and `verify` and
-`export` pass it over. A repeat with `--replace` still leaves one, and the next refusal says how to delete it.

@@ -15,6 +15,3 @@ keeps the file in doubt.
 **Test.** `a_backup_with_much_that_the_new_one_lacks_is_kept`, in `tools/backup/src/file/tests.rs`.
 
 **Cost.** About 10 MB of memory for each large database. A file may be kept from a loss of 19% on.
-
-**What a test of the fix found.** Counting each key's loss by itself kept every backup of values that merely vary in
-size. Growth now makes up for keys that shrink, unless they lose nine tenths.

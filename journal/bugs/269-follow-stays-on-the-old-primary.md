@@ -15,7 +15,3 @@ connection. A user without `+info` can't find the replicas; `--follow` and `expo
 
 **Cost.** Up to 3 s at the end, where Sentinels watch. A replica that is detached on purpose, or whose machine
 vanishes, fails one run.
-
-**What a test of the fix found.** Every tool failed where the Sentinels' address for the primary is of no use to the
-tool, as with TLS or a tunnel. That address must now answer only if there has been a failover, and no replica
-follows the named server.

@@ -13,6 +13,3 @@ often runs on the tool's machine.
 **Test.** The case `tools/export_trusts_its_own_clock`, in `checks/finds`.
 
 **Cost.** One question a second. The tools need a gateway of their own release.
-
-**What a test of the fix found.** A stall during the question for the time was added to keys' lives, in an import
-from Redis 6. A slow reading is now repeated.

@@ -14,7 +14,3 @@ ROOM`), and the tool stops if there is none. It also fails if any cell has evict
 **Test.** `test_a_target_that_evicts_is_filled_only_while_it_has_room`, in `.ci/stock/test_doubtful_copies.py`.
 
 **Cost.** A cache that is full can't be restored into until it has room or stops evicting.
-
-**What a test of the fix found.** An emptied cluster refused the last few percent of its own backup, since
-reservations are generous. They now apply only if the cluster had keys to lose at the start. Otherwise the tool
-fails once a cell has evicted, or is over its limit.

@@ -12,6 +12,3 @@ keys. The exit code was 0.
 **Test.** `test_a_target_that_evicts_is_filled_only_while_it_has_room`, in `.ci/stock/test_doubtful_copies.py`.
 
 **Cost.** An export needs `+info`. It wants about twice the room that its next page takes.
-
-**What a test of the fix found.** 128 bytes for each element made an empty Redis of 100 MB too small for a list
-whose peak is 36 MB. The estimate now goes by the type.

@@ -12,6 +12,3 @@
 
 **Cost.** The switch takes one pass over Redis, where it took under a second. The guide's next step, `verify`,
 already took two.
-
-**What a test of the fix found.** From Redis 6, each reading gives another expiry, so with `--replace` the last pass
-took keys for changed, and undid clients' writes. Expiries within two seconds now count as the same.

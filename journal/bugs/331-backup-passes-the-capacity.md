@@ -1,11 +1,16 @@
 # 331. During a backup, a server holds more than its capacity
 
-**Open.** A model testing the operator's tools found it.
+**Fixed.** A model testing the operator's tools found it.
 
-**How it shows.** A cell of 8 MB held 14 MB of values while its items were overwritten during a backup. The guide admits up to 64 MiB more, but the promise of the capacity has no exception.
+**How it showed.** A cell of 8 MB held 14 MB of values while its items were overwritten during a backup.
 
-**Cause,** as the finder read it in the code. The old values that a backup keeps aren't part of the cell's total.
+**Cause.** Old values could take 64 MiB beyond the free capacity, so that a full cell could be backed up under
+writes.
 
-**What to try.** Count them, and end the backup before a write would pass the capacity. No fix has been tried.
+**Fix.** They take only the free capacity. The entry that would pass it ends the backup, which begins again. A cut
+in a log of format 8 keeps the old bound.
 
-**Test.** `backups/backup_passes_the_capacity` in `checks/finds`, which is expected to fail.
+**Test.** `it_ends_before_its_old_values_take_the_room_that_writes_need`, in `crates/node/tests/cluster/backups.rs`.
+
+**Cost.** A cell that is full can't be backed up while its items are overwritten. The error says to raise the
+capacity.

@@ -109,7 +109,9 @@ pub enum Lapse {
     #[error("it has given this backup up")]
     Ended,
     /// The old values took more room than the cell has to spare.
-    #[error("it has no room for the old values of all that was written meanwhile")]
+    #[error(
+        "it has no room for the old values of all that was written meanwhile: raise the capacity"
+    )]
     Full,
     /// A cell has one at a time.
     #[error("it has another backup")]

@@ -8,8 +8,8 @@
 //! Invariant: a cut is confirmed only if no share was prepared and no item staged at it, and none has
 //! been run, staged or released since.
 //!
-//! No write fails for a backup's sake. Old values take the capacity that is free, and
-//! [`EXTRA_BYTES_MAX`]. If they need more, or one entry would copy too many, the backup ends.
+//! No write fails for a backup's sake. Old values take the capacity that is free.
+//! If they need more, or one entry would copy too many, the backup ends.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::{self, Header, ItemHeader, ItemKey, Section, scan_keys, scan_keys_after};
 use super::{Applier, PageReader, State};
 
-/// So that a full cell can be backed up. Guessed: as much as its commits' outcomes may take.
+/// What the old values may take beyond the capacity, after a [`BackupCommand::Cut`] of format 8.
 const EXTRA_BYTES_MAX: u64 = 64 << 20;
 /// The most old values that one entry copies. Guessed: well under the time that starts an election.
 const ENTRY_BYTES_MAX: usize = 128 << 20;
@@ -249,7 +249,7 @@ impl Applier<'_> {
             && let Some(mut record) = key.within(Section::Records, |name| self.table.get(name))
         {
             backup.copied_bytes += record.len();
-            if layout::load::<bool>(self.table, Section::KeepsPages, ()).is_none() {
+            if !self.keeps_pages() {
                 record = PageReader::new(self.table, key).whole_record(record);
             } else if key.within(Section::Kept, |name| self.table.head(name)).is_some() {
                 // It was stored again with its version. The notes of its pages go with the first head.
@@ -265,16 +265,18 @@ impl Applier<'_> {
         }
     }
 
+    fn keeps_pages(&self) -> bool {
+        layout::load(self.table, Section::KeepsPages, ()).unwrap_or(false)
+    }
+
     /// Call it after each entry.
     pub(super) fn bound_old_values(&mut self) {
         self.state.backup.iter_mut().for_each(|it| it.copied_bytes = 0);
         let totals = &self.state.totals;
         let room_bytes = totals.capacity_bytes.saturating_sub(totals.bytes);
-        if self
-            .state
-            .backup
-            .is_some_and(|it| it.kept_bytes.saturating_sub(room_bytes) > EXTRA_BYTES_MAX)
-        {
+        let excess_bytes =
+            self.state.backup.map_or(0, |it| it.kept_bytes.saturating_sub(room_bytes));
+        if excess_bytes > EXTRA_BYTES_MAX || excess_bytes > 0 && self.keeps_pages() {
             self.end_backup(Lapse::Full);
         }
     }

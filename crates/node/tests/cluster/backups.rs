@@ -222,8 +222,8 @@ fn it_ends_before_its_old_values_take_the_room_that_writes_need() {
     };
     write(&mut shop, &keys);
     begin(&mut shop);
-    assert_eq!(write(&mut shop, &keys[..60]), BackupReply::Done);
-    assert!(matches!(write(&mut shop, &keys[60..]), BackupReply::Refused(_)));
+    assert_eq!(write(&mut shop, &keys[..4]), BackupReply::Done);
+    assert!(matches!(write(&mut shop, &keys[4..6]), BackupReply::Refused(_)));
 }
 
 /// The new cell is neither held nor read, so the backup must learn of it.
