@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 from lab import free_ports, wait_until
-from support import run
+from support import PASSWORD, run
 from test_following import WithTools, cluster_command
 from test_import_sources import ITEMS, READER
 
@@ -45,7 +45,7 @@ class DoubtfulCopies(WithTools):
                     if is_request and word in data:
                         with lock:
                             if way.is_armed:
-                                way.is_armed = False
+                                way.is_armed, way.request, way.sender = False, data, near
                                 act()
                     far.sendall(data)
                 far.shutdown(socket.SHUT_RDWR)
@@ -282,3 +282,19 @@ class DoubtfulCopies(WithTools):
             huddle.flushall()
             set_all(source, {f"cart:{number}": "x" * 20_000 for number in range(count)}, ex=9000)
             self.tool("import", source, failure=failure)
+
+    def test_a_write_whose_reply_is_lost_undoes_no_delete(self):
+        def apply_and_delete():
+            with socket.create_connection(("127.0.0.1", gateway.port)) as direct:
+                direct.sendall(f"AUTH {PASSWORD}\r\n".encode() + way.request)
+                wait_until(lambda: huddle.exists("session"), "the write")
+            huddle.delete("session"), follower.terminate()
+            way.sender.shutdown(socket.SHUT_RDWR)
+
+        source, huddle, gateway = self.start(), self.connect(), SimpleNamespace(port=self.port)
+        way = self.before(gateway, b"\r\nreplace\r\n", apply_and_delete)
+        with mock.patch.object(self, "port", way.port):
+            follower = self.follow(source)
+        source.set("session", "ann")
+        self.assert_fails(follower, "were written in Huddle")
+        self.assertFalse(huddle.exists("session"))

@@ -1,6 +1,6 @@
 # 155. After a lost reply, a restore writes a key twice, and undoes what followed the first time
 
-**Fixed in part.** Found by a tester of the operator's tools.
+**Fixed.** Found by a tester of the operator's tools.
 
 **How it showed.** On real processes. A batch is applied, and its gateway is killed before the reply leaves. A client reads the restored 100, and increments it.
 The restore sends the batch again and exits with 0, and the counter is 100. `--only-missing` undid a `DEL` in the same way. An import shares the code.
@@ -32,9 +32,8 @@ The failure stays, since the key looks just as after the write and a client's `D
 **A weaker test.** A later tester saw 5 of 10 restores fail in that way, with constant moves and a leader killed in each. And the audit's second run hid what the first had left.
 It now checks first that only the keys in doubt differ. It doesn't check that those had moved, since the cluster also moves items by itself.
 
-**Still open.** That failure breaks the promise that an import copies every database. A tester of the clients saw it in 2 of 6 runs of the check's `imports`, where no client wrote the keys: they had only moved.
+**What stayed open in 0.6.** That failure breaks the promise that an import copies every database. A tester of the clients saw it in 2 of 6 runs of the check's `imports`, where no client wrote the keys: they had only moved.
 The first fix above was the attempt to go on, and it undid clients' writes. A sound one needs a move to carry its item's version.
-`a_restore_goes_on_if_a_key_in_doubt_has_only_moved` is expected to fail.
 
 **Since [commits](../commits.md)** the gateway repeats a write until it hears the outcome, so an election leaves nothing in doubt.
 What is left needs the tool to lose its gateway, or a cell to stay down past the deadline.
@@ -42,3 +41,9 @@ What is left needs the tool to lose its gateway, or a cell to stay down past the
 Three ways to close that were thought through, and none was built. To carry the version adds ten bytes to every moved item's record, which every read decodes.
 A receipt, written under another key by the same commit, makes every batch span two cells and need room. To raise the epoch's high bits at each write needs no space, but recoveries use those bits.
 A commit's id doesn't help either. It belongs to a lane of the gateway that was lost, and a batch may be several commits, which that gateway cut and repeated by itself.
+
+**The fix that closed it.** All three assumed that the old version must be stored. But an offer already carries it, and the question comes within seconds.
+So each replica remembers, in memory, the source and version of its last 65,536 arrivals (`cell/src/state/arrivals.rs`).
+`HUDDLE.LOAD ORIGIN` traces a key in doubt back through its moves. If that ends at the version that was sent, nothing was written, and the write is sent again.
+`a_restore_goes_on_if_a_key_in_doubt_has_only_moved` now passes. It costs 32 bytes for each arrival, and one comparison for each write.
+A leader that has restarted since, or a cell that was removed, can't tell. The tool then still fails, and names the key.

@@ -11,6 +11,7 @@ use huddle_wire::backup::{
     BackupId, BackupReply, BackupRequest, GRACE_MAX, Lapse, PAUSE_MAX, SILENCE_MAX, Standing,
 };
 use huddle_wire::control::Notice;
+use huddle_wire::dump::LOAD_ENTRIES_MAX;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
 
 use crate::context::Context;
@@ -144,6 +145,10 @@ impl BackingUp {
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
         Some(match (&*request, stage) {
             (Request::Standing, _) => BackupReply::Standing(standing(now, context, wall_time)),
+            (Request::Origins(keys), _) => {
+                let origin = |&(key, index): &_| context.state.arrivals.origin(index, key);
+                BackupReply::Origins(keys.iter().take(LOAD_ENTRIES_MAX).map(origin).collect())
+            }
             (Request::End, Some(Stage::Ended(_)) | None) => BackupReply::Done,
             (Request::End, Some(_)) => {
                 self.end_pause(now, context);

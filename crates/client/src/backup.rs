@@ -1,6 +1,7 @@
 //! A backup of one instant: beginning it in all cells, and reading it from each.
 //! `huddle_wire::backup` explains the protocol. The client keeps nothing between two calls.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,8 +11,9 @@ use huddle_commands::dump::item_of;
 use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, Standing};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::dump::{Entry, STRING_OVERHEAD_BYTES};
+use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, unqualified};
-use huddle_wire::{CellId, CellStage, Group};
+use huddle_wire::{CellId, CellStage, Group, KeyHash};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -140,6 +142,29 @@ impl Client {
             cells.iter_mut().for_each(|(_, it)| it.room_bytes = it.room_bytes.min(left));
         }
         Ok(cells)
+    }
+
+    /// For each qualified key, the version that it had before a move gave it this one. None if it
+    /// wasn't just a move, or if the cell no longer knows.
+    pub(crate) async fn versions_before(
+        &self,
+        keys: Vec<(Bytes, Version)>,
+    ) -> Result<Vec<Option<Version>>, BackupError> {
+        let mut earlier = vec![None; keys.len()];
+        for cell in BTreeSet::from_iter(keys.iter().map(|it| it.1.cell)) {
+            let own = keys.iter().zip(&mut earlier).filter(|(it, _)| it.1.cell == cell);
+            let own = Vec::from_iter(own);
+            let asked = own.iter().map(|((key, now), _)| (KeyHash::of(key), now.index)).collect();
+            if !self.is_removed(cell)
+                && let BackupReply::Origins(origins) =
+                    self.ask_cell(NO_BACKUP, cell, BackupRequest::Origins(asked)).await?
+            {
+                for ((&(_, now), earlier), origin) in own.into_iter().zip(origins) {
+                    *earlier = origin.map(|(cell, index)| Version { cell, index, ..now });
+                }
+            }
+        }
+        Ok(earlier)
     }
 
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`

@@ -153,6 +153,18 @@ impl Client {
         Ok(self.commit_entries(parts).await?.0.into_iter().map(version).collect())
     }
 
+    /// The version that each entry's key had before this one, if it is known only to have moved since.
+    pub async fn versions_before_moves(
+        &self,
+        entries: Vec<(Entry, Version)>,
+    ) -> Result<Vec<Option<Version>>, Error> {
+        let named = |(entry, version)| Some((loadable(entry).ok()?.0, version));
+        let keys = entries.into_iter().map(named).collect::<Option<Vec<_>>>();
+        let mut keys = keys.ok_or_else(|| Error::Refused("an entry is too large".into()))?;
+        self.map().mark_tags(keys.iter_mut().map(|it| &mut it.0));
+        self.versions_before(keys).await.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
     /// The digests of what the first entries' keys hold now: at least one, and no more than of about
     /// `value_bytes_max`.
     pub async fn digests(

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use huddle_base::{Time, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use crate::CellId;
 use crate::keyspace::Cursor;
+use crate::{CellId, KeyHash};
 
 /// The longest that a cell holds commits back for a cut. Derived: with its own entry, a write then
 /// waits less than a second.
@@ -56,6 +56,8 @@ pub enum BackupRequest {
     KeepFor { seconds: u32 },
     /// Asks for the cell's [`Standing`]. It needs no backup.
     Standing,
+    /// Asks where some keys were before the entries that gave them these versions. It needs none either.
+    Origins(Vec<(KeyHash, u64)>),
 }
 
 /// A leader's answer.
@@ -81,6 +83,8 @@ pub enum BackupReply {
     Refused(Lapse),
     /// What was asked for.
     Standing(Standing),
+    /// Each key's earlier cell and its version there, if that entry is known only to have moved it.
+    Origins(Vec<Option<(CellId, u64)>>),
 }
 
 /// What a tool must know of a cell, to tell whether the items that it copies will stay.

@@ -15,6 +15,8 @@ use crate::link::{Link, Tried};
 /// Large writes that share a narrow link all miss the gateway's deadline. So after one has, they go one
 /// at a time for this long. Guessed: most of the time then goes to writes that succeed.
 const SINGLE_FILE_FOR: Duration = Duration::from_secs(20);
+/// A key is traced back through so many moves. Guessed.
+const MOVES_MAX: usize = 16;
 
 pub fn encoded(entry: &Entry) -> Vec<u8> {
     let mut encoded = Vec::new();
@@ -39,6 +41,40 @@ pub fn watch(
             let found = versions.zip(decode_outcomes(outcomes, stubs.len())?);
             Ok(Ok(found.map(|(version, outcome)| version.ok_or(outcome)).collect()))
         }
+        Tried::Unavailable(error) | Tried::Unknown(error) => Ok(Err(error)),
+    }
+}
+
+/// Takes each key's version back through its moves, until it is the one that was sent. Each has a stub,
+/// that version, and the present one.
+pub fn undo_moves(
+    link: &mut Link,
+    mut keys: Vec<(&[u8], Version, &mut Version)>,
+) -> anyhow::Result<anyhow::Result<()>> {
+    for _ in 0..MOVES_MAX {
+        keys.retain(|(_, sent, now)| sent != *now);
+        if keys.is_empty() {
+            break;
+        }
+        let mut earlier = match origins(link, &Vec::from_iter(keys.iter().map(|it| (it.0, *it.2))))?
+        {
+            Ok(earlier) => earlier.into_iter(),
+            Err(error) => return Ok(Err(error)),
+        };
+        keys.retain_mut(|(.., now)| earlier.next().flatten().map(|it| **now = it).is_some());
+    }
+    Ok(Ok(()))
+}
+
+/// What each stub's version was before, if it is known only to have moved since.
+fn origins(
+    link: &mut Link,
+    keys: &[(&[u8], Version)],
+) -> anyhow::Result<anyhow::Result<Vec<Option<Version>>>> {
+    let stubs = Vec::from_iter(keys.iter().map(|it| it.0)).concat();
+    let versions = encode_versions(keys.iter().map(|it| Some(it.1)));
+    match link.try_once::<Vec<u8>>(cmd("HUDDLE.LOAD").arg("origin").arg(stubs).arg(versions))? {
+        Tried::Done(earlier) => Ok(Ok(decode_versions(&earlier, keys.len())?)),
         Tried::Unavailable(error) | Tried::Unknown(error) => Ok(Err(error)),
     }
 }

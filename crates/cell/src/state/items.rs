@@ -137,6 +137,9 @@ impl Applier<'_> {
         new: Option<Record<'_>>,
     ) {
         self.keep_old_value(key, old);
+        if old.and_then(Header::owned).is_some_and(|item| item.version == self.index) {
+            self.state.arrivals.note_changed(self.index, key.hash);
+        }
         let head = self.replace_pages(key, old, new.and_then(Record::value));
         let new = match (new, &head) {
             (Some(Record::Owned(item)), Some(head)) => {

@@ -10,6 +10,7 @@
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! clocks, leadership or other servers.
 
+mod arrivals;
 mod backup;
 mod changes;
 mod command;
@@ -106,6 +107,7 @@ pub(crate) struct State {
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
     pub work_bytes: usize,
     pub removals: removals::Removals,
+    pub arrivals: arrivals::Arrivals,
     pub changes: Arc<Changes>,
 }
 
@@ -191,6 +193,7 @@ impl State {
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
             removals: Default::default(),
+            arrivals: Default::default(),
             changes: Arc::default(),
         }
     }

@@ -152,7 +152,7 @@ impl Applier<'_> {
             (Staged::Items(mut offered_items), Decision::Items(positions)) => {
                 let released =
                     positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());
-                released.for_each(|offered| self.own(&offered));
+                released.for_each(|offered| self.own(&offered, incoming.source));
             }
             // Only a source that was lost or salvaged leaves parts behind, so a recovery follows.
             _ => border.iter().for_each(|border| self.sweep_slots(border.slots)),
@@ -179,13 +179,15 @@ impl Applier<'_> {
         let offered = offered_items.iter_mut().find_map(|it| it.take_if(|it| it.key == key.bytes));
         let offered = offered.expect("the item is staged");
         layout::save(self.table, Section::Incoming, id.number, incoming);
+        let source = incoming.source;
         self.unreserve(offered_bytes(&offered));
-        self.own(&offered);
+        self.own(&offered, source);
     }
 
-    fn own(&mut self, offered: &OfferedItem) {
+    fn own(&mut self, offered: &OfferedItem, source: CellId) {
         let key = ItemKey::new(&offered.key);
         self.replace(key, Some(Record::Owned(as_item(offered, self.index))));
+        self.state.arrivals.note(self.index, key.hash, source, offered.version);
         self.arrived.push((key.hash, offered.tag));
     }
 }

@@ -9,6 +9,7 @@
 //! | `HUDDLE.DUMP from to count [after]` | `[next, entries]`: every item whose cursor is at least `from` and below `next`, of about `count` keys, as it is now. Cursors are the top 48 bits of keys' hashes, from 0 to 2^48, and `next` is at most `to`. If the page ends among keys that share the cursor `next`, the reply has a third element: pass it as `after` |
 //! | `HUDDLE.LOAD WATCH entries` | `[outcomes, versions]`: the bytes below, with `w` for each key whose version is given. It changes nothing that can be read. A version is `0: u8` for none, or `1: u8` (absent) or `2: u8` (present), `cell: u16`, `index: u64` |
 //! | `HUDDLE.LOAD DIGEST entries` | 16 bytes for each of the first keys, at least one: the `XXH3_128` of its present entry, with fields or members sorted, or zeros if it is absent |
+//! | `HUDDLE.LOAD ORIGIN entries versions` | versions: what each key had before a move gave it the one named, or none if that isn't known to have been just a move |
 //! | `HUDDLE.LOAD REPLACE\|KEEP\|DELETE entries [versions]` | one byte for each of up to 2,048 entries, of 4 MiB in all: `w` written, `k` kept, `e` expired, `l` too large, `f` full, `n` not written, `u` unknown, `c` not written since the key has another version |
 
 use bytes::Bytes;
@@ -58,7 +59,7 @@ pub async fn page(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Re
     Ok(Reply::Array(parts.into_iter().chain(page.after.map(Reply::Bulk)).collect()))
 }
 
-/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD REPLACE|KEEP|DELETE entries [versions]`
+/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD ORIGIN|REPLACE|KEEP|DELETE entries [versions]`
 pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Done {
     let if_exists =
         [IfExists::Replace, IfExists::Keep].into_iter().find(|it| is(&words[0], it.word()));
@@ -68,6 +69,9 @@ pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Do
         }
         ([mode, entries], _) if is(mode, "digest") => {
             digests(setting, client, entries).await.map(Done::from)
+        }
+        ([mode, entries, versions], _) if is(mode, "origin") => {
+            origins(client, entries, versions).await.map(Done::from)
         }
         ([mode, entries] | [mode, entries, _], _) if if_exists.is_some() || is(mode, "delete") => {
             store(client, entries, words.get(2), if_exists).await
@@ -83,6 +87,20 @@ async fn prepare_load(client: &Client, encoded: &Bytes) -> Result<Reply, Error> 
     let outcomes = found.iter().map(|it| it.err().unwrap_or(Loaded::Written) as u8).collect();
     let versions = encode_versions(found.iter().map(|it| it.ok()));
     Ok(Reply::Array(vec![Reply::Bulk(outcomes), Reply::Bulk(versions.into())]))
+}
+
+/// Replies with the keys' versions before their latest moves.
+async fn origins(client: &Client, encoded: &Bytes, versions: &Bytes) -> Result<Reply, Error> {
+    let entries = decode(encoded)?;
+    let versions = decode_versions(versions, entries.len()).ok();
+    let versions: Vec<_> =
+        versions.and_then(|all| all.into_iter().collect()).ok_or_else(wrong_versions)?;
+    let earlier = client.versions_before_moves(entries.into_iter().zip(versions).collect()).await?;
+    Ok(Reply::Bulk(encode_versions(earlier).into()))
+}
+
+fn wrong_versions() -> Error {
+    Error::Refused("these aren't the versions of those entries".into())
 }
 
 /// Replies with the digests of what the first entries' keys hold.
@@ -103,8 +121,7 @@ async fn store(
 ) -> Result<Done, Error> {
     let entries = decode(encoded)?;
     let versions = match versions {
-        Some(encoded) => decode_versions(encoded, entries.len())
-            .map_err(|_| Error::Refused("these aren't the versions of those entries".into()))?,
+        Some(encoded) => decode_versions(encoded, entries.len()).map_err(|_| wrong_versions())?,
         None => vec![None; entries.len()],
     };
     let entries = entries.into_iter().zip(versions).collect();

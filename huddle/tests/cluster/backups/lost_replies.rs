@@ -115,8 +115,8 @@ fn a_move_beside_a_write_in_doubt_neither_hides_its_loss_nor_repeats_it() {
     for earlier in [None, Some(5)] {
         let (output, value) =
             restore(&cluster, REPLACE, earlier, false, |it| move_away(&cluster, it));
-        fails_saying(output, "\"k\" in database 0");
-        assert_eq!(value, earlier);
+        succeeds(output);
+        assert_eq!(value, Some(100));
     }
     let (_, value) = restore(&cluster, REPLACE, Some(5), true, |redis| {
         increment(redis);
@@ -125,7 +125,7 @@ fn a_move_beside_a_write_in_doubt_neither_hides_its_loss_nor_repeats_it() {
     assert_eq!(value, Some(101));
 }
 
-/// This looks just like a move of a key that the write never reached.
+/// By its value, this looks just like a move of a key that the write never reached.
 #[test]
 fn nor_if_the_key_was_put_back_as_it_had_been() {
     let cluster = TestCluster::start(12);
@@ -140,9 +140,7 @@ fn nor_if_the_key_was_put_back_as_it_had_been() {
     }
 }
 
-// Expected to fail: bug 155. It looks just like the test above.
 #[test]
-#[should_panic(expected = "the restore gave up")]
 fn a_restore_goes_on_if_a_key_in_doubt_has_only_moved() {
     let cluster = TestCluster::start(6);
     let (output, value) = restore(&cluster, REPLACE, Some(5), false, |it| move_away(&cluster, it));

@@ -11,6 +11,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded};
+use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{DATABASES, Database};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -18,7 +19,7 @@ use super::reading::{Node, Task};
 use super::survey::Survey;
 use super::trace::Trace;
 use crate::clock::Clock;
-use crate::items::{encoded, store, stub, try_digests, watch};
+use crate::items::{encoded, store, stub, try_digests, undo_moves, watch};
 use crate::link::Link;
 use crate::named::Named;
 use crate::redis_side::{Found, Skip, Source, Upheaval};
@@ -65,12 +66,22 @@ struct Change {
     entry: Option<Vec<u8>>,
     digest: Digest,
     trace: Trace,
+    /// The version with which it was sent, if the outcome is unknown.
+    in_doubt_at: Option<Version>,
 }
 
 impl Change {
     fn delete(database: Database, key: Bytes) -> Self {
         let stub = stub(database, &key);
-        Self { database, key, stub, entry: None, digest: ABSENT, trace: Trace::NONE }
+        Self {
+            database,
+            key,
+            stub,
+            entry: None,
+            digest: ABSENT,
+            trace: Trace::NONE,
+            in_doubt_at: None,
+        }
     }
 
     fn put(entry: Entry) -> Self {
@@ -216,14 +227,30 @@ impl Copier {
             Ok(held) => held.into_iter(),
             Err(reason) => return Ok(reason),
         };
+        let mut unmoved = versions.clone();
+        let doubted = left.iter().zip(&mut unmoved);
+        let doubted = doubted
+            .filter_map(|(it, now)| Some((&it.stub[..], it.in_doubt_at?, now.as_mut().ok()?)));
+        if let Err(reason) = undo_moves(link, doubted.collect())? {
+            return Ok(reason);
+        }
         let (mut is_full, clock) = (versions.contains(&Err(Loaded::Full)), link.clock()?);
         let (mut record, mut foreign, mut due) = (self.record(), Named::default(), Vec::new());
-        for (change, version) in std::mem::take(left).into_iter().zip(versions) {
+        for ((change, version), unmoved) in
+            std::mem::take(left).into_iter().zip(versions).zip(unmoved)
+        {
             let held =
                 version.is_ok_and(|it| it.exists).then(|| held.next()).flatten().unwrap_or(ABSENT);
             match version {
                 Err(_) => left.push(change),
                 Ok(_) if held == change.digest => self.note(&mut record, &change),
+                // The write may have been applied, and a client have put the key back as it was.
+                Ok(_)
+                    if change.in_doubt_at.is_some_and(|sent| unmoved != Ok(sent))
+                        && !self.may_have_expired(&record, &change, clock) =>
+                {
+                    foreign.add(change.database.number(), &change.key)
+                }
                 Ok(version) if self.may_change(&record, &change, held, clock) => {
                     due.push((change, version))
                 }
@@ -245,7 +272,7 @@ impl Copier {
             (outcomes, reason) = store(link, mode, &Vec::from_iter(entries))?;
             is_full |= outcomes.contains(&Loaded::Full);
             let mut record = self.record();
-            for ((change, _), outcome) in due.into_iter().zip(outcomes) {
+            for ((change, version), outcome) in due.into_iter().zip(outcomes) {
                 match outcome {
                     Loaded::Written => {
                         record.written += u64::from(change.entry.is_some());
@@ -259,7 +286,7 @@ impl Copier {
                         let copied = &mut record.copied[change.database.number()];
                         let trace = copied.entry(self.hash(&change.key));
                         trace.and_modify(|it| it.expiry = it.expiry.min(change.trace.expiry));
-                        left.push(change);
+                        left.push(Change { in_doubt_at: Some(version), ..change });
                     }
                     _ => left.push(change),
                 }
@@ -270,6 +297,11 @@ impl Copier {
         } else {
             reason
         })
+    }
+
+    fn may_have_expired(&self, record: &Record, change: &Change, clock: Clock) -> bool {
+        let earlier = record.copied[change.database.number()].get(&self.hash(&change.key));
+        earlier.into_iter().chain([&change.trace]).any(|it| it.expiry.may_have_passed(clock))
     }
 
     /// A key that existed when it was watched may have expired before it was read.

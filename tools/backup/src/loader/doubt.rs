@@ -11,14 +11,14 @@ pub enum Verdict {
     Untouched,
     /// The key holds the entry. Whoever wrote that, writing it now would change nothing.
     Written,
-    /// A client's write, an expiry or a move came either after the write, or in its place. Even a key
+    /// A client's write, an expiry or a forgotten move came either after the write, or in its place. Even a key
     /// that holds what it did before may have been written, and put back. A key that was missing all
     /// along looks so too after a minute, when its placeholder is gone.
     Unsettled,
 }
 
-/// Judges an `entry` that was `sent` with a version, by its key's version `now`, and the digest
-/// that was read after that.
+/// Judges an `entry` that was `sent` with a version, by its key's version `now` without its moves,
+/// and the digest that was read after that.
 pub fn judge(entry: Entry, sent: Version, now: Version, digest: Digest) -> Verdict {
     if now == sent {
         Verdict::Untouched

@@ -7,7 +7,7 @@ use huddle_wire::guard::Version;
 
 use super::doubt::{Verdict, judge};
 use super::{Batch, Effort, Unsaved};
-use crate::items::{store, try_digests, watch};
+use crate::items::{store, try_digests, undo_moves, watch};
 use crate::link::Link;
 
 /// A key that has changed under this many tries is written without a version, since its writers
@@ -68,22 +68,34 @@ fn prepare(
         Ok(digests) => digests.into_iter(),
         Err(error) => return Ok((unsent, Some(error))),
     };
+    let mut unmoved = versions.clone();
+    let doubted = batch.iter().zip(&mut unmoved).filter(|(entry, _)| entry.is_in_doubt);
+    let doubted =
+        doubted.filter_map(|(it, now)| Some((&it.stub[..], it.version?, now.as_mut().ok()?)));
+    if let Err(error) = undo_moves(link, doubted.collect())? {
+        return Ok((unsent, Some(error)));
+    }
     let time = (if_exists == IfExists::Keep).then(|| link.clock()).transpose()?;
     let kept_at = time.map(|clock| clock.earliest());
-    let plans = batch.iter_mut().zip(versions).map(|(entry, version)| {
+    let plans = batch.iter_mut().zip(versions).zip(unmoved).map(|((entry, version), unmoved)| {
         let digest = is_read(entry, version).then(|| digests.next()).flatten().unwrap_or(ABSENT);
-        plan(entry, version.map_err(Some)?, digest, kept_at)
+        plan(entry, [version.map_err(Some)?, unmoved.map_err(Some)?], digest, kept_at)
     });
     Ok((plans.collect(), None))
 }
 
-/// What to do with an entry whose key has this version `now`. Its `digest` matters only in doubt.
-/// `kept_at` is the cluster's time, if keys that exist are kept.
-fn plan(entry: &mut Unsaved, now: Version, digest: Digest, kept_at: Option<UnixMillis>) -> Plan {
+/// What to do with an entry whose key has this version `now`. Its `unmoved` version and its `digest`
+/// matter only in doubt. `kept_at` is the cluster's time, if keys that exist are kept.
+fn plan(
+    entry: &mut Unsaved,
+    [now, unmoved]: [Version; 2],
+    digest: Digest,
+    kept_at: Option<UnixMillis>,
+) -> Plan {
     let is_kept = now.exists && kept_at.is_some();
     if let Some(sent) = entry.version.filter(|_| entry.is_in_doubt) {
-        match judge(entry.entry(), sent, now, digest) {
-            Verdict::Untouched => return Ok(Some(now)),
+        match judge(entry.entry(), sent, unmoved, digest) {
+            Verdict::Untouched => return Ok(Some(*entry.version.insert(now))),
             Verdict::Written => return Err(Some(Loaded::Written)),
             Verdict::Unsettled if is_kept => {}
             Verdict::Unsettled => return Err(None),
