@@ -103,6 +103,17 @@ fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Resul
             *words += "`huddle status` shows when every cell serves.\n";
             (report["applied"], report["hash"]) = (true.into(), charter.hash.to_string().into());
             (report["new_generation"], report["late"]) = (generation.into(), json!(late));
+            let seated = |server: &ServerId| match charter.map.cell_of(*server) {
+                Some(cell) => Some((*server, format!("cell {cell}"))),
+                None => (charter.map.coordinator.servers.contains(server))
+                    .then(|| (*server, "the coordinator".into())),
+            };
+            if let Some((server, group)) = late.iter().find_map(seated) {
+                bail!(
+                    "server {server} hasn't entered the new generation, and {group} serves nothing \
+                     until it has. If it hangs or is gone, stop it and run huddle recover again"
+                );
+            }
         }
         Outcome::Refused(obstacle @ Obstacle::NoAnswer) => {
             let reasons = recoverer.failures.iter().map(|(seed, why)| format!("\n  {seed}: {why}"));

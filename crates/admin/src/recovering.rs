@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one that has greeted may take to answer. Guessed: it may have to check a large table first.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The same for a lock, during which all others are paused. A lock is tried three times. Guessed.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a lock or a commit, for which other servers wait. Each is tried three times. Guessed.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// After so long without an answer, the operator is told who is awaited. Guessed.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Servers that have just been stopped still count as heard for three seconds. So a survey that finds
@@ -116,8 +116,8 @@ async fn ask(
         connection.reader.receive().await
     };
     let limit = match question {
-        Control::Recover(RecoverRequest::Lock { .. }) => LOCK_TIMEOUT,
-        _ => ANSWER_TIMEOUT,
+        Control::Recover(RecoverRequest::Survey) => ANSWER_TIMEOUT,
+        _ => ORDER_TIMEOUT,
     };
     let mut answer = pin!(timeout(limit, exchange));
     let answer = match timeout(PATIENCE, &mut answer).await {

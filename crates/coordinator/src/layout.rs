@@ -38,7 +38,7 @@ pub(crate) struct Layout<M = Map> {
     goal_without_drains: Homes,
     /// The draining cells that may seal themselves, whose drains can no longer be cancelled.
     pub final_drains: BTreeSet<CellId>,
-    /// Servers that lost a seat and have had none since. Somebody may be about to switch them off.
+    /// Servers that lost a seat and have had none in a cell since. Somebody may be about to switch them off.
     pub replaced: BTreeSet<ServerId>,
     /// The most bytes that any removed cell ever held. An old disk may still have them.
     pub removed_peak_bytes: u64,
@@ -241,7 +241,9 @@ impl Layout {
 
     pub fn reseat(&mut self, group: Group, leaver: ServerId, successor: ServerId) {
         self.replaced.insert(leaver);
-        self.replaced.remove(&successor);
+        if group != Group::Coordinator {
+            self.replaced.remove(&successor);
+        }
         let map = self.map_mut();
         let seats = match group {
             Group::Coordinator => &mut map.coordinator,

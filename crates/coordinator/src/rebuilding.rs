@@ -34,7 +34,8 @@ impl Layout {
         let had_seat = self.map.cell(cell).is_some_and(|entry| {
             entry.seats.servers.contains(&server) || entry.seats.seat_left_by(server).is_some()
         });
-        !self.map.is_rebuilt() || had_seat || self.replaced.contains(&server)
+        let is_copy = self.map.seating.cell_copied_by(server) == Some(cell);
+        !self.map.is_rebuilt() || had_seat || is_copy || self.replaced.contains(&server)
     }
 }
 

@@ -10,6 +10,7 @@ use huddle_store::Disk;
 use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::{Affiliation, ClusterId, Host};
 use huddle_wire::generation::Generation;
+use huddle_wire::own_limits::OwnLimits;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, ServerEntry, Settings};
 
@@ -84,6 +85,10 @@ pub trait Storage {
     fn load_enrolment(&self) -> Enrolment;
     /// Saves that, and returns once it is synced.
     fn sync_enrolment(&mut self, enrolment: &Enrolment);
+    /// The server's own limits, until they have been compared with a map.
+    fn unchecked_limits(&self) -> Option<OwnLimits> {
+        None
+    }
     /// If the folder has lost its identity, and still has disks: the cluster and the map that it had.
     fn recall(&self) -> Option<(ClusterId, Map)> {
         None

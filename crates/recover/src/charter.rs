@@ -1,6 +1,6 @@
 //! Turns a plan into the charter of a new generation: its first map, and each group's seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_wire::control::survey::{Attempt, Charter, Survey};
@@ -18,7 +18,9 @@ use crate::verdicts::{Judged, Verdict};
 /// The `surveys` must be those of locked servers, from which the plan was `drawn`.
 pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Charter {
     let versions = surveys.iter().flat_map(maps_of).map(|map| map.version);
-    let version = first_version_above(versions.max().unwrap_or(0));
+    let interrupted = interrupted(drawn, surveys, attempt);
+    let highest = versions.max().unwrap_or(0);
+    let version = (0..=interrupted.len()).fold(highest, |version, _| first_version_above(version));
     let seeds = seeds(drawn, surveys, version);
 
     let mut map = Map {
@@ -26,7 +28,7 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
         format_version: WIRE_VERSION,
         coordinator: seeds[&Group::Coordinator].seats,
         // A cell may have logged a later capacity than any map has.
-        capacity_serial: version,
+        capacity_serial: drawn.plan.map.capacity_serial_at(version),
         seating: Default::default(),
         ..Map::clone(&drawn.plan.map)
     };
@@ -35,7 +37,7 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
     map.servers =
         BTreeMap::from_iter(entries.map(|it| (it.id, it.clone()))).into_values().collect();
     seat_cells(&mut map, &drawn.cells, &seeds);
-    map.ancestry = ancestry(drawn, attempt);
+    map.ancestry = ancestry(drawn, &drawn.met | &interrupted, attempt);
     // Also if all cells are whole, since no survey shows that one has been rolled back.
     begin_mend(&mut map, &drawn.cells);
     let kept = BTreeMap::from_iter(drawn.cells.iter().flat_map(|it| it.kept.clone()));
@@ -86,9 +88,21 @@ fn seat_cells(map: &mut Map, cells: &[Judged], seeds: &BTreeMap<Group, Seed>) {
     }
 }
 
-fn ancestry(drawn: &Drawn, attempt: Attempt) -> Ancestry {
-    let Drawn { plan, cells, met, .. } = drawn;
-    let count = met.last().map_or(0, |it| it.count).saturating_add(1);
+/// The generations that earlier runs may have begun on servers that are silent now. Only their locks show.
+fn interrupted(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> BTreeSet<Generation> {
+    let mut locks = BTreeSet::from_iter(surveys.iter().flat_map(|it| it.enrolment.locks()));
+    locks.retain(|&&lock| lock != attempt && drawn.met.iter().all(|it| it.id != lock.id));
+    let counts = next_count(&drawn.met)..=u32::MAX;
+    counts.zip(locks).map(|(count, lock)| Generation { count, id: lock.id }).collect()
+}
+
+fn next_count(ancestors: &BTreeSet<Generation>) -> u32 {
+    ancestors.last().map_or(0, |it| it.count).saturating_add(1)
+}
+
+fn ancestry(drawn: &Drawn, ancestors: BTreeSet<Generation>, attempt: Attempt) -> Ancestry {
+    let Drawn { plan, cells, .. } = drawn;
+    let count = next_count(&ancestors);
     // Even a spare's folder may have a disk of a cell that no surveyed map knows.
     let has_whole_cell = |server| {
         cells.iter().any(|it| it.verdict == Verdict::Whole && it.seats.servers.contains(server))
@@ -98,7 +112,7 @@ fn ancestry(drawn: &Drawn, attempt: Attempt) -> Ancestry {
     given_up.extend(plan.silent.iter().filter(|it| !has_whole_cell(it)).map(|&it| (it, count)));
     Ancestry {
         generation: Generation { count, id: attempt.id },
-        ancestors: met.clone(),
+        ancestors,
         given_up,
         salvaged: plan.map.ancestry.salvaged.clone(),
     }

@@ -24,6 +24,8 @@ pub enum Obstacle {
     NothingLeft,
     /// Only one server is left for this cell, or for the coordinator.
     TooFewServers(Option<CellId>),
+    /// This server would refuse to join the running cluster, for this reason.
+    OwnLimit(ServerId, String),
     /// The tool can't reach `server`, though `by` hears it.
     StillRunning { server: ServerId, by: ServerId },
     /// The plan is safe only if the silent servers are off, and the operator hasn't said so.
@@ -79,6 +81,9 @@ impl fmt::Display for Obstacle {
                     "{what} needs two servers that run, and no spare is left. Start another server \
                      on an empty folder, with a new id or a lost one's, and name it in --seeds too"
                 )
+            }
+            Self::OwnLimit(server, reason) => {
+                write!(formatter, "server {server} can't take part: {reason}")
             }
             Self::StillRunning { server, by } => write!(
                 formatter,

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Source, Survey};
+use huddle_wire::control::survey::{CellDisk, PlanHash, Source, Survey};
 use huddle_wire::generation::Generation;
+use huddle_wire::own_limits::Conflict;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,6 +77,7 @@ pub(crate) struct Drawn {
 /// Draws the plan for `surveys`, which are of one cluster, and sorted by their servers.
 pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obstacle> {
     let history = History::choose(surveys, keep)?;
+    surveys.iter().try_for_each(|it| check_own_limits(it, &history.map))?;
     let (own, others): (Vec<_>, Vec<_>) = surveys.iter().partition(|it| history.includes(it));
     let cells = judge_cells(&history.map, &own, &history.earlier(surveys), keep)?;
     let History { map, met } = history;
@@ -98,7 +100,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         || cells
             .iter()
             .any(|it| it.table.is_unmended || it.table.mend_serial > map.losses.serial());
-    let is_paused = surveys.iter().any(|it| matches!(it.enrolment, Enrolment::Locked(_)));
+    let is_paused = surveys.iter().any(|it| !it.enrolment.locks().is_empty());
     let set_aside = unused_disks(surveys, &cells);
     let has_unused_disk = |server: &ServerId| set_aside.iter().any(|it| it.0 == *server);
     let passed_over = Vec::from_iter(others.iter().map(|it| it.server.id).filter(has_unused_disk));
@@ -119,6 +121,15 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         map,
     };
     Ok(Drawn { plan, cells, groups, met })
+}
+
+/// A charter lists every server that answers, so a new one could no longer tell that it is new.
+fn check_own_limits(survey: &Survey, map: &Map) -> Result<(), Obstacle> {
+    let mut conflicts = survey.own_limits.iter().flat_map(|it| it.conflicts(map, true));
+    conflicts.try_for_each(|conflict| match conflict {
+        Conflict::Refused(reason) => Err(Obstacle::OwnLimit(survey.server.id, reason)),
+        Conflict::Overruled(_) => Ok(()),
+    })
 }
 
 fn plan_cell(

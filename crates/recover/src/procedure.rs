@@ -7,7 +7,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 use huddle_wire::ServerId;
 use huddle_wire::control::Control;
-use huddle_wire::control::survey::{Attempt, Charter, Enrolment, PlanHash, RecoverRequest, Survey};
+use huddle_wire::control::survey::{Attempt, Charter, PlanHash, RecoverRequest, Survey};
 use huddle_wire::founding::ClusterId;
 
 use crate::charter;
@@ -51,7 +51,8 @@ pub enum Outcome {
         charter: Arc<Charter>,
         /// The plan as the locked servers' disks showed it; none if an earlier run got that far.
         plan: Option<Box<Plan>>,
-        /// The members that haven't shown that they have entered. They do when they meet one that has.
+        /// The members that haven't shown that they have entered. They do when they meet one that has,
+        /// and their groups serve nothing until then.
         late: Vec<ServerId>,
     },
     /// A person must act first.
@@ -249,8 +250,5 @@ impl Recovery {
 }
 
 fn lock_of(survey: &Survey) -> Option<Attempt> {
-    match survey.enrolment {
-        Enrolment::Locked(attempt) => Some(attempt),
-        _ => None,
-    }
+    survey.enrolment.locks().last().copied()
 }

@@ -7,8 +7,7 @@ use anyhow::{Context, ensure};
 use huddle_base::{bytes_from, parse_address};
 use huddle_node::{Config, Host};
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
-
-use crate::own_limits::OwnLimits;
+use huddle_wire::own_limits::OwnLimits;
 
 /// Derived: so many threads fill a link of 100 Gbit/s with values of 2 KB.
 const DEFAULT_THREADS_MAX: usize = 8;

@@ -13,12 +13,12 @@ use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::generation::Generation;
+use huddle_wire::own_limits::{Conflict, OwnLimits};
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Map};
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
-use crate::own_limits::{Conflict, OwnLimits};
 use crate::readers::Published;
 
 /// The disks in one data folder.
@@ -132,6 +132,10 @@ impl Storage for Disks {
 
     fn sync_enrolment(&mut self, enrolment: &Enrolment) {
         self.folder.sync_enrolment(enrolment).unwrap_or_else(|error| stop(error));
+    }
+
+    fn unchecked_limits(&self) -> Option<OwnLimits> {
+        self.own_limits
     }
 
     fn recall(&self) -> Option<(ClusterId, Map)> {

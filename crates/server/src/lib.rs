@@ -18,7 +18,6 @@ mod inbound;
 pub mod init;
 mod metrics;
 mod outbound;
-mod own_limits;
 mod ports;
 mod privacy;
 mod readers;

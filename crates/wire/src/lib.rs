@@ -36,6 +36,7 @@ mod map;
 mod move_budget;
 mod move_price;
 pub mod moves;
+pub mod own_limits;
 pub mod panels;
 pub mod peer;
 pub mod policy;

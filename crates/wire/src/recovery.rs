@@ -256,7 +256,16 @@ impl Map {
 
     /// Whether the capacity is the one that the cluster was founded with, and no order's.
     pub fn has_founding_capacity(&self) -> bool {
-        self.capacity_serial.is_multiple_of(FOUNDING_STEP) && !self.is_rebuilt()
+        match self.is_rebuilt() {
+            true => self.capacity_serial.trailing_ones() >= REBUILD_BITS,
+            false => self.capacity_serial.is_multiple_of(FOUNDING_STEP),
+        }
+    }
+
+    /// The serial of this capacity in a generation whose first map has `version`. It is above any that a cell
+    /// can have logged, and still shows whether an order has set the capacity.
+    pub fn capacity_serial_at(&self, version: u64) -> u64 {
+        version - u64::from(self.has_founding_capacity())
     }
 
     /// Raises the serial for a new capacity, above any that a cell can have logged.

@@ -165,7 +165,7 @@ impl World {
             self.run_for(4 * SECOND)?;
         }
         let is_locked = |machine: usize| {
-            matches!(self.servers[machine].folder.borrow().enrolment, Enrolment::Locked(_))
+            !self.servers[machine].folder.borrow().enrolment.locks().is_empty()
         };
         let is_due = self.wide().operator.has_lost_disks || (0..self.servers.len()).any(is_locked);
         if is_due { self.recover() } else { Ok(()) }

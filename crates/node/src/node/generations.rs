@@ -104,6 +104,7 @@ impl Node {
             incarnation: self.membership.incarnation(),
             cluster_id,
             generation: map.as_ref().map_or(self.generation(), |it| it.generation()),
+            own_limits: self.replicas.storage.unchecked_limits(),
             enrolment: self.replicas.enrolment.clone(),
             disks: self.replicas.survey(map.as_deref()),
             heard: self.duplicates.heard_lately(now).collect(),
@@ -114,10 +115,7 @@ impl Node {
     }
 
     fn lock_held(&self) -> Option<Attempt> {
-        match self.replicas.enrolment {
-            Enrolment::Locked(attempt) => Some(attempt),
-            _ => None,
-        }
+        self.replicas.enrolment.locks().last().copied()
     }
 
     fn lock(&mut self, now: Time, cluster_id: ClusterId, attempt: Attempt) {
@@ -135,7 +133,7 @@ impl Node {
         }
         // Answers that are ready needn't be lost.
         self.collect_outputs();
-        self.replicas.stop(now, Enrolment::Locked(attempt));
+        self.replicas.stop(now, self.replicas.enrolment.locked_by(attempt));
         recalled.into_iter().for_each(|(_, map)| self.adopt(now, &Arc::new(map)));
     }
 

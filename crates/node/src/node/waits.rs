@@ -17,7 +17,7 @@ impl Node {
     /// Why its replicas take no part or may not grow. An operator may have to act.
     pub fn waits(&self, now: Time) -> Vec<Wait> {
         match &self.replicas.enrolment {
-            Enrolment::Locked(_) => {
+            Enrolment::Locked(_) | Enrolment::LockedAgain(_) => {
                 return vec![Need::Recovery.because("a recovery has locked it, and has not ended")];
             }
             Enrolment::LeftBehind(later) => {

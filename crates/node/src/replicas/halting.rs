@@ -16,7 +16,7 @@ use crate::Storage;
 impl Replicas {
     /// Whether a recovery has stopped this server in its generation.
     pub fn are_stopped(&self) -> bool {
-        matches!(self.enrolment, Enrolment::Locked(_) | Enrolment::LeftBehind(_))
+        !self.enrolment.locks().is_empty() || matches!(self.enrolment, Enrolment::LeftBehind(_))
     }
 
     /// Stops every replica, and returns once no restart can undo that.

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use huddle_recover::Step;
 use huddle_wire::control::Control;
+use huddle_wire::control::survey::RecoverRequest;
 use huddle_wire::coordination::Order;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, Group, RequestId, ServerId};
@@ -13,7 +15,7 @@ use crate::moves::carries;
 use crate::recovery::lose;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
-use crate::tool::{Judge, cells, recover, try_recover, wait_until_mended};
+use crate::tool::{self, Judge, cells, recover, try_recover, wait_until_mended};
 use crate::write_offs::{assert_serve_nothing, cut_off};
 
 #[test]
@@ -109,4 +111,45 @@ fn a_cell_all_of_whose_seats_changed_unheard_is_whole() {
     let plan = try_recover(&mut shop, &[]).unwrap();
     assert_eq!(cells(&plan, "whole"), [1, 2], "{plan}");
     judge.check(&mut shop, &plan);
+}
+
+/// Applies a plan as far as its commit, which reaches only the servers in `zone`.
+fn interrupt_at_the_commit(shop: &mut Shop, zone: &[u32]) {
+    let plan = tool::try_plan(shop, &[]).unwrap();
+    let (mut run, mut answers) = (tool::begin(shop, tool::confirming(&plan, &[])), Vec::new());
+    loop {
+        let Step::Ask(mut questions) = run.step(answers) else { panic!("it never committed") };
+        if matches!(questions[0].1, Control::Recover(RecoverRequest::Commit { .. })) {
+            questions.retain(|it| zone.iter().any(|&server| shop.peer_address(server) == it.0));
+            return drop(tool::ask(shop, questions));
+        }
+        answers = tool::ask(shop, questions);
+    }
+}
+
+#[test]
+fn a_zone_that_alone_took_an_interrupted_plan_follows_a_later_one() {
+    const ZONE: [u32; 3] = [2, 5, 8];
+    for further_interruptions in 0..3 {
+        let mut shop = Shop::open(9, 9);
+        shop.run(seconds(1));
+        shop.loses = Box::new(|packet| match packet {
+            Packet::Peer { from, to, .. } => ZONE.contains(&from.0) != ZONE.contains(&to.0),
+            _ => false,
+        });
+        interrupt_at_the_commit(&mut shop, &ZONE);
+        let first = shop.map();
+        let paused = ZONE.map(|server| shop.servers[server as usize].node.take());
+        for _ in 0..further_interruptions {
+            interrupt_at_the_commit(&mut shop, &[]);
+        }
+        recover(&mut shop, &[], &[]);
+        assert!(shop.map().version > first.version);
+        wait_until_mended(&mut shop);
+
+        ZONE.iter().zip(paused).for_each(|(&server, it)| shop.servers[server as usize].node = it);
+        shop.loses = Box::new(|_| false);
+        shop.wait_until_ready();
+        shop.read(ITEMS);
+    }
 }

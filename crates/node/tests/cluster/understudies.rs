@@ -182,3 +182,29 @@ fn neither_the_spare_nor_the_cell_is_taken_for_a_second_replacement() {
     let reason = shop.order(Order::Replace(ServerId(1))).unwrap_err();
     assert!(reason.contains("server 6 is about to get a seat in cell 1"), "{reason}");
 }
+
+#[test]
+fn after_a_recovery_a_spare_that_has_become_a_host_may_restart_during_its_copy() {
+    let mut shop = open(1);
+    crate::tool::recover(&mut shop, &[], &[]);
+    crate::tool::wait_until_mended(&mut shop);
+    shop.loses = Box::new(is_later_page_for_a_spare);
+    // The spare's zone is one that both its cell and the coordinator lack.
+    for server in 0..=SPARE {
+        shop.kill(server);
+        let domain = if server == SPARE { 2 } else { server % 2 };
+        shop.servers[server as usize].domain = domain.to_string();
+        shop.start(server);
+        shop.wait_until_ready();
+    }
+    shop.wait_until("the spare is a host, and copies a cell", |it| {
+        it.map().coordinator.servers.contains(&ServerId(SPARE))
+            && it.servers[SPARE as usize].folder.borrow().disks.len() == 2
+    });
+    shop.kill(SPARE);
+    assert_eq!(shop.map().cell_of(ServerId(SPARE)), None, "set-up: the copy hasn't ended");
+    shop.loses = Box::new(|_| false);
+    shop.start(SPARE);
+    shop.wait_until("it has a seat", |it| it.map().cell_of(ServerId(SPARE)).is_some());
+    shop.read(ITEMS);
+}

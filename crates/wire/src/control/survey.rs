@@ -13,12 +13,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::founding::ClusterId;
 use crate::generation::Generation;
+use crate::own_limits::OwnLimits;
 use crate::seeding::{DiskSurvey, Seed};
 use crate::version::WIRE_VERSION;
 use crate::{CellId, Group, Map, ServerEntry, ServerId};
 
 /// Far below the highest term and index that a replica accepts. Derived from that limit.
 const NUMBER_MAX: u64 = 1 << 60;
+/// Guessed: far more runs than are interrupted in a row.
+const EARLIER_LOCKS_MAX: usize = 64;
 
 /// From the tool to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +59,8 @@ pub struct Survey {
     pub generation: Generation,
     /// Its map, which is of that generation.
     pub map: Option<Arc<Map>>,
+    /// Its own limits, if it has yet to take a map.
+    pub own_limits: Option<OwnLimits>,
     /// What recoveries have done to it.
     pub enrolment: Enrolment,
     /// Its disks of cells, whether or not it has a seat in them.
@@ -82,14 +87,36 @@ pub enum Enrolment {
     Entered(Arc<Charter>),
     /// This later generation has given it up. It takes no part, and keeps its disks as they are.
     LeftBehind(Arc<Map>),
+    /// It is locked by the last of these. Each earlier one may have begun a generation on other servers.
+    LockedAgain(Vec<Attempt>),
 }
 
 impl Enrolment {
+    /// The runs that have locked it in its generation, in order.
+    pub fn locks(&self) -> &[Attempt] {
+        match self {
+            Self::Locked(attempt) => std::slice::from_ref(attempt),
+            Self::LockedAgain(attempts) => attempts,
+            _ => &[],
+        }
+    }
+
+    /// What it becomes once `attempt` has locked it.
+    pub fn locked_by(&self, attempt: Attempt) -> Self {
+        match self.locks() {
+            [] => Self::Locked(attempt),
+            earlier => {
+                let kept = earlier.iter().copied().take(EARLIER_LOCKS_MAX);
+                Self::LockedAgain(kept.chain([attempt]).collect())
+            }
+        }
+    }
+
     /// The charter that it has taken.
     pub fn charter(&self) -> Option<&Arc<Charter>> {
         match self {
             Self::Entering(charter) | Self::Entered(charter) => Some(charter),
-            Self::Joined | Self::Locked(_) | Self::LeftBehind(_) => None,
+            Self::Joined | Self::Locked(_) | Self::LockedAgain(_) | Self::LeftBehind(_) => None,
         }
     }
 }

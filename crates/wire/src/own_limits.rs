@@ -3,13 +3,18 @@
 //! A cluster has one figure for each, so a server can't keep to a lower one. It refuses to take
 //! part, unless an operator's order may have replaced the figure that it was given.
 
-use huddle_wire::{CellEntry, CellStage, Map, MoveBudget, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{CellEntry, CellStage, Map, MoveBudget, ServerId};
 
 /// The options that were given.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OwnLimits {
+    /// The server.
     pub server: ServerId,
+    /// Its `--capacity`.
     pub capacity_bytes: Option<u64>,
+    /// Its `--move-budget`.
     pub move_budget: Option<MoveBudget>,
 }
 
