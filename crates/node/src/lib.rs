@@ -9,6 +9,7 @@
 //! - `replicas` opens and closes replicas as seats are gained and lost.
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `admission` refuses routers whose maps are too old.
+//! - `roll_call` keeps a server that has been off from serving, if a recovery may have given it up.
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `stopping` lets a server stop without failing a request.
@@ -41,6 +42,7 @@ pub mod memory_folder;
 mod node;
 mod relay;
 mod replicas;
+mod roll_call;
 mod stopping;
 mod witnesses;
 

@@ -57,8 +57,8 @@ pub enum PeerMessage {
     Feed(FeedMessage),
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
-    /// The answer to that `nonce`.
-    MapVersion { map_version: u64, nonce: u64 },
+    /// The answer to that `nonce`. For the time of `pass`, the sender may serve without a roll call.
+    MapVersion { map_version: u64, nonce: u64, pass: std::time::Duration },
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
     /// heard them.
     HostAddresses(Vec<(ServerId, String)>),

@@ -1,4 +1,4 @@
-//! Confirms the seats of replicas whose disks are empty.
+//! Confirms the seats of replicas whose disks are empty, and that no recovery has given the server up.
 
 use huddle_base::Time;
 use huddle_wire::ServerId;
@@ -62,6 +62,13 @@ impl Node {
         }
         let unanswered = self.inviting.advance(now, servers);
         self.ask_for_later_maps(now, unanswered);
+    }
+
+    pub(super) fn call_roll(&mut self, now: Time) {
+        let Some(map) = self.membership.map() else { return };
+        let has_lease = self.cell().is_some_and(|cell| cell.replica().may_read(now));
+        let servers = self.roll_call.advance(now, self.id(), map, has_lease);
+        self.ask_for_later_maps(now, Vec::from_iter(servers));
     }
 
     /// Takes the answer to a question that was asked at `asked_at`.

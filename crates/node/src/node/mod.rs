@@ -41,6 +41,7 @@ use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
+use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
 use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
@@ -54,6 +55,7 @@ pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
     admission: Admission,
+    roll_call: RollCall,
     last_writes: LastWrites,
     replicas: Replicas,
     witnesses: Witnesses,
@@ -104,6 +106,7 @@ impl Node {
             membership,
             duplicates,
             admission: Admission::default(),
+            roll_call: RollCall::default(),
             last_writes: LastWrites::default(),
             replicas,
             witnesses: Witnesses::default(),
@@ -192,6 +195,7 @@ impl Node {
             self.hold_hubs_outputs(now);
             self.advance_coordinator(now);
             self.send_hubs_outputs();
+            self.call_roll(now);
             self.advance_cell(now);
             self.advance_relaying(now);
             self.send_heartbeat(now);
@@ -226,6 +230,7 @@ impl Node {
             self.cell().map(|cell| cell.poll_timeout().min(self.time_of_day.poll_timeout())),
             self.witnesses.poll_timeout(),
             self.inviting.poll_timeout(),
+            self.roll_call.poll_timeout(),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
             self.coordinator().map(Coordinator::poll_timeout),

@@ -1,6 +1,8 @@
 //! Messages from other servers. Only those from a member of the same cluster reach a replica: an
 //! empty server takes part only in its invitation, and any other sender is ignored.
 
+use std::sync::Arc;
+
 use super::Node;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
@@ -10,7 +12,7 @@ use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, Forwarded, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{CellId, Group, ServerEntry, ServerId};
+use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId};
 
 impl Node {
     /// Takes a message from another server.
@@ -134,10 +136,19 @@ impl Node {
             PeerMessage::AskMapVersion { server, map_version, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
                 let map_version = self.membership.map_version();
-                self.send(from, PeerMessage::MapVersion { map_version, nonce });
+                let pass = self.roll_call.pass(now);
+                self.send(from, PeerMessage::MapVersion { map_version, nonce, pass });
             }
-            PeerMessage::MapVersion { map_version, nonce } => {
-                self.note_map_version(now, from, map_version, self.time_of(nonce));
+            PeerMessage::MapVersion { map_version, nonce, pass } => {
+                let asked_at = self.time_of(nonce);
+                self.note_map_version(now, from, map_version, asked_at);
+                // A later map may have further cells, which the roll call must hear too.
+                let counts = |map: &Arc<Map>| {
+                    map.server(from).is_some() && (map_version <= map.version || !pass.is_zero())
+                };
+                if asked_at <= now && self.map().is_some_and(counts) {
+                    self.roll_call.handle_answer(from, asked_at, pass);
+                }
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::Greeting { .. }

@@ -15,6 +15,7 @@ use huddle_wire::{ConnectionId, RequestId, ServerEntry, ServerId};
 impl Node {
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        self.roll_call.expire(now);
         let is_write = matches!(request.body, RequestBody::Commit(_));
         if let RequestBody::Commit(write) = &request.body
             && !self.last_writes.is_new(connection, request.id, write)
@@ -215,6 +216,11 @@ impl Node {
         self.time_of_day.is_settled()
             && !self.cell().is_some_and(Cell::may_hold_given_keys)
             && !self.is_left_behind()
+            && self.has_pass()
+    }
+
+    pub(super) fn has_pass(&self) -> bool {
+        !self.roll_call.pass(self.advanced_at).is_zero()
     }
 
     pub(super) fn is_left_behind(&self) -> bool {

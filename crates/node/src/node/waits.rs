@@ -34,6 +34,7 @@ impl Node {
                 .each()
                 .filter_map(|(group, replica)| Some(self.describe_wait(group, replica.wait()?))),
         );
+        waits.extend(self.roll_call_wait(now));
         waits.extend(self.cell_waits());
         waits.extend(self.history_waits(now));
         waits.extend(self.membership.identity.uninvited(now).min().map(|server| {
@@ -70,6 +71,14 @@ impl Node {
             ),
         };
         need.because(format!("its replica of {} {cause}", name(group)))
+    }
+
+    fn roll_call_wait(&self, now: Time) -> Option<Wait> {
+        let map = self.map().filter(|_| self.cell().is_some() && !self.has_pass())?;
+        let cell = self.roll_call.unheard_cell(now, self.id(), map)?;
+        Some(Need::Server.because(format!(
+            "a recovery may have given it up while it was away, unless two servers of cell {cell} answer"
+        )))
     }
 
     fn cell_waits(&self) -> impl Iterator<Item = Wait> {

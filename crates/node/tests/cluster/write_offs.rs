@@ -150,12 +150,45 @@ fn so_do_those_that_were_only_cut_off_with_it() {
     assert_serve_nothing(&mut shop, 0..6);
 }
 
-// Outside the assumption that given-up servers are off. It looks like a power cut after which the other half stays down.
+#[test]
+fn half_that_boot_first_fool_no_new_router_either() {
+    for (cells, lost) in [(2, 1), (3, 2), (4, 2), (9, 8)] {
+        let (mut shop, _, given_up) = boot_first(cells, lost);
+        assert_fool_no_router(&mut shop, given_up);
+    }
+}
+
+#[test]
+fn nor_do_they_if_one_of_them_was_only_cut_off() {
+    let mut shop = Shop::open(6, 6);
+    cut_off(&mut shop, 3..6);
+    (4..6).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[1]);
+    (4..6).for_each(|server| shop.start(server));
+    assert_fool_no_router(&mut shop, 3..6);
+}
+
+#[test]
+fn nor_do_they_if_they_were_paused() {
+    let mut shop = Shop::open(6, 6);
+    let paused = [3, 4, 5].map(|server| shop.servers[server].node.take());
+    write_off(&mut shop, &[1]);
+    cut_off(&mut shop, 3..6);
+    (3..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
+    assert_fool_no_router(&mut shop, 3..6);
+}
+
+// Outside the assumption that given-up servers are off. It looks like a power cut after which one machine stays down.
 #[test]
 #[should_panic(expected = "a given-up cell was believed")]
-fn half_that_boot_first_fool_no_new_router_either() {
-    let (mut shop, _, given_up) = boot_first(2, 1);
-    assert_fool_no_router(&mut shop, given_up);
+fn nor_do_all_but_one_server_if_the_recovery_went_on_from_that_one() {
+    let mut shop = Shop::open(8, 6);
+    shop.run(seconds(3));
+    (1..6).for_each(|server| shop.kill(server));
+    assert!(recover(&mut shop, &[0], &[1]).needs_others_off);
+    cut_off(&mut shop, 1..6);
+    (1..6).for_each(|server| shop.start(server));
+    assert_fool_no_router(&mut shop, 1..6);
 }
 
 #[test]
@@ -238,17 +271,26 @@ fn a_cell_that_the_old_coordinator_adds_does_not_vouch_for_a_written_off_one() {
 }
 
 #[test]
-fn half_of_the_cells_go_on_serving_and_all_of_them_may_restart() {
+fn half_of_the_cells_go_on_serving_and_need_a_recovery_if_all_of_them_restart_at_once() {
     for (servers, dead) in [(6, 3..6), (9, 6..9), (12, 6..12), (30, 15..30)] {
         let mut shop = Shop::open(servers, servers);
         let (item, living) = (shop.native_of(CellId(0)), 0..dead.start);
-        dead.for_each(|server| shop.kill(server));
+        dead.clone().for_each(|server| shop.kill(server));
         for _ in 0..300 {
             shop.run(seconds(1) / 10);
             shop.read(item..item + 1);
         }
+        for server in living.clone() {
+            shop.kill(server);
+            shop.start(server);
+            shop.wait_until("it serves", |it| it.node(server).reader().is_some());
+            shop.run(seconds(2));
+            shop.read(item..item + 1);
+        }
         living.clone().for_each(|server| shop.kill(server));
-        living.for_each(|server| shop.start(server));
+        living.clone().for_each(|server| shop.start(server));
+        assert_serve_nothing(&mut shop, living);
+        recover(&mut shop, &[], &Vec::from_iter(dead.step_by(3).map(|it| it as u16 / 3)));
         shop.wait_until_ready();
         shop.restart_router(Options::default());
         shop.read(item..item + 1);

@@ -1,0 +1,114 @@
+//! Keeps a server that has been off from serving, until it knows that no recovery has given it up.
+//!
+//! A recovery may go on from any one cell, and the servers that it takes along never answer their old
+//! generation again. So a server needs a *pass*, and gets one in either of two ways:
+//!
+//! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
+//! - Two servers of every other cell answer. So it is after a power cut.
+//!
+//! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
+//! servers without a working cell can't keep each other's alive. See `journal/roll-calls.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use huddle_base::{Time, probe};
+use huddle_wire::recovery::GUARD_SPAN;
+use huddle_wire::{CellId, Map, ServerId};
+
+/// How long an answer counts, and a pass that isn't renewed. Derived: no key of a cell that was given up
+/// becomes absent sooner.
+const SPAN: Duration = GUARD_SPAN;
+/// It asks again after this long, and then ever more slowly. Guessed.
+const INTERVAL_MIN: Duration = Duration::from_millis(20);
+const INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// Once it asks that slowly, it also tries so many further servers each time, in case no host of the
+/// coordinator runs. Guessed: few enough for a thousand servers that all wait.
+const STRANGERS_MAX: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct RollCall {
+    pass_until: Time,
+    /// When each server was asked the last question that it has answered.
+    answered: BTreeMap<ServerId, Time>,
+    /// When it next asks; none while its pass has long enough to run.
+    ask_at: Option<Time>,
+    rounds: u32,
+}
+
+impl RollCall {
+    /// How much longer its pass lasts.
+    pub fn pass(&self, now: Time) -> Duration {
+        self.pass_until.max(now) - now
+    }
+
+    /// Ends a pass that has run out. After a pause, requests may come before the server next advances.
+    pub fn expire(&mut self, now: Time) {
+        if now >= self.pass_until {
+            self.pass_until = Time::ZERO;
+        }
+    }
+
+    /// Takes a server's answer to the question of `asked_at`, with what was left of its own pass.
+    pub fn handle_answer(&mut self, from: ServerId, asked_at: Time, pass: Duration) {
+        self.pass_until = self.pass_until.max(asked_at + pass.min(SPAN));
+        let answered = self.answered.entry(from).or_default();
+        *answered = asked_at.max(*answered);
+    }
+
+    /// The first cell of which too few servers have answered.
+    pub fn unheard_cell(&self, now: Time, me: ServerId, map: &Map) -> Option<CellId> {
+        let has_answered = |server: &&ServerId| self.has_answered(now, **server, SPAN);
+        let mut others = map.live_cells().filter(|(_, it)| !it.seats.servers.contains(&me));
+        let unheard = others.find(|(_, it)| it.seats.servers.iter().filter(has_answered).count() < 2);
+        unheard.map(|(cell, _)| cell)
+    }
+
+    /// Returns the servers to ask now. `has_lease` says whether its replica of a cell may read.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        me: ServerId,
+        map: &Map,
+        has_lease: bool,
+    ) -> BTreeSet<ServerId> {
+        if has_lease && now < self.pass_until {
+            self.pass_until = now + SPAN;
+        } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, me, map).is_none() {
+            probe::hit("node: every cell answered its roll call");
+            self.pass_until = now + SPAN;
+        }
+        let is_host = || map.coordinator.servers.contains(&me);
+        if self.pass(now) > SPAN / 2 || !is_host() && map.cell_of(me).is_none() {
+            (self.answered, self.ask_at, self.rounds) = Default::default();
+            return BTreeSet::new();
+        }
+        if self.ask_at.is_some_and(|at| now < at) {
+            return BTreeSet::new();
+        }
+        let interval = INTERVAL_MAX.min(INTERVAL_MIN * 2_u32.saturating_pow(self.rounds));
+        (self.ask_at, self.rounds) = (Some(now + interval), self.rounds.saturating_add(1));
+
+        let seated = Vec::from_iter(map.live_cells().flat_map(|(_, it)| it.seats.servers));
+        let peers = map.cell_of(me).and_then(|it| map.cell(it)).map(|it| it.seats.servers);
+        let mut asked = BTreeSet::from_iter(peers.into_iter().flatten());
+        asked.extend(map.coordinator.servers);
+        // Only the three hosts call everybody, or a large cluster would start with a link between any two.
+        if is_host() && self.rounds > 1 {
+            asked.extend(seated.iter().filter(|&&it| !self.has_answered(now, it, SPAN / 2)));
+        } else if interval == INTERVAL_MAX {
+            let first = me.0 as usize + self.rounds as usize * STRANGERS_MAX;
+            asked.extend((first..first + STRANGERS_MAX).map(|at| seated[at % seated.len()]));
+        }
+        asked.remove(&me);
+        asked
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.ask_at
+    }
+
+    fn has_answered(&self, now: Time, server: ServerId, within: Duration) -> bool {
+        self.answered.get(&server).is_some_and(|&at| now < at + within)
+    }
+}
