@@ -140,7 +140,9 @@ impl Cell {
             (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {
                 steps.into_iter().for_each(|step| leader.follow_up(now, context, step));
             }
-            (Some(Purpose::Maintenance), _, Some(leader)) => leader.maintenance_applied(),
+            (Some(Purpose::Maintenance), _, Some(leader)) => {
+                leader.maintenance_applied(now, context)
+            }
             (Some(Purpose::Recovery(follow_up)), _, Some(leader)) => {
                 leader.recovery_applied(now, context, follow_up)
             }

@@ -60,7 +60,8 @@ impl RollCall {
     pub fn unheard_cell(&self, now: Time, me: ServerId, map: &Map) -> Option<CellId> {
         let has_answered = |server: &&ServerId| self.has_answered(now, **server, SPAN);
         let mut others = map.live_cells().filter(|(_, it)| !it.seats.servers.contains(&me));
-        let unheard = others.find(|(_, it)| it.seats.servers.iter().filter(has_answered).count() < 2);
+        let unheard =
+            others.find(|(_, it)| it.seats.servers.iter().filter(has_answered).count() < 2);
         unheard.map(|(cell, _)| cell)
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use huddle_base::{bytes_from, parse_address};
 use huddle_node::{Config, Host};
-use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 use huddle_wire::own_limits::OwnLimits;
+use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 
 /// Derived: so many threads fill a link of 100 Gbit/s with values of 2 KB.
 const DEFAULT_THREADS_MAX: usize = 8;

@@ -164,9 +164,8 @@ impl World {
         if self.wide().operator.has_lost_disks || self.checks.losses.has_printed() {
             self.run_for(4 * SECOND)?;
         }
-        let is_locked = |machine: usize| {
-            !self.servers[machine].folder.borrow().enrolment.locks().is_empty()
-        };
+        let is_locked =
+            |machine: usize| !self.servers[machine].folder.borrow().enrolment.locks().is_empty();
         let is_due = self.wide().operator.has_lost_disks || (0..self.servers.len()).any(is_locked);
         if is_due { self.recover() } else { Ok(()) }
     }

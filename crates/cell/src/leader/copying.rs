@@ -1,7 +1,11 @@
 //! Buying copies for other servers' bundles, as the ledger or an operator wants, with permits of the move budget.
 //!
-//! A copy needs no log entry. Its permits are set aside at once, and one entry now and then records all that have
-//! been. A leader that is deposed leaves those of its last moments unrecorded, and they can be spent again.
+//! A copy needs no log entry of its own. One entry pays for many, ahead of them.
+//!
+//! Invariants:
+//! - No copy is made until its payment has been applied, so no later leader can spend its permit again.
+//! - The coordinator is told of a permit only once it has been used up, or its leader has gone. Until then it is
+//!   outstanding, as that of a move is. So its minute begins after its last copy, and a lower budget waits for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,8 +26,13 @@ use crate::context::Context;
 use crate::proposal::Requester;
 use crate::state::{Command, ItemHeader, ItemKey, State};
 
-/// Permits that have been set aside are recorded this often. Guessed: a small part of a busy cell's entries.
-const RECORD_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between payments. Guessed: a small part of a busy cell's entries.
+const PAYMENT_INTERVAL: Duration = Duration::from_millis(25);
+/// The same while the ledger isn't short of permits. Guessed.
+const TOP_UP_INTERVAL: Duration = Duration::from_millis(500);
+/// The ledger gives its permits back if it has bought none for this long. Derived: a lower budget waits longer
+/// anyway, for the last minute's moves.
+const PREPAID_IDLE_MAX: Duration = Duration::from_secs(30);
 /// The most that a leader pushes in a second. Derived: four times what the target needs, and a quarter of a
 /// gigabit link, so that revocations don't wait behind it.
 const PUSHED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
@@ -34,13 +43,24 @@ const ORDERED_AT_ONCE_MAX: usize = 800;
 
 #[derive(Debug, Default)]
 pub(super) struct Copying {
-    /// The permits that have ever been set aside for copies of this cell's items.
+    /// The permits that have ever been paid for copies of this cell's items, less those that are being refunded.
     paid_total: u64,
-    record_at: Time,
+    paid_at: Time,
+    payment: Option<Payment>,
     pace: TokenBucket,
     orders: VecDeque<Order>,
     /// Their copies that have been paid for.
     ordered: Vec<(ServerId, Bytes)>,
+}
+
+/// Permits that are set aside until the log has them.
+#[derive(Debug)]
+struct Payment {
+    permits: u64,
+    /// Those of them that the ledger gets.
+    prepaid: u32,
+    ordered: Vec<(ServerId, Bytes)>,
+    is_proposed: bool,
 }
 
 #[derive(Debug)]
@@ -58,8 +78,12 @@ impl Copying {
         Self { paid_total: state.paid_for_copies, ..Self::default() }
     }
 
-    pub fn unrecorded(&self, state: &State) -> u64 {
-        self.paid_total.saturating_sub(state.paid_for_copies)
+    pub fn unrecorded(&self) -> u64 {
+        self.payment.as_ref().map_or(0, |payment| payment.permits)
+    }
+
+    fn is_paying_for_orders(&self) -> bool {
+        self.payment.as_ref().is_some_and(|payment| !payment.ordered.is_empty())
     }
 
     pub fn permits_needed(&self) -> u64 {
@@ -67,6 +91,9 @@ impl Copying {
     }
 
     pub fn answer_orders(&mut self, now: Time, context: &mut Context) {
+        if self.is_paying_for_orders() {
+            return;
+        }
         let is_over = |order: &mut Order| order.waiting.is_empty() || order.until <= now;
         while let Some(Order { requester, copied, not_owned, .. }) =
             self.orders.pop_front_if(is_over)
@@ -77,7 +104,8 @@ impl Copying {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.orders.front().map_or(Time::NEVER, |order| order.until)
+        let next = self.orders.front().filter(|_| !self.is_paying_for_orders());
+        next.map_or(Time::NEVER, |order| order.until)
     }
 }
 
@@ -120,9 +148,13 @@ impl Leader {
         if self.maintenance.is_proposing || context.map.settings.moves_paused {
             return;
         }
+        let is_refunding = self.copying.paid_total < context.state.paid_for_copies;
+        if self.copying.payment.is_some() || is_refunding {
+            return;
+        }
         let permits = self.free_permits(context);
-        let (mut left, Copying { orders, ordered, .. }) = (permits, &mut self.copying);
-        for order in orders {
+        let (mut left, mut ordered) = (permits, Vec::new());
+        for order in &mut self.copying.orders {
             let affordable = left.saturating_mul(COPIES_PER_PERMIT.into()) as usize;
             let room = ORDERED_AT_ONCE_MAX.saturating_sub(ordered.len());
             let count = order.waiting.len().min(affordable).min(room);
@@ -131,24 +163,46 @@ impl Leader {
             order.until = if count > 0 { now + PERMIT_WAIT } else { order.until };
             left -= permits_for(count);
         }
-        left -= u64::from(self.ledger.prepay(u32::try_from(left).unwrap_or(u32::MAX)));
-        if left < permits {
-            self.copying.paid_total += permits - left;
+        let prepaid = self.ledger.share_for_copies(u32::try_from(left).unwrap_or(u32::MAX));
+        if let permits @ 1.. = permits - left + u64::from(prepaid) {
+            self.copying.payment = Some(Payment { permits, prepaid, ordered, is_proposed: false });
             self.maintenance.permits_idle_since = None;
         }
     }
 
-    /// The entry that records the permits which have been set aside, if it is due.
+    /// The entry that pays the permits which have been set aside, or refunds those that lie idle, if one is due.
     pub(super) fn payment(&mut self, now: Time, state: &State) -> Option<Command> {
-        if self.copying.unrecorded(state) == 0 || now < self.copying.record_at {
-            return None;
+        let is_urgent = self.ledger.wants_permits() || self.copying.is_paying_for_orders();
+        let interval = if is_urgent { PAYMENT_INTERVAL } else { TOP_UP_INTERVAL };
+        let Copying { paid_total, paid_at, payment, .. } = &mut self.copying;
+        if let Some(payment) = payment {
+            payment.is_proposed = now - *paid_at >= interval;
+            let (granted_total, paid_total) = (self.granted_total, *paid_total + payment.permits);
+            return payment
+                .is_proposed
+                .then_some(Command::PayForCopies { granted_total, paid_total });
         }
-        self.copying.record_at = now + RECORD_INTERVAL;
-        // A recovery may have taken the permits away.
-        let most = state.paid_for_copies + state.totals.permits.free(self.granted_total);
-        self.copying.paid_total = self.copying.paid_total.min(most);
-        let (granted_total, paid_total) = (self.granted_total, self.copying.paid_total);
-        Some(Command::PayForCopies { granted_total, paid_total })
+        if now - *paid_at >= PREPAID_IDLE_MAX && self.ledger.prepaid() > 0 {
+            *paid_total = paid_total.saturating_sub(self.ledger.refund().into());
+        }
+        let paid_total = *paid_total;
+        (paid_total < state.paid_for_copies).then_some(Command::RefundCopies { paid_total })
+    }
+
+    /// Call it when an entry of the maintenance has been applied.
+    pub(super) fn conclude_payment(&mut self, now: Time, state: &State) {
+        let Some(payment) = self.copying.payment.take_if(|it| it.is_proposed) else { return };
+        // A recovery may have taken the permits away. Whatever was paid is then refunded.
+        if state.paid_for_copies == self.copying.paid_total + payment.permits {
+            (self.copying.paid_total, self.copying.paid_at) = (state.paid_for_copies, now);
+            self.copying.ordered.extend(payment.ordered);
+            self.ledger.prepay(payment.prepaid);
+        }
+    }
+
+    /// The permits that no further copy can be made with.
+    pub(super) fn spent_on_copies(&self) -> u64 {
+        self.copying.paid_total.saturating_sub(self.ledger.prepaid().into())
     }
 
     /// Hands the grantor the copies that have been paid for.

@@ -126,7 +126,7 @@ impl Leader {
             Some(payment)
         } else if self.maintenance.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX)
         {
-            let kept = self.in_flight.count() as u64 + self.copying.unrecorded(&context.state);
+            let kept = self.in_flight.count() as u64 + self.copying.unrecorded();
             Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
         } else {
             // Sealing can't be undone, so it waits until the drain can no longer be cancelled, and
@@ -164,7 +164,7 @@ impl Leader {
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),
             moved_total: context.state.items_moved(),
-            paid_for_copies: context.state.paid_for_copies,
+            paid_for_copies: self.spent_on_copies(),
             returned_total: totals.permits.returned_total,
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,

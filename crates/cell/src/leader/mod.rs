@@ -212,8 +212,9 @@ impl Leader {
         self.recovering.conclude(now, context, follow_up);
     }
 
-    pub fn maintenance_applied(&mut self) {
+    pub fn maintenance_applied(&mut self, now: Time, context: &Context) {
         self.maintenance.is_proposing = false;
+        self.conclude_payment(now, &context.state);
     }
 
     pub fn advance(&mut self, now: Time, context: &mut Context) {
@@ -277,6 +278,6 @@ impl Leader {
             .totals
             .permits
             .free(self.granted_total)
-            .saturating_sub(self.in_flight.count() as u64 + self.copying.unrecorded(&context.state))
+            .saturating_sub(self.in_flight.count() as u64 + self.copying.unrecorded())
     }
 }

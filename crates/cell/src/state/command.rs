@@ -44,6 +44,8 @@ pub(crate) enum Command {
     SetRules(LoggedRules),
     /// A change to the cell's time of day.
     Time(super::TimeCommand),
+    /// Frees those beyond `paid_total` again. The leader that paid them has neither used nor reported them.
+    RefundCopies { paid_total: u64 },
 }
 
 /// One step of a move.

@@ -285,6 +285,7 @@ impl Applier<'_> {
                 self.pay_for_copies(granted_total, paid_total)
             }
             Command::Time(command) => self.change_time(command),
+            Command::RefundCopies { paid_total } => self.refund_copies(paid_total),
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
             Command::SetRules(rules) => self.set_rules(rules),
@@ -354,6 +355,14 @@ impl Applier<'_> {
         let count = paid_total.saturating_sub(*paid_for_copies).min(permits.free(0));
         permits.moved_total += count;
         *paid_for_copies += count;
+        layout::save(self.table, Section::PaidForCopies, (), paid_for_copies);
+    }
+
+    fn refund_copies(&mut self, paid_total: u64) {
+        let State { totals: Totals { permits, .. }, paid_for_copies, .. } = self.state;
+        let count = paid_for_copies.saturating_sub(paid_total).min(permits.moved_total);
+        permits.moved_total -= count;
+        *paid_for_copies -= count;
         layout::save(self.table, Section::PaidForCopies, (), paid_for_copies);
     }
 

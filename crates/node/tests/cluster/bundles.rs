@@ -306,6 +306,27 @@ fn a_holder_that_hides_the_expiry_is_caught() {
 }
 
 #[test]
+fn a_leader_that_dies_leaves_no_permit_of_a_copy_to_be_spent_again() {
+    const BUDGET: u32 = 8;
+    let mut shop = open(9, Settings { move_budget: u64::from(BUDGET).into(), ..hashed() });
+    let (leader, holder) = (shop.leader_of(CellId(2)).unwrap(), ServerId(5));
+    let owned = Vec::from_iter(ITEMS.filter(|&item| home(&shop, item) == CellId(2)).map(key));
+    for copied in [0..10, 10..50] {
+        let (count, keys) = (copied.end as u64, owned[copied].to_vec());
+        shop.tell(leader, Control::Copy { id: RequestId(1), holder, keys });
+        while counts(&shop, holder.0).copies < count {
+            assert!(shop.now.micros < 60_000_000, "set-up: the copies arrive");
+            shop.step();
+        }
+    }
+    shop.kill(leader);
+    shop.run(seconds(3));
+    shop.notices.clear();
+    let moved = shop.gather(ITEMS, CellId(0));
+    assert!(moved + 50 / COPIES_PER_PERMIT <= BUDGET, "{moved} items moved");
+}
+
+#[test]
 fn copies_and_moves_share_one_budget() {
     const BUDGET: u64 = 12;
     let mut shop = open(SMALL, Settings { move_budget: BUDGET.into(), ..hashed() });

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use huddle_router::Want;
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::Notice;
+use huddle_wire::coordination::Order;
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{CellId, ServerId, Settings};
 
@@ -111,4 +112,16 @@ fn a_set_that_is_written_at_every_read_stays_with_its_owners() {
     trade(&mut shop);
     let fills_per_write = (fills(&shop) - before) as f32 / (500 * SET.len()) as f32;
     assert!(fills_per_write < 0.1, "{fills_per_write} fills for each write");
+}
+
+#[test]
+fn no_copy_is_bought_with_old_permits_once_a_lower_budget_is_promised() {
+    let mut shop = open_half_busy(Settings::default());
+    read_loudly(&mut shop, ALONE, 300);
+    assert!(total(&shop, |it| it.hits) > 0, "set-up: the ledgers have bought permits");
+    crate::recovery::order(&mut shop, Order::SetMoveBudget(0)).unwrap();
+    shop.wait_until("it is promised", |it| it.map().promised.move_budget == 0);
+    let before = total(&shop, |it| it.copies);
+    (0..400).for_each(|_| _ = shop.read(100..140));
+    assert!(total(&shop, |it| it.copies) <= before);
 }

@@ -50,7 +50,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Buyer {
     me: CellId,
     rents: Rents,
-    purse: Purse,
+    pub purse: Purse,
     tally: Tally,
     /// The logarithm of the time from a first read to a second.
     log_gap_millis: DecayingAverage,
@@ -178,13 +178,6 @@ impl Buyer {
 
     pub fn wants_permits(&self) -> bool {
         self.purse.is_low()
-    }
-
-    /// Takes as many of these permits as the purse has room for, and says how many.
-    pub fn prepay(&mut self, permits: u32) -> u32 {
-        let taken = permits.min(self.purse.lacking());
-        self.purse.add(taken as f32);
-        taken
     }
 
     /// What it would bid for the next permit.

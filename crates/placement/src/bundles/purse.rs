@@ -1,7 +1,7 @@
 //! The permits that a ledger has set aside for copies.
 //!
 //! A set may end before the market's next round, so a copy can't wait for a permit. The ledger buys
-//! permits ahead, and they count as spent at once. The emptier the purse, the more it bids for the next
+//! permits ahead. The emptier the purse, the more it bids for the next
 //! permit, and the more a copy must save. So the market keeps all purses about as full, and their price
 //! settles where copies use the permits that moves don't outbid them for.
 
@@ -14,7 +14,7 @@ const PURSE_PERMITS_MIN: f32 = 8.0;
 const PRICE_RANGE: f32 = 64.0;
 
 #[derive(Debug)]
-pub(super) struct Purse {
+pub(crate) struct Purse {
     permits: f32,
     size: f32,
     /// What a permit is worth now, in multiples of its least.
@@ -58,6 +58,17 @@ impl Purse {
     /// The whole permits that it has room for.
     pub fn lacking(&self) -> u32 {
         if self.is_in_use { (self.size - self.permits) as u32 } else { 0 }
+    }
+
+    /// The permits that it hasn't used up.
+    pub fn unspent(&self) -> u32 {
+        self.permits.ceil() as u32
+    }
+
+    /// Gives back its whole permits, and buys no more until a copy is wanted again.
+    pub fn empty(&mut self) -> u32 {
+        (self.is_in_use, self.dearness) = (false, PRICE_RANGE);
+        std::mem::take(&mut self.permits) as u32
     }
 
     pub fn is_low(&self) -> bool {

@@ -307,13 +307,28 @@ impl Ledger {
         self.is_adaptive && (self.has_bids || self.evictions.permits_wanted() > 0)
     }
 
-    /// Sets some of the cell's permits aside for copies, and says how many. They are then spent. Call
-    /// it before [`Self::plan`]. It leaves those that moves have bid more for.
-    pub fn prepay(&mut self, permits: u32) -> u32 {
+    /// How many of the cell's permits it wants for copies. Call it before [`Self::plan`]. It leaves those
+    /// that moves have bid more for.
+    pub fn share_for_copies(&self, permits: u32) -> u32 {
         let bid = self.buyer.bid(&self.prices);
         let higher = self.move_bids.iter().filter(|it| it.0 >= bid && self.wants_moves());
         let left = permits.saturating_sub(higher.map(|it| it.1).sum());
-        if self.is_adaptive { self.buyer.prepay(left) } else { 0 }
+        if self.is_adaptive { self.buyer.purse.lacking().min(left) } else { 0 }
+    }
+
+    /// Gives it permits to buy copies with.
+    pub fn prepay(&mut self, permits: u32) {
+        self.buyer.purse.add(permits as f32);
+    }
+
+    /// Those of them that it hasn't used up.
+    pub fn prepaid(&self) -> u32 {
+        self.buyer.purse.unspent()
+    }
+
+    /// Takes them all back, and says how many are whole.
+    pub fn refund(&mut self) -> u32 {
+        self.buyer.purse.empty()
     }
 
     /// Whether [`Self::purchases`] has any.

@@ -81,7 +81,8 @@ impl Adaptive {
         if now - leader.granted_at >= PERMIT_IDLE {
             return cluster.budget.give_back(std::mem::take(&mut leader.permits).into());
         }
-        let prepaid = leader.ledger.prepay(leader.permits);
+        let prepaid = leader.ledger.share_for_copies(leader.permits);
+        leader.ledger.prepay(prepaid);
         leader.permits -= prepaid;
         (0..prepaid).for_each(|_| cluster.budget.spend(now));
         for plan in leader.ledger.plan(now, leader.permits, &cluster.holdings(cell)) {
