@@ -112,3 +112,24 @@ fn a_new_server_with_the_shipped_settings_joins_once_the_capacity_is_raised() {
     wait_until("it stops or serves", || !cluster.is_running(server) || cluster.is_ready(server));
     assert!(cluster.is_running(server), "it refused");
 }
+
+#[test]
+fn no_recovery_takes_a_server_past_its_own_capacity() {
+    let mut cluster = TestCluster::start(4);
+    (0..4).for_each(|id| cluster.kill(Process::Server(id)));
+    // Nobody gives it a map, since no other member answers server 0.
+    empty(&mut cluster, 3);
+    cluster.restart(Process::Server(0)).unwrap();
+    restart_with(&mut cluster, 3, "--capacity=1000000");
+    wait_until("the tool refuses", || {
+        let refusal = "server 3 can't take part: this server has --capacity 1000000";
+        String::from_utf8_lossy(&cluster.run_recover("").stderr).contains(refusal)
+    });
+
+    // Nor does the new generation pass for one in which an order has replaced that capacity.
+    empty(&mut cluster, 3);
+    (1..3).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    cluster.recover(0..3);
+    cluster.restart(Process::Server(3)).unwrap();
+    assert_refuses(&mut cluster, 3, "this server has --capacity 1000000");
+}
