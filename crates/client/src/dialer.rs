@@ -93,7 +93,11 @@ impl Dialer {
             self.seeds.iter().filter(|_| self.seeds.len() > 1).map(ask).collect();
         let mut maps = Vec::from_iter(asking.join_all().await.into_iter().flatten());
         maps.push(map.clone());
-        map = maps.iter().max_by_key(|it| (it.generation(), it.version)).cloned().unwrap_or(map);
+        map = maps
+            .iter()
+            .max_by_key(|it| (it.generation().count, it.version))
+            .cloned()
+            .unwrap_or(map);
         match maps.iter().find(|other| !is_covered(other.generation(), &map)) {
             None => Ok(map),
             Some(other) => Err(Error::Refused(format!(

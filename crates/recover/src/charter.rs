@@ -92,17 +92,16 @@ fn seat_cells(map: &mut Map, cells: &[Judged], seeds: &BTreeMap<Group, Seed>) {
 fn interrupted(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> BTreeSet<Generation> {
     let mut locks = BTreeSet::from_iter(surveys.iter().flat_map(|it| it.enrolment.locks()));
     locks.retain(|&&lock| lock != attempt && drawn.met.iter().all(|it| it.id != lock.id));
-    let counts = next_count(&drawn.met)..=u32::MAX;
-    counts.zip(locks).map(|(count, lock)| Generation { count, id: lock.id }).collect()
+    locks.iter().map(|lock| Generation { count: next_count(drawn), id: lock.id }).collect()
 }
 
-fn next_count(ancestors: &BTreeSet<Generation>) -> u32 {
-    ancestors.last().map_or(0, |it| it.count).saturating_add(1)
+fn next_count(drawn: &Drawn) -> u32 {
+    drawn.met.last().map_or(0, |it| it.count).saturating_add(1)
 }
 
 fn ancestry(drawn: &Drawn, ancestors: BTreeSet<Generation>, attempt: Attempt) -> Ancestry {
     let Drawn { plan, cells, .. } = drawn;
-    let count = next_count(&ancestors);
+    let count = next_count(drawn);
     // Even a spare's folder may have a disk of a cell that no surveyed map knows.
     let has_whole_cell = |server| {
         cells.iter().any(|it| it.verdict == Verdict::Whole && it.seats.servers.contains(server))

@@ -28,7 +28,8 @@ impl History {
         };
         let kept = keep.iter().map(map_of).collect::<Result<Vec<_>, _>>()?;
         let goes_on = |(_, map): &(_, &Arc<Map>)| kept.first().is_none_or(|it| map.continues(it.1));
-        let newest = own.clone().filter(goes_on).max_by_key(|it| (it.1.generation(), it.1.version));
+        let newest =
+            own.clone().filter(goes_on).max_by_key(|it| (it.1.generation().count, it.1.version));
         let (owner, map) = newest.ok_or(Obstacle::NoMap)?;
 
         let fork = match kept.is_empty() {
@@ -70,6 +71,7 @@ impl History {
         let mends = since.into_iter().flatten().filter(|&&it| it == Losses::SALVAGE).count();
         let mut alike = ancestry.ancestors.iter().filter(|it| it.count == generation.count);
         let is_unbroken = generation.count as usize + mends == ancestry.generation.count as usize
+            && mends > 0
             && alike.all(|&it| it == generation);
         ancestry.descends_from(generation) && (is_unbroken || generation == Generation::FIRST)
     }

@@ -1,6 +1,6 @@
 //! Generations: each recovery begins one, and two of them never exchange data.
 //!
-//! A generation *descends* from all that its recovery met. Servers and routers follow a descendant
+//! A generation *descends* from all that its recovery met, or whose locks it met. Servers and routers follow a descendant
 //! of their own, and never go back. Two of which neither descends from the other are two clusters.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,8 @@ use crate::{CellId, ServerId};
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Generation {
-    /// Above that of every generation that its recovery met.
+    /// Above that of every generation that its recovery met. One of which it met only the locks has the same,
+    /// and maps of lower versions.
     pub count: u32,
     /// Drawn at random, since two recoveries that know nothing of each other get one count.
     pub id: u64,
@@ -56,8 +57,9 @@ impl Ancestry {
         self.ancestors.contains(&other)
     }
 
-    /// Whether a folder that `server` has of `generation` was given up.
+    /// Whether a folder that `server` has of the ancestor `generation` was given up.
     pub fn has_given_up(&self, server: ServerId, generation: Generation) -> bool {
-        self.given_up.get(&server).is_some_and(|&count| generation.count < count)
+        let was_interrupted = generation.count == self.generation.count;
+        self.given_up.get(&server).is_some_and(|&count| generation.count < count || was_interrupted)
     }
 }
