@@ -176,6 +176,7 @@ fn describe_cell(plan: &CellPlan) -> Value {
         "cell": plan.cell,
         "verdict": plan.verdict.word(),
         "items": plan.items,
+        "rolled_back": plan.is_rolled_back,
         "from": from,
         "complete_at_unix_millis": complete_at,
         "servers": plan.servers,

@@ -221,6 +221,7 @@ impl World {
         self.ambush(server, &output);
         let (connection, what) = match output {
             Output::Peer(to, message) => {
+                self.checks.note_sent(self.now, &message);
                 return self.send_to_peer(server, sender, to.0 as usize, message);
             }
             Output::Reply(connection, reply) => {

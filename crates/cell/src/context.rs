@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub space: Space,
     pub read_holds: ReadHolds,
     pub adopting: Adopting,
+    /// An entry that some replica has applied, as servers outside the cell remember.
+    pub reached: Position,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -72,6 +74,7 @@ impl Context {
             space: Space::default(),
             read_holds: ReadHolds::default(),
             adopting: Adopting::default(),
+            reached: Position::default(),
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,

@@ -89,6 +89,16 @@ impl Cell {
         self.context.is_reconciling()
     }
 
+    /// Takes another server's word that the cell has applied this entry.
+    pub fn note_reached(&mut self, entry: huddle_replica::Position) {
+        self.context.reached = self.context.reached.max(entry);
+    }
+
+    /// Whether this replica has yet to apply such an entry. It never will if all the cell's disks are old.
+    pub fn is_short_of_reached(&self) -> bool {
+        self.context.replica.applied() < self.context.reached.index
+    }
+
     /// Whether it went on from a disk that may be old, and only a recovery can begin its mend.
     pub fn awaits_recovery(&self) -> bool {
         self.context.is_unmended() && !self.context.awaits_mend()

@@ -10,6 +10,7 @@
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `admission` refuses routers whose maps are too old.
 //! - `roll_call` keeps a server that has been off from serving, if a recovery may have given it up.
+//! - `rollbacks` remembers how far other cells have got, in case all their disks forget it.
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `stopping` lets a server stop without failing a request.
@@ -43,6 +44,7 @@ mod node;
 mod relay;
 mod replicas;
 mod roll_call;
+mod rollbacks;
 mod stopping;
 mod witnesses;
 

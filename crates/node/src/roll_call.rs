@@ -16,6 +16,8 @@ use huddle_base::{Time, probe};
 use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellId, Map, ServerId};
 
+use crate::rollbacks::keepers;
+
 /// How long an answer counts, and a pass that isn't renewed. Derived: no key of a cell that was given up
 /// becomes absent sooner.
 const SPAN: Duration = GUARD_SPAN;
@@ -94,6 +96,7 @@ impl RollCall {
         let peers = map.cell_of(me).and_then(|it| map.cell(it)).map(|it| it.seats.servers);
         let mut asked = BTreeSet::from_iter(peers.into_iter().flatten());
         asked.extend(map.coordinator.servers);
+        asked.extend(map.cell_of(me).into_iter().flat_map(|cell| keepers(map, cell)));
         // Only the three hosts call everybody, or a large cluster would start with a link between any two.
         if is_host() && self.rounds > 1 {
             asked.extend(seated.iter().filter(|&&it| !self.has_answered(now, it, SPAN / 2)));

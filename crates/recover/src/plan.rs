@@ -58,6 +58,8 @@ pub struct CellPlan {
     pub verdict: Verdict,
     /// The items on the disk that it goes on from. For a lost cell, the last count that is known.
     pub items: Option<u64>,
+    /// Whether it is known to have gone on from old disks already.
+    pub is_rolled_back: bool,
     /// Who sat in it.
     pub former_servers: [ServerId; 3],
     /// Who will; none if it is lost.
@@ -143,6 +145,7 @@ fn plan_cell(
         cell: judged.cell,
         verdict: judged.verdict,
         items: seating.map(|_| judged.table.items).or_else(reported),
+        is_rolled_back: judged.table.is_unmended,
         former_servers: judged.seats.servers,
         servers: seating.map(|it| it.servers),
         absent: seating.and_then(|it| it.absent),

@@ -48,6 +48,13 @@ impl Plan {
                 write_loss(formatter, cell)?;
             }
         }
+        for CellPlan { cell, .. } in self.cells.iter().filter(|it| it.is_rolled_back) {
+            writeln!(
+                formatter,
+                "OLD       the disks of cell {cell}: they have already lost its later writes. If later \
+                 folders exist, start its servers on those instead."
+            )?;
+        }
         for (server, cell) in &self.damaged {
             writeln!(
                 formatter,

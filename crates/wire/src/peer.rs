@@ -17,7 +17,7 @@ use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::founding::Sender;
 use crate::moves::MoveMessage;
-use crate::replica::{Body, RaftMessage, ReplicaMessage};
+use crate::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use crate::signs::SignMessage;
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
@@ -57,8 +57,16 @@ pub enum PeerMessage {
     Feed(FeedMessage),
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
-    /// The answer to that `nonce`. For the time of `pass`, the sender may serve without a roll call.
-    MapVersion { map_version: u64, nonce: u64, pass: std::time::Duration },
+    /// The answer to that `nonce`. For the time of `pass`, the sender may serve without a roll call. It knows
+    /// that the asker's cell has `reached` this entry.
+    MapVersion {
+        map_version: u64,
+        nonce: u64,
+        pass: std::time::Duration,
+        reached: Option<(CellId, Position)>,
+    },
+    /// From a cell's leader: it has applied this entry, which is of this term or an earlier one.
+    Reached(CellId, Position),
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
     /// heard them.
     HostAddresses(Vec<(ServerId, String)>),

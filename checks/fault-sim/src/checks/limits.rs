@@ -2,10 +2,11 @@
 //!
 //! No server has ever held more than the capacity: an old disk could bring back any earlier state.
 //! And in no 60 seconds of true time do more items change owner than the budget allows at their
-//! end.
+//! end. Each copy that is sent to a server's bundles counts as its part of a move.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use huddle_wire::bundles::COPIES_PER_PERMIT;
 use huddle_wire::control::CellStatus;
 use huddle_wire::{CellId, Map, Promised};
 
@@ -21,6 +22,8 @@ pub(super) struct Limits {
     moved_total: BTreeMap<CellId, u64>,
     /// When each of the last minute's items was released.
     released_at: VecDeque<Micros>,
+    /// When each of its copies was sent.
+    pub pushed_at: VecDeque<Micros>,
 }
 
 impl Limits {
@@ -33,6 +36,7 @@ impl Limits {
             peak_bytes: BTreeMap::new(),
             moved_total,
             released_at,
+            pushed_at: VecDeque::new(),
         }
     }
 
@@ -81,7 +85,9 @@ impl Limits {
             format!("a server has held {peak} bytes, of {capacity_bytes}")
         })?;
         while self.released_at.pop_front_if(|at| *at + 60 * SECOND < now).is_some() {}
-        let moved = self.released_at.len() as u64;
+        while self.pushed_at.pop_front_if(|at| *at + 60 * SECOND < now).is_some() {}
+        let copied = self.pushed_at.len().div_ceil(COPIES_PER_PERMIT as usize);
+        let moved = (self.released_at.len() + copied) as u64;
         let budget = self.promised.move_budget.min(self.founding.move_budget);
         ensure(moved <= budget, Promise::Budget, || {
             format!("{moved} moves in a minute, of {budget}")

@@ -19,6 +19,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use huddle_wire::Group;
+use huddle_wire::copies::GrantorSays;
+use huddle_wire::peer::PeerMessage;
 
 use crate::scenario::Scenario;
 use crate::seat_moves::SeatMoves;
@@ -103,6 +105,14 @@ pub(crate) struct Checks {
 }
 
 impl Checks {
+    /// Takes note of a message that a server sends to another.
+    pub fn note_sent(&mut self, now: Micros, message: &PeerMessage) {
+        if matches!(message, PeerMessage::ToHolder(it) if matches!(it.body, GrantorSays::Push(..)))
+        {
+            self.limits.pushed_at.push_back(now);
+        }
+    }
+
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             durability: durability::Durability::default(),

@@ -43,6 +43,17 @@ pub(super) fn opening(context: &Context) -> Option<ReconcileCommand> {
     (!is_logged).then(|| ReconcileCommand::Salvage { serial, gone: removed_cells(context) })
 }
 
+/// The entry that shows that the cell has forgotten one. All from `led_from` on are this leader's own.
+pub(super) fn comparing(context: &Context, led_from: u64) -> Option<ReconcileCommand> {
+    let (reached, replica) = (context.reached, &context.replica);
+    let is_replaced = reached.term < replica.term() && reached.index >= led_from;
+    // It may only have been deposed. Then the entry is never applied.
+    let is_beyond = reached.index > replica.last_index();
+    let reached = if is_replaced { u64::MAX } else { reached.index };
+    ((is_replaced || is_beyond) && !context.is_unmended())
+        .then_some(ReconcileCommand::Compare { reached })
+}
+
 /// The entry that any other cell needs once it has begun the mend.
 pub(super) fn skipping(context: &Context, serial: u32) -> Option<ReconcileCommand> {
     let is_due = !context.state.has_skipped_moves();

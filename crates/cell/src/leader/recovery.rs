@@ -46,6 +46,8 @@ pub(crate) enum RecoveryFollowUp {
 
 #[derive(Debug, Default)]
 pub(super) struct Recovering {
+    /// The last entry that had been applied when it began to lead.
+    led_from: u64,
     is_proposing: bool,
     /// Nothing is repeated before this.
     repeat_at: Option<Time>,
@@ -66,6 +68,10 @@ struct Announcing {
 }
 
 impl Recovering {
+    pub fn new(led_from: u64) -> Self {
+        Self { led_from, ..Self::default() }
+    }
+
     pub fn advance(&mut self, now: Time, context: &mut Context) {
         self.repeat_at.take_if(|at| *at <= now);
         if self.is_proposing || self.repeat_at.is_some() {
@@ -145,7 +151,8 @@ impl Recovering {
     }
 
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
-        if let Some(command) = reconciling::opening(context) {
+        let comparing = reconciling::comparing(context, self.led_from);
+        if let Some(command) = comparing.or_else(|| reconciling::opening(context)) {
             return Some(RecoveryCommand::Reconcile(command));
         }
         if context.state.is_sweeping() {

@@ -25,12 +25,12 @@ use super::{Applier, SlotRole, State, settled_pointer};
 /// moves a second, a cell needs three years to count so far.
 const MOVE_BITS_PER_RECOVERY: u32 = 40;
 
-/// How far the cell has got since it was last salvaged. Only format 7 set any field but `serial`.
+/// How far the cell has got since it was last salvaged. Only format 7 set any field but `mark` and `serial`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Reconciling {
     /// How many overrides its term showed when it last marked itself.
     pub override_count: u64,
-    /// Names that override, until the coordinator has begun a recovery for it.
+    /// Names that override, or an entry that the cell has forgotten, until a recovery has begun for it.
     pub mark: Option<u64>,
     /// The serial of its mend, until it or a later one has ended.
     pub serial: Option<u32>,
@@ -46,7 +46,7 @@ impl Reconciling {
         self.mark.is_some() || self.serial.is_some()
     }
 
-    /// Whether the cell went on from an old disk before format 8, and no mend was begun for that. In the
+    /// Whether the cell went on from an old disk, and no mend was begun for that. In the
     /// first generation nothing else raises a `term` so far.
     pub fn is_unmended(&self, generation: Generation, term: u64) -> bool {
         self.mark.is_some()
@@ -73,6 +73,9 @@ pub(crate) enum ReconcileCommand {
     Salvage { serial: u32, gone: Vec<CellId> },
     /// Leaves earlier moves behind in the same way, but goes on serving. Its disks may be old unseen.
     SkipMoves { serial: u32, gone: Vec<CellId> },
+    /// The cell had applied the entry `reached` before this one was proposed. If this one's place is no later,
+    /// its disks have all gone back in time, and it waits for a recovery.
+    Compare { reached: u64 },
 }
 
 impl State {
@@ -126,6 +129,12 @@ impl Applier<'_> {
                 self.await_mend(serial, &gone);
             }
             ReconcileCommand::SkipMoves { serial, gone } => self.skip_moves(serial, &gone),
+            ReconcileCommand::Compare { reached } => {
+                if self.index <= reached {
+                    probe::hit("cell: all its disks had gone back in time");
+                    self.set_reconciling(Reconciling { mark: Some(reached), ..before });
+                }
+            }
             ReconcileCommand::Clear { mark } if before.mark == Some(mark) => {
                 self.set_reconciling(Reconciling { is_cleared: true, ..before });
             }

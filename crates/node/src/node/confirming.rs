@@ -1,11 +1,13 @@
 //! Confirms the seats of replicas whose disks are empty, and that no recovery has given the server up.
 
 use huddle_base::Time;
-use huddle_wire::ServerId;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
+use huddle_wire::replica::Position;
+use huddle_wire::{CellStage, ServerId};
 
 use super::Node;
+use crate::rollbacks::keepers;
 use crate::witnesses::{self, Witnesses};
 
 impl Node {
@@ -69,6 +71,18 @@ impl Node {
         let has_lease = self.cell().is_some_and(|cell| cell.replica().may_read(now));
         let servers = self.roll_call.advance(now, self.id(), map, has_lease);
         self.ask_for_later_maps(now, Vec::from_iter(servers));
+    }
+
+    pub(super) fn tell_keepers(&mut self) {
+        let Some((map, cell)) = self.map().zip(self.cell()) else { return };
+        let (id, replica) = (cell.id(), cell.replica());
+        let entry = Position { term: replica.term(), index: replica.applied() };
+        // A new cell may yet start again from empty disks.
+        if replica.leads() && map.cell(id).is_some_and(|it| it.stage != CellStage::New) {
+            keepers(map, id)
+                .into_iter()
+                .for_each(|it| self.send(it, PeerMessage::Reached(id, entry)));
+        }
     }
 
     /// Takes the answer to a question that was asked at `asked_at`.

@@ -42,6 +42,7 @@ use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
+use crate::rollbacks::Reached;
 use crate::stopping::Stopping;
 use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
@@ -56,6 +57,7 @@ pub struct Node {
     duplicates: Duplicates,
     admission: Admission,
     roll_call: RollCall,
+    reached: Reached,
     last_writes: LastWrites,
     replicas: Replicas,
     witnesses: Witnesses,
@@ -107,6 +109,7 @@ impl Node {
             duplicates,
             admission: Admission::default(),
             roll_call: RollCall::default(),
+            reached: Reached::default(),
             last_writes: LastWrites::default(),
             replicas,
             witnesses: Witnesses::default(),
@@ -412,6 +415,7 @@ impl Node {
         self.heartbeat_state = heartbeat_state;
         let heartbeat = self.replicas.heartbeat(now, &self.membership);
         self.send_to_coordinator(PeerMessage::Heartbeat(heartbeat));
+        self.tell_keepers();
         // A former holder may have been emptied, and then answers nothing until it is invited.
         let mut peers = self.replicas.peers();
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));

@@ -137,9 +137,15 @@ impl Node {
                 self.compare_maps(&server, map_version);
                 let map_version = self.membership.map_version();
                 let pass = self.roll_call.pass(now);
-                self.send(from, PeerMessage::MapVersion { map_version, nonce, pass });
+                let reached = self.map().and_then(|map| self.reached.by(map.cell_of(from)?));
+                self.send(from, PeerMessage::MapVersion { map_version, nonce, pass, reached });
             }
-            PeerMessage::MapVersion { map_version, nonce, pass } => {
+            PeerMessage::Reached(cell, entry) => {
+                if self.map().is_some_and(|map| map.cell_of(from) == Some(cell)) {
+                    self.reached.note(cell, entry);
+                }
+            }
+            PeerMessage::MapVersion { map_version, nonce, pass, reached } => {
                 let asked_at = self.time_of(nonce);
                 self.note_map_version(now, from, map_version, asked_at);
                 // A later map may have further cells, which the roll call must hear too.
@@ -148,6 +154,12 @@ impl Node {
                 };
                 if asked_at <= now && self.map().is_some_and(counts) {
                     self.roll_call.handle_answer(from, asked_at, pass);
+                }
+                if let Some((cell, (id, entry))) = self.cell_mut().zip(reached)
+                    && cell.id() == id
+                    && asked_at <= now
+                {
+                    cell.note_reached(entry);
                 }
             }
             PeerMessage::Heartbeat(_)

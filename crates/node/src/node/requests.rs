@@ -217,6 +217,7 @@ impl Node {
             && !self.cell().is_some_and(Cell::may_hold_given_keys)
             && !self.is_left_behind()
             && self.has_pass()
+            && !self.cell().is_some_and(Cell::is_short_of_reached)
     }
 
     pub(super) fn has_pass(&self) -> bool {

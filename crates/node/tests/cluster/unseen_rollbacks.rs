@@ -1,4 +1,4 @@
-//! A cell goes back to old disks, and nothing shows it. Its last writes are lost, but a recovery must
+//! A cell goes back to old disks, and only running servers of other cells can show it. Its last writes are lost, but a recovery must
 //! leave every key with one owner, and all other writes in place.
 
 use huddle_router::{Found, Want};
@@ -13,7 +13,11 @@ use crate::tool::{recover, wait_until_mended};
 const CELL: CellId = CellId(1);
 
 /// Cell 1 forgets what happens `meanwhile`.
-fn roll_back_and_recover(meanwhile: impl FnOnce(&mut Shop)) {
+fn roll_back_and_recover(meanwhile: impl Fn(&mut Shop)) {
+    [false, true].into_iter().for_each(|is_noticed| roll_back(&meanwhile, is_noticed));
+}
+
+fn roll_back(meanwhile: impl Fn(&mut Shop), is_noticed: bool) {
     let mut shop = Shop::open(12, 9);
     shop.gather(0..40, CELL);
     shop.settle();
@@ -25,10 +29,22 @@ fn roll_back_and_recover(meanwhile: impl FnOnce(&mut Shop)) {
     for (server, backup) in backups {
         shop.servers[server as usize].folder.replace(backup);
     }
-    (3..6).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
+    if is_noticed {
+        (3..6).for_each(|server| shop.start(server));
+        for _ in 0..5 {
+            let found = shop.query(ITEMS, Want::Values).found;
+            let mut its = found.iter().zip(&owners).filter(|it| *it.1 == CELL);
+            assert!(its.all(|it| *it.0 == Found::Unreachable), "it answers from its old disks");
+            shop.run(seconds(1));
+        }
+    } else {
+        // No server is left that remembers how far it had got.
+        (0..12).for_each(|server| shop.kill(server));
+        (0..12).for_each(|server| shop.start(server));
+        shop.wait_until_ready();
+    }
 
-    recover(&mut shop, &[], &[]);
+    assert_eq!(recover(&mut shop, &[], &[]).cells[1].is_rolled_back, is_noticed);
     wait_until_mended(&mut shop);
     let found = shop.query(ITEMS, Want::Values).found;
     for ((item, found), _) in ITEMS.zip(found).zip(owners).filter(|it| it.1 == CELL) {
