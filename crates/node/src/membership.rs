@@ -11,6 +11,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::HeartbeatReply;
+use huddle_wire::founding::Host;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, Map, Seats, ServerEntry, ServerId};
 
@@ -52,6 +53,8 @@ pub(crate) struct Membership {
     /// While a map is being synced, the version that it had before. Its heartbeats name that one.
     version_before_sync: Option<u64>,
     founding_hosts: Seats,
+    /// The first of them. No cluster is founded without it.
+    first_host: Host,
     /// Hosts of which this server is the newest, from a peer that was quicker than the map.
     heard_hosts: Option<Seats>,
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
@@ -97,6 +100,7 @@ impl Membership {
             map: map.map(Arc::new),
             version_before_sync: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
+            first_host: hosts[0].clone(),
             heard_hosts: None,
             addresses: BTreeMap::new(),
             newcomers: BTreeMap::new(),
@@ -219,7 +223,8 @@ impl Membership {
         let prefers_map =
             self.is_map_confirmed() || (self.heartbeats_sent / HEARTBEATS_PER_ADDRESS) % 2 == 1;
         let configured = self.configured.get(&server).filter(|_| mapped.is_none() || !prefers_map);
-        self.addresses.get(&server).or(configured).map(String::as_str).or(mapped)
+        let retired = (server == self.first_host.id).then_some(&self.first_host.peer_address[..]);
+        self.addresses.get(&server).or(configured).map(String::as_str).or(mapped).or(retired)
     }
 
     /// Whether the map is as late as one that the coordinator's leader has confirmed.
@@ -254,6 +259,14 @@ impl Membership {
         let is_unlisted =
             self.map.is_some() && self.mapped_address(self.me.id) != Some(&self.me.peer_address);
         self.founding_hosts.servers.into_iter().filter(move |_| is_unlisted)
+    }
+
+    /// Whom a leader greets once all that `--coordinators` names have been retired, so that no coordinator calls
+    /// them. They could otherwise found a second cluster, which this server would join if it were emptied.
+    pub fn retired_founder(&self) -> Option<ServerId> {
+        let map = self.map.as_ref()?;
+        let are_retired = self.founding_hosts.servers.iter().all(|&it| map.server(it).is_none());
+        are_retired.then_some(self.first_host.id)
     }
 
     /// A few servers of other cells, to greet while no coordinator vouches for its map. So servers that a

@@ -420,6 +420,8 @@ impl Node {
         let mut peers = self.replicas.peers();
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));
         peers.extend(self.membership.distant_servers());
+        let leads = self.replicas.each().any(|(_, replica)| replica.leads());
+        peers.extend(self.membership.retired_founder().filter(|_| leads));
         for peer in peers.into_iter().chain(self.membership.sponsors()) {
             self.send(peer, self.membership.greeting());
         }

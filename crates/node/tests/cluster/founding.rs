@@ -286,3 +286,23 @@ fn an_emptied_host_that_names_the_hosts_in_another_order_rejoins_the_coordinator
     shop.run(seconds(10));
     assert!(shop.node(2).coordinator().is_some_and(|it| it.replica().joined()));
 }
+
+#[test]
+fn retired_founders_found_no_second_cluster_beside_the_running_one() {
+    let mut shop = Shop::open(6, 3);
+    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 6);
+    shop.order(Order::AddCell).unwrap();
+    shop.run(seconds(10));
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.wait_until("the founders host nothing", |it| {
+        it.map().cell_of(ServerId(0)).is_none()
+            && it.map().coordinator.servers.iter().all(|host| host.0 >= 3)
+    });
+    shop.run(seconds(10));
+    (0..3).for_each(|server| shop.wipe(server));
+    shop.run(seconds(10));
+    (0..3).for_each(|server| _ = shop.order(Order::Retire(ServerId(server))).unwrap());
+    (0..3).for_each(|server| shop.start(server));
+    shop.wait_until("init has ended", |it| matches!(it.init(LISTEN_TIME), Step::Done(_)));
+    assert_eq!(shop.node(0).affiliation(), shop.node(3).affiliation());
+}
