@@ -56,6 +56,7 @@ The plan still asks, since the servers may have missed it too. Of two cells that
 
 - **Half of the cells, given up and booted again, serve a router that reaches no survivor.** 0.5 refused that, by the same wait that made it stop after a power cut: the two look alike.
   A power cut with a dead machine is ordinary. The other takes an operator who passed `--others-are-off` though they weren't, and a partition too.
+  We later took this trade back: see [roll calls](roll-calls.md).
 - A router must reach half of the cells. Before, it needed only those that had its keys.
 - It counts by its own map, so the plan asks for the operator's word more often in a cluster that has grown or shrunk.
 - Its speed was measured only together with commits and the new gateway, on a noisy host. On `builtin:tallow,scale=0.2,hours=3,seed=63`, with 18 servers and 32 waiting clients,

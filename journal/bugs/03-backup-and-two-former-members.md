@@ -28,3 +28,5 @@ What is left of that cost: a backup from the upgrade that is restored before its
 The review also made two sound disks stop as forks, by an era that nobody had used. That is mended (`forks::sound_disks_do_not_fork_on_an_era_in_which_nobody_joined`).
 A second review read the numbered questions and the rule of two missed changes, and found no way round them but those above.
 A third found that this rule stopped two sound disks ([bug 126](126-one-seat-moves-twice.md)).
+
+**After 0.6.** Running servers of other cells now [notice a cell whose disks have all gone back](../roll-calls.md#disks-that-have-all-gone-back), and it waits for a recovery. The tests are in `unseen_rollbacks.rs`.

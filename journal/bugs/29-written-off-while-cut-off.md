@@ -27,3 +27,6 @@ A fourth review wrote off cells that were dead, paused and cut off, of three, fi
 **In 0.6.** [The router's guard](../the-guard.md) has replaced passes. What is left is half of the cells or more, cut off or booted again, beside a router that reaches no survivor. `huddle recover` then asks for `--others-are-off`.
 
 The half is [by the router's own map](../the-guard.md#a-router-counts-by-its-own-map). Servers refuse a router that has missed an `add-cell` of which they know (`one_cell_of_three_fools_no_router_that_knows_only_two`, in `old_maps.rs`).
+
+**After 0.6.** Given-up servers that boot again, or wake from a pause, now [wait for a roll call](../roll-calls.md). The tests are `half_that_boot_first_fool_no_new_router_either` and the two after it, in `write_offs.rs`.
+[What is left](../roll-calls.md#what-no-system-can-do) is half of the cells that keep running, and a recovery that reached at most one server of each cell. A test that is expected to fail shows each.

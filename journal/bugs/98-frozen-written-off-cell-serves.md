@@ -38,3 +38,5 @@ A second review ran two cells of five that were frozen, written off and thawed, 
 It found a silent wait: a peer that runs 0.4 renews a pass for ever, so beside too many dead cells an upgraded server stayed ready, and its writes ended as `UNKNOWN`. After 8 s it now says why (`a_server_that_keeps_its_pass_…`).
 
 **In 0.6.** [The router's guard](../the-guard.md) has replaced countersigns, against as many cells. Four of nine now fool only a router whose clock stood still too.
+
+**After 0.6.** Cells that were paused while their clocks ran now [wait for a roll call](../roll-calls.md). That can't help those whose clocks stood still, since nothing tells them that they were away.

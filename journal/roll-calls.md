@@ -1,0 +1,55 @@
+# What a server must hear before it serves again
+
+**The problem.** A recovery gave up half of the cells, and their machines were off, as the operator had said. Then they booted, out of the survivors' reach, and confirmed writes to a new gateway ([bug 29](bugs/29-written-off-while-cut-off.md)).
+[The router's guard](the-guard.md) had traded that case for an easier cold start. But a machine that boots is an ordinary fault, and a wait is better than two clusters that both confirm writes.
+
+## The options
+
+A recovery can go on from any one cell. So servers that have all been off can rule one out only by hearing from every cell.
+
+| a server that has been off waits for | given-up servers that boot | a power cut that leaves one machine down | one that leaves two of a cell down |
+|---|---|---|---|
+| its own cell (0.6) | serve, if they are half | stops that cell | stops that cell |
+| a leader in every cell (0.5) | wait | stops the cluster | stops the cluster |
+| every server | wait | stops the cluster | stops the cluster |
+| **two servers of every cell** | wait, but for the case below | stops that cell | stops the cluster |
+
+We chose the last. A server answers as soon as its process runs, so a cell that waits for its third server holds nobody else up. The first two were built in their releases, and the third wasn't: on 400 machines, most power cuts would become outages.
+
+## How it works
+
+It is `crates/node/src/roll_call.rs`. A server serves only with a *pass*, which lasts 8 s. It gets one from two servers of every other cell, or takes what is left of another server's. Every read lease renews it, so a working cell sends nothing.
+A server of a later generation, or a locked one, gives no answer.
+
+- **A pass lapses when its cell stops working.** Otherwise one server that was only cut off would hand its pass to two that boot. A pause of a whole cell ends it too.
+- **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
+- **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next cell, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
+
+**The cost.** If all working cells stop at once while another cell has two servers down, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
+
+## What no system can do
+
+In each case, two histories give the servers that run the same disks, clocks and messages, and the promises require the first to serve.
+
+1. **Half of the cells keep running, and are cut off.** That is what they see if the other half dies. It takes a false `--others-are-off`.
+2. **They are frozen with their clocks, and thaw.** No time has passed for them, so it is the first case ([bug 98](bugs/98-frozen-written-off-cell-serves.md)).
+3. **A recovery reached at most one server of each cell, and all the others boot.** That is a power cut which leaves those machines down. A cell that lacks a server still waits, so only cells that were lost whole serve, and they must be half of all.
+
+One remainder is a choice, and not a limit. Four frozen cells of nine or more fool a gateway that was frozen with them, for 8 s. To stop that, [every query would visit half of the cluster](frozen-clocks.md#why-not-half-of-a-large-cluster).
+
+[Bug 92](bugs/92-init-founds-a-second-cluster.md) is alike. While no server of the first cluster can reach them, three emptied hosts have what they had at the first founding. Only the id in a gateway's command differs, and it is required.
+[Bug 319](bugs/319-init-beside-a-running-cluster.md) was the case in which the first cluster could reach them, and didn't try.
+
+## Disks that have all gone back
+
+We had said that no system can tell [a cell whose disks are all old](rolled-back-disks.md) from a power cut. That holds for its own three servers. It doesn't while others have kept running, as they do if one cell's machines are restored from snapshots ([bug 3](bugs/03-backup-and-two-former-members.md)).
+
+So each second a leader tells the hosts and the next cell's servers how far it has applied, and they say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
+A leader whose log is shorter, or has its own entry in that place, logs a comparison. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
+Nobody waits for these answers, so they cost no availability. They arrive within a round trip, and a restarted cell needs a lease's time to elect a leader.
+
+If the whole cluster goes back, no system can tell that from a power cut. Three more cases are left, which could be closed at a price.
+
+- All of those servers have restarted too. A file would remember it, for a sync each second on every server.
+- They are all out of reach. Waiting for them would make each restart depend on particular other cells.
+- Only the last second's writes are gone. Closing that would make each write wait for a server outside its cell.
