@@ -318,6 +318,9 @@ pub fn with_two_old_folders(shop: &mut Shop) {
 /// The two go on, as a pair could whose disks are of format 7.
 fn revive_two_old_folders(shop: &mut Shop) {
     with_two_old_folders(shop);
+    // The other cell would remember how far this one had got.
+    (0..3).for_each(|server| shop.kill(server));
+    (0..3).for_each(|server| shop.start(server));
     planted::plant(Some(Bug::RestartedPairGoesOn));
     (3..5).for_each(|server| shop.start(server));
     shop.run(seconds(3));
