@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;
-use crate::state::{SlotRole, Step, offered_bytes};
+use crate::state::{Header, ItemKey, SlotRole, State, Step, offered_bytes};
 
 /// The inbound rate is a token bucket that holds the bytes of this much time, plus one move.
 /// Guessed.
@@ -114,13 +114,16 @@ impl Leader {
         context: &mut Context,
         (source, offer): (CellId, OfferId),
         (reason, rent_per_second): (Reason, f32),
-        (payload, shown_time): (Payload, Option<UnixMillis>),
+        (mut payload, shown_time): (Payload, Option<UnixMillis>),
     ) {
         if self.arrivals.has_admitted(source, offer) || !is_well_formed(&payload) {
             return;
         }
         if self.admission.inbound.debt(now) > BURST || !context.may_add_steps() {
             return refuse_while_busy(context, source, offer, reason);
+        }
+        if let Payload::Items(offered_items) = &mut payload {
+            offered_items.retain(|offered| !is_outdone(context, offered));
         }
         let (size, pace, is_accepted) = match &payload {
             Payload::Slots(handover) => (Size::of([handover.reserve_bytes]), Pace::Now, true),
@@ -160,6 +163,18 @@ impl Admission {
 
     pub fn poll_timeout(&self) -> Time {
         self.invitations.poll_timeout()
+    }
+}
+
+/// Whether this cell knows that the item has left its source. The offer is then a late one, or the source has
+/// gone back to old disks unseen, and its item must not replace later writes.
+fn is_outdone(context: &Context, offered: &OfferedItem) -> bool {
+    let key = ItemKey::new(&offered.key);
+    let is_home = context.state.slots.is_home(key.hash.slot());
+    match State::header(context.replica.table(), key) {
+        Some(Header::Owned(_)) => true,
+        Some(Header::Pointer(pointer)) => is_home && pointer.epoch >= offered.epoch,
+        None => is_home,
     }
 }
 
