@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub space: Space,
     pub read_holds: ReadHolds,
     pub adopting: Adopting,
+    /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
+    pub unapplied_places: (u64, u64),
     /// An entry that some replica has applied, as servers outside the cell remember.
     pub reached: Position,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
@@ -74,6 +76,7 @@ impl Context {
             space: Space::default(),
             read_holds: ReadHolds::default(),
             adopting: Adopting::default(),
+            unapplied_places: (0, 0),
             reached: Position::default(),
             proposals: VecDeque::new(),
             has_proposed: false,

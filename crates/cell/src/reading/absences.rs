@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, TokenBucket};
+use huddle_base::Time;
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
 use huddle_wire::data::{Answer, Read};
@@ -36,8 +36,8 @@ const COUNTED_SPAN: Duration = Duration::from_millis(SOUGHT_MILLIS as u64 / 4);
 /// Named keys wait this long for others, and at most so many do. Guessed: a small part of a cell's writes.
 const BATCH_WAIT: Duration = Duration::from_millis(100);
 const BATCH_KEYS_MAX: usize = 512;
-/// The placeholders that a cell makes within one's life take at most this part of its capacity. Guessed.
-const CAPACITY_SHARE_MAX: f64 = 0.02;
+/// These placeholders take at most so much of a cell's capacity. Guessed.
+const CAPACITY_PERCENT_MAX: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
@@ -46,8 +46,6 @@ pub(crate) struct Absences {
     counted_since: Time,
     named: Vec<Bytes>,
     batch_at: Time,
-    /// The time of all placeholders' lives that those made so far have used up.
-    allowance: TokenBucket,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +62,24 @@ pub(super) fn missed_keys(read: &Read, answers: &[Answer]) -> Keys {
     let is_miss = |it: &Answer| matches!(it, Answer::Absent | Answer::Told { exists: false, .. });
     let missed = read.keys.iter().zip(answers).filter(|(_, answer)| is_miss(answer));
     missed.map(|(key, _)| key).collect()
+}
+
+fn sought_bytes_max(context: &Context) -> u64 {
+    context.capacity_bytes() / 100 * CAPACITY_PERCENT_MAX
+}
+
+fn unapplied_bytes(context: &Context) -> u64 {
+    let (index, bytes) = context.unapplied_places;
+    if index > context.replica.applied() { bytes } else { 0 }
+}
+
+impl Leader {
+    /// How much more the placeholders of missing keys may take, beside those that are on their way.
+    pub fn sought_room_bytes(&self, context: &Context) -> u64 {
+        let coming_bytes = unapplied_bytes(context) + self.arriving_sought_bytes(&context.state);
+        sought_bytes_max(context)
+            .saturating_sub(context.state.totals.fill.sought_bytes + coming_bytes)
+    }
 }
 
 impl Absences {
@@ -114,25 +130,28 @@ impl Absences {
         // A placeholder must not be dated before the expiry that made its key absent.
         let wall_time = context.clock.at(now).earliest.max(context.state.time_reached());
         let capacity_bytes = context.capacity_bytes();
-        let life = Duration::from_millis(SOUGHT_MILLIS as u64);
+        // The last quarter is left to those that move here.
+        let allowed_bytes =
+            leader.sought_room_bytes(context).saturating_sub(sought_bytes_max(context) / 4);
+        let mut new_bytes = 0;
         keys.sort_unstable();
         keys.dedup();
         keys.retain(|key| {
             let key = ItemKey::new(key);
-            let needs_place = State::header(context.replica.table(), key).is_none_or(|header| {
+            let header = State::header(context.replica.table(), key);
+            let needs_place = header.is_none_or(|header| {
                 let half_life = Some(wall_time.plus(SOUGHT_MILLIS / 2));
                 Header::owned(header).is_some_and(|it| !it.exists && it.expires_at < half_life)
             });
-            // Half of the allowance may be spent at once, and the other half accrues within a life.
-            let bytes = charge_bytes(key.bytes, Some(&[0; HEAD_BYTES_MAX])) as f64;
-            let cost =
-                life.mul_f64(2.0 * bytes / (CAPACITY_SHARE_MAX * capacity_bytes as f64 + 1.0));
+            let is_renewal = header.and_then(Header::owned).is_some_and(|it| it.is_sought);
+            let bytes =
+                u64::from(!is_renewal) * charge_bytes(key.bytes, Some(&[0; HEAD_BYTES_MAX]));
             let is_taken = needs_place
-                && self.allowance.debt(now) + cost <= life
+                && new_bytes + bytes <= allowed_bytes
                 && !leader.in_flight.is_any_frozen(now, &[key.hash])
                 && !context.read_holds.has(key.bytes);
             if is_taken {
-                self.allowance.spend(now, cost);
+                new_bytes += bytes;
             }
             is_taken
         });
@@ -140,7 +159,10 @@ impl Absences {
             let room_bytes = room_bytes(capacity_bytes, Some(Reason::Gather));
             let command =
                 CommitCommand::KeepPlaces { keys, setting: Setting { room_bytes, wall_time } };
-            let _it_is_named_again = context.propose_untracked(&Command::Commit(command));
+            // If the log has no room, the keys are named again.
+            if let Ok(entry) = context.propose_untracked(&Command::Commit(command)) {
+                context.unapplied_places = (entry.index, unapplied_bytes(context) + new_bytes);
+            }
         }
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct Fill {
     key_bytes: [[u64; 2]; DATABASES],
     /// How far the cell has been filled by other things than writes, while it had a policy.
     excused_bytes: u64,
+    /// What the placeholders of keys that keep being read count.
+    pub sought_bytes: u64,
 }
 
 /// A write has found no room, and has been told to try again. This isn't stored.
@@ -44,7 +46,8 @@ impl Fill {
     }
 
     pub(super) fn is_correct(&self, table: &dyn Table) -> bool {
-        self.key_bytes == Self::count(table).key_bytes
+        let counted = Self::count(table);
+        (self.key_bytes, self.sought_bytes) == (counted.key_bytes, counted.sought_bytes)
     }
 
     #[inline]
@@ -53,6 +56,11 @@ impl Fill {
             let item = header.owned().filter(|it| it.exists)?;
             Some((usize::from(item.expires_at.is_some()), header.charge_bytes(key.bytes)))
         };
+        let sought_bytes = |header: Option<Header>| {
+            let sought = header.filter(|it| it.owned().is_some_and(|item| item.is_sought));
+            sought.map_or(0, |it| it.charge_bytes(key.bytes))
+        };
+        self.sought_bytes = self.sought_bytes - sought_bytes(old) + sought_bytes(new);
         let totals = &mut self.key_bytes[Database::of(key.bytes).number()];
         old.and_then(weigh).into_iter().for_each(|(kind, bytes)| totals[kind] -= bytes);
         new.and_then(weigh).into_iter().for_each(|(kind, bytes)| totals[kind] += bytes);

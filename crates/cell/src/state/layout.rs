@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
 use huddle_commands::trees::{has_pages, has_short_pages, whole_bytes};
-use huddle_commands::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
+use huddle_commands::{
+    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_sought_placeholder,
+};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
@@ -218,6 +220,8 @@ pub(crate) struct ItemHeader {
     pub has_short_pages: bool,
     /// Whether the key exists: this is neither a tombstone nor a placeholder.
     pub exists: bool,
+    /// Whether it is the placeholder of a key that keeps being read.
+    pub is_sought: bool,
     pub expires_at: Option<UnixMillis>,
 }
 
@@ -240,6 +244,7 @@ impl From<Record<'_>> for Header {
                     has_pages,
                     has_short_pages: value.is_some_and(has_short_pages),
                     exists,
+                    is_sought: value.is_some_and(is_sought_placeholder),
                     expires_at,
                 })
             }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_wire::Settings;
+use huddle_wire::{CellId, Settings};
 
 use crate::shop::{ITEMS, Shop};
 
@@ -50,4 +50,26 @@ fn missing_keys_take_room_only_while_they_are_read() {
     assert_eq!(shop.read(MISSING), 1);
     shop.run(Duration::from_secs(12 * 60));
     assert_eq!(stored_bytes(&shop), before);
+}
+
+#[test]
+fn placeholders_keep_to_their_share_through_elections_and_moves() {
+    const CAPACITY_BYTES: u64 = 100_000;
+    let settings = Settings { capacity_bytes: CAPACITY_BYTES, ..Settings::default() };
+    let mut shop = Shop::empty(crate::harness::Cluster::new(6, 6, settings));
+    for page in (0..5).map(|it| 100 * it..100 * it + 100) {
+        for _ in 0..40 {
+            shop.read(page.clone());
+            shop.run(Duration::from_millis(50));
+        }
+        shop.gather(page, CellId(0));
+        for cell in [0, 1].map(CellId) {
+            assert!(shop.status_of(cell).bytes <= CAPACITY_BYTES / 50);
+            let leader = shop.leader_of(cell).unwrap();
+            shop.kill(leader);
+            shop.start(leader);
+        }
+        shop.run(Duration::from_secs(3));
+    }
+    assert!(shop.status_of(CellId(0)).bytes > CAPACITY_BYTES / 100, "set-up: it makes some");
 }

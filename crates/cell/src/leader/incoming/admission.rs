@@ -122,8 +122,16 @@ impl Leader {
         if self.admission.inbound.debt(now) > BURST || !context.may_add_steps() {
             return refuse_while_busy(context, source, offer, reason);
         }
+        let mut sought_bytes = 0;
         if let Payload::Items(offered_items) = &mut payload {
             offered_items.retain(|offered| !is_outdone(context, offered));
+            sought_bytes = offered_items.iter().map(super::sought_bytes).sum();
+            // A drain must not wait for its placeholders to expire.
+            let may_wait = context.stage_of(source) != Some(CellStage::Draining);
+            if sought_bytes > 0 && may_wait && sought_bytes > self.sought_room_bytes(context) {
+                offered_items.retain(|offered| super::sought_bytes(offered) == 0);
+                sought_bytes = 0;
+            }
         }
         let (size, pace, is_accepted) = match &payload {
             Payload::Slots(handover) => (Size::of([handover.reserve_bytes]), Pace::Now, true),
@@ -140,9 +148,10 @@ impl Leader {
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);
         self.admission.inbound.spend(now, self.span_of(now, context, size.bytes));
-        self.arrivals
-            .staging
-            .insert((source, offer), (pace, super::clocks::passed_at(now, context, shown_time)));
+        self.arrivals.staging.insert(
+            (source, offer),
+            (pace, super::clocks::passed_at(now, context, shown_time), sought_bytes),
+        );
     }
 }
 

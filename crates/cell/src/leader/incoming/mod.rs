@@ -15,14 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_base::{Time, UnixMillis, probe};
+use huddle_commands::is_sought_placeholder;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
-use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, Pointer};
+use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, OfferedItem, Pointer};
 use huddle_wire::{CellId, CellStage, KeyHash, SlotRange};
 
 use super::retry::{Retry, RetryTimer};
 use crate::context::Context;
 use crate::round::Pace;
-use crate::state::{PART_KEYS_MAX, Staged, State, Step, expiry_behind};
+use crate::state::{PART_KEYS_MAX, Staged, State, Step, expiry_behind, offered_bytes};
 pub(super) use admission::{Admission, share_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
@@ -31,8 +32,8 @@ const EPOCH_MAX: u64 = u64::MAX / 2;
 /// The moves to this cell, from their admission to their Settle.
 #[derive(Debug)]
 pub(super) struct Arrivals {
-    /// Offers whose Stage is on its way through the log.
-    staging: BTreeMap<(CellId, OfferId), (Pace, Time)>,
+    /// Offers whose Stage is on its way through the log, each with its [`sought_bytes`].
+    staging: BTreeMap<(CellId, OfferId), (Pace, Time, u64)>,
     /// Moves that are staged, by number.
     staged: BTreeMap<u64, Arrival>,
     /// The offers of those moves.
@@ -85,7 +86,8 @@ impl Arrivals {
         (source, offer): (CellId, OfferId),
         number: Option<u64>,
     ) {
-        let (pace, asks_at) = self.staging.remove(&(source, offer)).unwrap_or((Pace::Ordered, now));
+        let (pace, asks_at, _) =
+            self.staging.remove(&(source, offer)).unwrap_or((Pace::Ordered, now, 0));
         let Some(number) = number else { return admission::decline(context, source, offer) };
         let mut retry = Retry::default();
         match now < asks_at {
@@ -227,6 +229,19 @@ fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Re
         .outbox
         .send(context.state.incoming[&number].source, MoveMessage::Staged { request, contents });
     retry.note_sent(now);
+}
+
+impl super::Leader {
+    /// What the placeholders of missing keys count that are staged, or about to be.
+    pub fn arriving_sought_bytes(&self, state: &State) -> u64 {
+        let staged = state.incoming.values().flat_map(|it| it.offered_items()).map(sought_bytes);
+        staged.chain(self.arrivals.staging.values().map(|&(.., bytes)| bytes)).sum()
+    }
+}
+
+/// What the item counts, if it is the placeholder of a key that keeps being read.
+fn sought_bytes(offered: &OfferedItem) -> u64 {
+    u64::from(offered.value.as_deref().is_some_and(is_sought_placeholder)) * offered_bytes(offered)
 }
 
 fn ask_for_part(context: &mut Context, source: CellId, number: u64) {
