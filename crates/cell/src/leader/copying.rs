@@ -182,7 +182,8 @@ impl Leader {
                 .is_proposed
                 .then_some(Command::PayForCopies { granted_total, paid_total });
         }
-        if now - *paid_at >= PREPAID_IDLE_MAX && self.ledger.prepaid() > 0 {
+        let is_idle = !self.ledger.wants_copies() || now - *paid_at >= PREPAID_IDLE_MAX;
+        if is_idle && self.ledger.prepaid() > 0 {
             *paid_total = paid_total.saturating_sub(self.ledger.refund().into());
         }
         let paid_total = *paid_total;

@@ -5,11 +5,15 @@
 //! permit, and the more a copy must save. So the market keeps all purses about as full, and their price
 //! settles where copies use the permits that moves don't outbid them for.
 
+use std::time::Duration;
+
 use huddle_base::{DecayingAverage, Time};
 
 /// A purse holds the permits that are wanted in this long, and at least the next number. Guessed.
 const PURSE_SECONDS: f32 = 2.0;
 const PURSE_PERMITS_MIN: f32 = 8.0;
+/// It goes out of use once no copy has been wanted for this long. Guessed.
+const IDLE_MAX: Duration = Duration::from_secs(10);
 /// An empty purse values a permit at this many times what a full one does.
 const PRICE_RANGE: f32 = 64.0;
 
@@ -23,8 +27,10 @@ pub(crate) struct Purse {
     wanted: f32,
     wanted_per_second: DecayingAverage,
     counted_at: Time,
-    /// No permit is bought until a copy has been wanted.
-    is_in_use: bool,
+    /// The last count that found a copy wanted.
+    wanted_at: Time,
+    /// No permit is bought unless a copy has lately been wanted.
+    pub is_in_use: bool,
 }
 
 impl Purse {
@@ -36,6 +42,7 @@ impl Purse {
             wanted: 0.0,
             wanted_per_second: DecayingAverage::default(),
             counted_at: now,
+            wanted_at: now,
             is_in_use: false,
         }
     }
@@ -92,6 +99,8 @@ impl Purse {
             let latest = std::mem::take(&mut self.wanted) / seconds;
             self.wanted_per_second.add_for(latest, seconds, 1.0);
             self.counted_at = now;
+            self.wanted_at = if latest > 0.0 { now } else { self.wanted_at };
+            self.is_in_use &= now - self.wanted_at < IDLE_MAX;
         }
         let per_second = self.wanted_per_second.get().min(share_per_second);
         self.size = (PURSE_SECONDS * per_second).max(PURSE_PERMITS_MIN);

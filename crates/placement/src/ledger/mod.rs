@@ -326,6 +326,11 @@ impl Ledger {
         self.buyer.purse.unspent()
     }
 
+    /// Whether it has lately wanted any copy.
+    pub fn wants_copies(&self) -> bool {
+        self.buyer.purse.is_in_use
+    }
+
     /// Takes them all back, and says how many are whole.
     pub fn refund(&mut self) -> u32 {
         self.buyer.purse.empty()
