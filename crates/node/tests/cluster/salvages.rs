@@ -103,6 +103,18 @@ fn a_key_that_was_deleted_after_the_time_that_the_plan_shows_may_return() {
     judge.check(&mut shop, &plan);
 }
 
+/// Bug 334.
+#[test]
+#[should_panic(expected = "not None")]
+fn no_key_returns_that_only_the_lost_disks_had_deleted() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(1));
+    kill_one_of_cell_1(&mut shop);
+    shop.delete(item..item + 1);
+    salvage_old_disk(&mut shop);
+    shop.read(item..item + 1);
+}
+
 /// Cell 1 is salvaged from a disk that lacks a move to cell 2. These servers stop at once.
 fn salvage_while_down(down: Range<u32>) -> Shop {
     let mut shop = Shop::open(9, 9);
