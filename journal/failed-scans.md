@@ -12,9 +12,10 @@ phpredis takes any error of a scan for its end, and release 5 then falls out of 
 | A broken connection | phpredis restores its database and user, but Predis, Ruby and old redis-py lose what was set by hand. |
 | A page that holds the error as an element | By its source, phpredis raises and stays in step. But others would take the error for a key. Not run. |
 | The error in place of the page's list | By its source, phpredis gives `false` and doesn't raise. Not run. |
-| **One empty page whose cursor ends in `:UNAVAILABLE`** | Chosen. The next request shows what the client is. |
+| One empty page whose cursor ends in `:UNAVAILABLE` | Built, and replaced. We had tried no JavaScript client, which reads it as `NaN` and may end its loop in silence. |
+| **One empty page whose cursor ends in `.0`** | Chosen. The next request shows what the client is. |
 
-We first thought that no server could tell phpredis from Predis, since both send `SELECT 1` and `SCAN 0` byte for byte. But they read a cursor differently. C's `atol` drops the suffix, a client that keeps cursors as text sends it back, and a strict parser raises. The first kind gets a broken connection, and the second the error. A command in lower case isn't phpredis's at all.
+We first thought that no server could tell phpredis from Predis, since both send `SELECT 1` and `SCAN 0` byte for byte. But they read a cursor differently. C's `atol` and JavaScript's `Number` drop the suffix, a client that keeps cursors as text sends it back, and a strict parser raises. The first kind gets a broken connection, and the second the error. A command in lower case isn't phpredis's at all.
 
 ## What each client did
 

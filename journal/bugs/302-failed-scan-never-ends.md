@@ -8,6 +8,8 @@
 
 **Fix.** Such a page is given once, and how its cursor comes back decides between the error and a broken connection. [The design](../failed-scans.md) has the options that lost, and the run of each client.
 
+**What failed.** The cursor first ended in `:UNAVAILABLE`. A model testing the fix showed that node-redis 4 reads that as `NaN`, which ends a `while (cursor)` loop in silence. It now ends in `.0`, and `connectors/marked_cursor_ends_a_scan` keeps it so.
+
 **Test.** `library/failed_scan_never_ends`, which fails on 0.6.
 
-**Cost.** redis-py before 5 raises a `ValueError` that quotes `UNAVAILABLE`, and not its usual error.
+**Cost.** redis-py before 5 raises a `ValueError`, and not its usual error.

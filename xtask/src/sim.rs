@@ -5,12 +5,13 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 8] = [
+const WORKLOADS: [&str; 9] = [
     "--workload strings",
     "--workload commands",
     "--workload scripts",
     "--workload transactions",
     "--workload expiries",
+    "--workload clocks",
     "--workload overwrites",
     "--workload collections",
     "--workload commands --evicts",

@@ -122,6 +122,11 @@ pub enum ChannelVerb {
 }
 
 impl TaskKind {
+    /// Whether it only reports on health, which operators need most when the cluster is down.
+    pub fn reports_health(self) -> bool {
+        matches!(self, Self::Cluster | Self::Info | Self::Status)
+    }
+
     /// Whether it moves or copies the keys that follow its first word.
     pub fn places_keys(self) -> bool {
         matches!(self, Self::Move | Self::Bundle)

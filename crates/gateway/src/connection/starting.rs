@@ -2,7 +2,7 @@
 //!
 //! A command is judged as it is parsed. So one that needs the cluster stays unparsed until the users are known, or
 //! until a deadline has passed. Invariant: what was parsed before they were known never reaches the cluster, and
-//! nothing that rules bind begins while those may be out of date.
+//! only reports on health are given by rules that may be out of date.
 
 use huddle_base::Time;
 use huddle_redis::table::Spec;
@@ -49,7 +49,8 @@ impl<S> Shell<'_, S> {
 
     /// Why this work may not be done, if it was judged too early or by rules that may be old.
     fn objection(&self, work: &Work) -> Option<Refusal> {
-        if self.are_rules_in_doubt() {
+        if self.are_rules_in_doubt() && !matches!(work, Work::Task(it) if it.kind.reports_health())
+        {
             return Some(Refusal::Unavailable(USERS_IN_DOUBT.into()));
         }
         let is_local = matches!(work, Work::Task(task) if !task.kind.needs_cluster());

@@ -21,7 +21,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use super::history::History;
 use super::{Status, metrics};
 use crate::gateway::Gateway;
-use crate::known::USERS_IN_DOUBT;
 
 /// How often the history gains a point, and the most often that servers are asked for the page.
 /// Guessed.
@@ -108,8 +107,8 @@ impl Site {
     async fn answer_guarded(self: Arc<Self>, request: Request) -> Response {
         let passwords = &self.gateway.passwords;
         let is_operator = passwords.operator.as_ref().is_some_and(|it| request.bears(it));
-        let can_judge = is_operator || passwords.known.await_current_users().await;
-        let user = passwords.user_of(request.token()).filter(|_| can_judge);
+        let is_sure = is_operator || passwords.known.are_users_current();
+        let user = passwords.user_of(request.token());
         let may_run = |command| {
             let allows = |it: &Login| it.access.iter().all(|it| it.check_command(command).is_ok());
             is_operator || user.as_deref().is_some_and(allows)
@@ -120,10 +119,9 @@ impl Site {
                 content_type: "text/html; charset=utf-8",
                 body: PAGE.into(),
             },
-            _ if !can_judge => Response::text(503, USERS_IN_DOUBT),
             _ if !may_run("info") => Response::unauthorized(),
             "/metrics" => self.metrics().await,
-            "/dashboard.json" => self.dashboard(may_run("huddle.hotkeys")).await,
+            "/dashboard.json" => self.dashboard(is_sure && may_run("huddle.hotkeys")).await,
             _ => Response::text(404, "there is /, /metrics, /health and /ready"),
         }
     }

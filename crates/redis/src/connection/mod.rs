@@ -463,10 +463,6 @@ impl Connection {
         };
         match self.quirks.tell(reply, &self.session) {
             Telling::Reply(reply) => outbox.reply(reply),
-            Telling::LastReply(reply) => {
-                outbox.reply(reply);
-                self.session.end();
-            }
             Telling::Break => self.is_broken = true,
         }
     }

@@ -5,14 +5,15 @@
 //! - django-redis's `incr` takes any error from its script for a number that is too large. It then sends `GET` and
 //!   `SET`, and so overwrites other clients' increments. django-valkey has copied it.
 //! - phpredis takes a scan that fails for one that is complete. Its release 5 also reads only one byte of the error,
-//!   so that each later command gets an earlier one's reply. Its `RedisCluster` is one reply behind after any error of
-//!   `EXEC`.
+//!   so that each later command gets an earlier one's reply. Its `RedisCluster` sends `DISCARD` after a failed `EXEC`,
+//!   and reads only one byte of that one's error too.
 //!
 //! Invariant: a connection is broken only for a command that was sent alone, so no other reply is lost.
 
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use huddle_commands::words::is;
 use huddle_commands::{Error, Reply};
 use huddle_wire::limits::KEY_BYTES_MAX;
 
@@ -24,9 +25,9 @@ use crate::table::{Action, Own, Spec};
 pub const INCREMENT_BYTES_MAX: usize = KEY_BYTES_MAX + 1024;
 /// A cursor that means a scan's start, where 0 would mean its end. It is exact even as a double.
 const START_AGAIN: &str = "9007199254740991";
-/// It follows the cursor of a page that stands for an error. A client that wants a number raises at once, one that
-/// keeps cursors as text sends it back, and only C's `atol` drops it.
-const MARK: &[u8] = b":UNAVAILABLE";
+/// It follows the cursor of a page that stands for an error. A client that keeps cursors as text sends it back, one
+/// that wants an integer raises, and `atol` drops it. To JavaScript it must still be the same number.
+const MARK: &[u8] = b".0";
 
 /// Byte for byte as in django-redis 4.12 to 7.0, django-valkey 0.1 and 0.2, and that package's 0.3 and 0.4.
 /// Another client may resend on a broken connection, and must get its error, so the indentation counts.
@@ -52,6 +53,8 @@ pub(super) struct Quirks {
     awaited: Awaited,
     /// Whether it has sent a `SELECT` or a login, which its client may not repeat on a new connection.
     has_been_set_up: bool,
+    /// Whether its last command was an `EXEC` that failed, and may have been a `RedisCluster`'s.
+    has_exec_failed: bool,
     cursors: Cursors,
 }
 
@@ -64,6 +67,7 @@ pub(super) enum Awaited {
     /// With its cursor.
     Scan(Bytes),
     ClusterExec,
+    DiscardAfterFailure,
 }
 
 /// What the client does with a cursor that ends in [`MARK`].
@@ -74,14 +78,12 @@ enum Cursors {
     /// It has been given this one, with the mark.
     Asked(Bytes),
     KeepsMark,
-    /// As phpredis and `redis-cli` do, which both come back with their database and user, or not at all.
+    /// As phpredis, node-redis 4 and `redis-cli` do, which come back with their database and user, or not at all.
     DropsMark,
 }
 
 pub(super) enum Telling {
     Reply(Reply),
-    /// The connection ends after it.
-    LastReply(Reply),
     Break,
 }
 
@@ -97,6 +99,7 @@ impl Quirks {
         is_alone: bool,
         is_first: bool,
     ) -> Awaited {
+        let has_exec_failed = std::mem::take(&mut self.has_exec_failed);
         let Some(spec) = spec else { return Awaited::Other };
         let is_increment = |text: &Bytes| INCREMENTS.iter().flatten().any(|it| text == it);
         let may_be_phpredis = || {
@@ -107,8 +110,13 @@ impl Quirks {
         };
         match spec.action {
             Action::Own(Own::Select | Own::Auth | Own::Hello) => self.has_been_set_up = true,
-            Action::Own(Own::Exec) if session.may_be_of_a_cluster_client() && may_be_phpredis() => {
+            Action::Own(Own::Exec) if session.is_in_cluster_mode() && may_be_phpredis() => {
                 return Awaited::ClusterExec;
+            }
+            Action::Own(Own::Discard) if has_exec_failed => return Awaited::DiscardAfterFailure,
+            // Even if its user may not run this, it shows that the client is another.
+            Action::Own(Own::Client) if words.first().is_some_and(|verb| is(verb, "setinfo")) => {
+                self.cursors = Cursors::KeepsMark;
             }
             Action::Eval { is_digest: false }
                 if is_alone
@@ -160,7 +168,11 @@ impl Quirks {
             |error: &Error| ERRORS_OF_REDIS.iter().any(|it| error.to_string().starts_with(it));
         match (std::mem::take(&mut self.awaited), &reply) {
             (Awaited::Increment, Reply::Error(error)) if !is_redis(error) => Telling::Break,
-            (Awaited::ClusterExec, Reply::Error(_)) => Telling::LastReply(reply),
+            (Awaited::ClusterExec, Reply::Error(_)) => {
+                self.has_exec_failed = true;
+                Telling::Reply(reply)
+            }
+            (Awaited::DiscardAfterFailure, _) => Telling::Reply(Reply::OK),
             (Awaited::Scan(cursor), Reply::Error(Error::Other(error)))
                 if Failure::of(error).is_some() =>
             {

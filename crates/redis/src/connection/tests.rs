@@ -623,13 +623,13 @@ fn a_failed_scan_of_what_may_be_phpredis_never_looks_complete() {
         let [mut phpredis, mut other] = [(); 2].map(|()| {
             let mut bench = Bench::new();
             bench.ask(state);
-            assert_eq!(bench.ask("SCAN 17"), "*2 $14 17:UNAVAILABLE *0");
-            assert_eq!(bench.ask("SCAN 0"), "*2 $28 9007199254740991:UNAVAILABLE *0");
+            assert_eq!(bench.ask("SCAN 17"), "*2 $4 17.0 *0");
+            assert_eq!(bench.ask("SCAN 0"), "*2 $18 9007199254740991.0 *0");
             bench
         });
         assert_eq!(phpredis.ask("SCAN 9007199254740991"), "");
         assert!(phpredis.connection.is_broken());
-        assert_eq!(other.ask("SCAN 9007199254740991:UNAVAILABLE"), "-UNAVAILABLE (at 0)");
+        assert_eq!(other.ask("SCAN 9007199254740991.0"), "-UNAVAILABLE (at 0)");
         assert!(!other.connection.is_broken());
     }
     assert_eq!(Bench::new().ask("SCAN 9007199254740991, PING"), "-UNAVAILABLE (at 0) +PONG");

@@ -117,9 +117,8 @@ impl Session {
         !self.is_unauthenticated() && self.queued.is_none() && self.settings.database.is_some()
     }
 
-    /// Such a client has only database 0, and logs in again by itself.
-    pub(crate) fn may_be_of_a_cluster_client(&self) -> bool {
-        self.host.cluster_node.is_some() && self.settings.database == Some(Database::default())
+    pub(crate) fn is_in_cluster_mode(&self) -> bool {
+        self.host.cluster_node.is_some()
     }
 
     /// How large its next command may be.
