@@ -38,6 +38,11 @@ impl World {
 
     pub fn order_change(&mut self) -> Checked {
         let Some(map) = self.newest_map() else { return Ok(()) };
+        if self.wide.as_ref().is_some_and(|wide| wide.has_disasters) {
+            let (id, order) = self.checks.settings.next_order();
+            let leads = |node: &Node| node.coordinator().is_some_and(|it| it.leads());
+            self.tell(leads, Control::Order { id, order })?;
+        }
         let mut orders = Vec::new();
         if self.scenario.reshapes {
             let cell = CellId(self.random.random_range(0..map.cells.len()) as u16);

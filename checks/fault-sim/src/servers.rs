@@ -228,6 +228,9 @@ impl World {
                 (connection, ToRouter::Reply(self.add_copy_advice(reply)))
             }
             Output::Notice(call, Notice::Survey(survey)) => return self.answer_tool(call, *survey),
+            Output::Notice(crate::operator::CONNECTION, answer) if self.is_current(server) => {
+                return self.checks.settings.hear(&answer);
+            }
             Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
         };
         let link = connection.0 as usize;

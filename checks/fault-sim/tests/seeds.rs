@@ -201,6 +201,7 @@ fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     for probe in [
         "sim: a cell was whole",
+        "sim: a recovery kept a confirmed user",
         "sim: a cell was salvaged",
         "sim: a cell was lost",
         "sim: a key may have gone back in time",

@@ -13,6 +13,7 @@ mod limits;
 mod losses;
 mod ownership;
 mod quiescence;
+mod settings;
 pub(crate) mod survival;
 
 use std::collections::BTreeSet;
@@ -101,6 +102,7 @@ pub(crate) struct Checks {
     pub seat_moves: SeatMoves,
     pub losses: losses::Losses,
     pub ownership: ownership::Ownership,
+    pub settings: settings::Settings,
     limits: limits::Limits,
 }
 
@@ -122,6 +124,7 @@ impl Checks {
             seat_moves: SeatMoves::default(),
             losses: losses::Losses::default(),
             ownership: ownership::Ownership::default(),
+            settings: settings::Settings::default(),
             limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
     }

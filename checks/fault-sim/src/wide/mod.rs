@@ -50,7 +50,7 @@ pub(crate) struct Wide {
     /// The names of the plots so far.
     pub played: Vec<&'static str>,
     /// Whether most of its plots are disasters.
-    has_disasters: bool,
+    pub has_disasters: bool,
     operator: Operator,
     calls: Calls,
     bad_disks: BadDisks,
