@@ -6,8 +6,8 @@
 
 **Cause.** Each prepared share reserved the whole size of its values, again for the same keys. Eviction took reservations for stored bytes.
 
-**Fix.** A key that overwriters share [is now reserved once](../overwriters.md). And no reservation counts toward eviction, since its share may yet be aborted. A write that only other commits' reservations keep out waits for them.
+**Fix.** A key that overwriters share [is now reserved once](../overwriters.md). And no reservation counts toward eviction, since its share may yet be aborted. They count only for a second after they have really kept another write out.
 
 **Test.** In the node's `needless_eviction::`, `a_share_that_is_never_committed_evicts_nothing`.
 
-**Cost.** While a dead cell leaves shares undecided that have reserved all the free room, writes to a full cache get `UNAVAILABLE`.
+**Cost.** None was measured.

@@ -3,19 +3,24 @@
 //! As with expiry, only a delete in the log evicts an item, and only once its copies are revoked. The leader samples its
 //! records in the order of their hashes, and proposes the coldest few of each sample.
 //!
-//! Three things call for eviction: writes have filled the cell beyond its limit, a write has found no room
-//! (both in `state::fill`), or the cluster has passed its `maxmemory` (`leader::census`).
+//! Three things call for eviction: writes have filled the cell beyond its limit (`state::fill`), a write has found
+//! no room (`state::lacks`), or the cluster has passed its `maxmemory` (`leader::census`).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_placement::room_bytes;
 use huddle_replica::Position;
 use huddle_wire::KeyHash;
+use huddle_wire::commit::Commit;
+use huddle_wire::commit::shares::CommitId;
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::service::{RemovalRules, Victim};
+use huddle_wire::step::Action;
 
 use crate::context::Context;
 use crate::copies::Copies;
@@ -62,6 +67,11 @@ pub(crate) struct Eviction {
     retry_at: Option<Time>,
     /// The entry whose write waits for room, and until when room is made for it.
     awaited: Option<(u64, Time)>,
+    /// Until then, reservations count as stored.
+    crowded_until: Time,
+    /// The size of each write in the log that isn't applied yet, by its index, and their sum.
+    unapplied: VecDeque<(u64, CommitId, u64)>,
+    unapplied_bytes: u64,
     /// That in which it last led.
     term: Option<u64>,
 }
@@ -93,17 +103,24 @@ impl Eviction {
         reads: &mut Reads,
         term: Option<u64>,
     ) {
-        let (policy, applied) = (rules(context).policy, context.replica.applied());
+        let (policy, applied) = (context.state.logged.rules.policy, context.replica.applied());
         reads.are_wanted = policy.is_some_and(|policy| policy.first == Victim::LeastRecent);
         let term = term.filter(|_| policy.is_some());
         if term.is_none() || term != self.term {
             *self = Self { term, ..Self::default() };
-            context.state.removals.lack = None;
+            context.state.removals.lacks = Default::default();
         }
         if term.is_some() {
             self.note_reads(applied, &std::mem::take(&mut reads.items));
             self.proposed.take_if(|entry| entry.index <= applied);
-            context.state.removals.lack.take_if(|lack| {
+            while let Some((_, _, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= applied) {
+                self.unapplied_bytes -= bytes;
+            }
+            let lacks = &mut context.state.removals.lacks;
+            if std::mem::take(&mut lacks.was_crowded_out) {
+                self.crowded_until = now + ROOM_KEPT_FOR;
+            }
+            lacks.worst.take_if(|lack| {
                 self.awaited.take_if(|(index, _)| *index != lack.index);
                 self.awaited.get_or_insert((lack.index, now + ROOM_KEPT_FOR)).1 <= now
             });
@@ -122,6 +139,43 @@ impl Eviction {
         }
     }
 
+    /// What a share counts for, if it may be logged now. One that is unlikely to fit waits for the room that is being
+    /// made, since logging it again and again would hold eviction up. This guess never has anything evicted.
+    pub fn admits(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        (id, commit): (CommitId, &Commit),
+        items: &[KeyHash],
+    ) -> Option<u64> {
+        let (Some(_), Some(&item)) = (self.term, items.first()) else { return Some(0) };
+        let state = &mut context.state;
+        state.removals.lacks.note_request(id, item);
+        let own = state.removals.lacks.worst.filter(|lack| lack.item == item);
+        if own.is_some_and(|lack| state.lacking_bytes(lack) > 0) {
+            return None;
+        }
+        let steps = commit.steps.iter().filter(|it| !matches!(it.action, Action::Delete));
+        let (bytes, totals) = (steps.map(|it| it.size_bytes() as u64).sum::<u64>(), &state.totals);
+        // A trickle of small writes must not keep a large one out.
+        let must_wait = bytes > 0
+            && totals.bytes + self.unapplied_bytes + bytes
+                > room_bytes(totals.capacity_bytes, None)
+            && totals.fill.evictable_bytes(&state.logged.rules) >= bytes
+            && self.unapplied_bytes
+                + self.proposed.map_or(0, |_| state.excess_bytes(now < self.crowded_until))
+                >= bytes.min(totals.capacity_bytes / 100);
+        // A refusal ends the whole attempt, which would then never find out what it lacks.
+        let has_begun =
+            || self.unapplied.iter().any(|it| it.1 == id) || state.shares.reserved_by(id) > 0;
+        (!must_wait || has_begun()).then_some(bytes)
+    }
+
+    pub fn note_proposed(&mut self, index: u64, id: CommitId, bytes: u64) {
+        self.unapplied.extend((bytes > 0).then_some((index, id, bytes)));
+        self.unapplied_bytes += bytes;
+    }
+
     pub fn poll_timeout(&self) -> Time {
         self.retry_at.unwrap_or(Time::NEVER)
     }
@@ -132,7 +186,7 @@ impl Eviction {
         now: Time,
         context: &mut Context,
         copies: &mut Copies,
-        leader: &Leader,
+        leader: &mut Leader,
     ) {
         self.retry_at.take_if(|at| *at <= now);
         let (rules, totals) = (rules(context), &context.state.totals);
@@ -141,7 +195,7 @@ impl Eviction {
         else {
             return;
         };
-        let for_capacity = match context.state.excess_bytes() {
+        let for_capacity = match context.state.excess_bytes(now < self.crowded_until) {
             0 => 0,
             bytes => bytes + totals.capacity_bytes / SLACK_DIVISOR,
         };
@@ -154,11 +208,16 @@ impl Eviction {
         let is_second_try = !earlier.is_empty();
         let mut chosen =
             if is_second_try { earlier } else { self.sample(context, copies, policy.first) };
+        let (may_pass, has_any) =
+            (for_capacity > 0 || leader.census.rounds_up(), !chosen.is_empty());
         let mut chosen_bytes = 0;
         chosen.retain(|it| {
             chosen_bytes += it.bytes;
-            chosen_bytes - it.bytes < bytes
+            chosen_bytes <= bytes || may_pass && chosen_bytes - it.bytes < bytes
         });
+        if has_any && chosen.is_empty() {
+            leader.census.leave_the_rest();
+        }
         let (victims, waiting): (Vec<_>, _) = chosen.into_iter().partition(|it| {
             !context.read_holds.has(&it.key)
                 && !leader.in_flight.is_frozen(now, &it.key)

@@ -411,6 +411,7 @@ impl Cell {
             context: &mut self.context,
             copies: &mut self.copies,
             backlog: &mut self.backlog,
+            eviction: &mut self.eviction,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),

@@ -20,6 +20,8 @@ pub struct Call {
     pub counted_bytes: u64,
     /// How much of that it is to evict.
     pub excess_bytes: u64,
+    /// Whether its last key may take it beyond that. Only one cell's may, or a few bytes would cost a key in each.
+    pub rounds_up: bool,
 }
 
 /// A cell's answer.

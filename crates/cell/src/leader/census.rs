@@ -56,6 +56,15 @@ impl Census {
         self.owed_bytes
     }
 
+    pub fn rounds_up(&self) -> bool {
+        self.call.is_some_and(|call| call.rounds_up)
+    }
+
+    /// The next key is larger than what it still owes.
+    pub fn leave_the_rest(&mut self) {
+        self.owed_bytes = 0;
+    }
+
     pub fn note_evicted(&mut self, bytes: u64) {
         self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
     }

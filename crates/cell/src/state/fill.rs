@@ -1,37 +1,24 @@
-//! What a cell's keys take, and how much room it lacks. Eviction goes by nothing else.
+//! What a cell's keys take, and how far it may fill before it evicts.
 //!
-//! Invariant: only what writes have really added, or have failed to add when they ran, calls for eviction.
-//! Moves, pointers, placeholders and reservations call for none.
+//! Invariant: only what writes have added takes a cell beyond that limit. Moves, pointers and placeholders don't.
 
-use huddle_base::probe;
 use huddle_store::Table;
 use huddle_wire::KeyHash;
 use huddle_wire::keyspace::{DATABASES, Database};
 use huddle_wire::service::RemovalRules;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{self, Header, ItemHeader, ItemKey, Section, scan_keys};
-use super::{Applier, State, Totals};
+use super::Totals;
+use super::layout::{self, Header, ItemKey, Section, scan_keys};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fill {
     /// What the keys that exist count toward capacity: by database, those without an expiry and those with one.
     key_bytes: [[u64; 2]; DATABASES],
     /// How far the cell has been filled by other things than writes, while it had a policy.
-    excused_bytes: u64,
+    pub(super) excused_bytes: u64,
     /// What the placeholders of keys that keep being read count.
     pub sought_bytes: u64,
-}
-
-/// A write has found no room, and has been told to try again. This isn't stored.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Lack {
-    /// The entry that ran it.
-    pub index: u64,
-    /// Its first key, by which it is known again.
-    pub item: KeyHash,
-    /// It fits once the cell holds no more than this.
-    level_bytes: u64,
 }
 
 impl Fill {
@@ -121,49 +108,5 @@ impl Totals {
                 .max(excused_bytes),
             false => excused_bytes.saturating_sub(earlier - later),
         };
-    }
-}
-
-impl State {
-    /// How much must be evicted for the sake of the capacity.
-    pub fn excess_bytes(&self) -> u64 {
-        let beyond_limit = self.totals.record_bytes().saturating_sub(self.totals.limit_bytes());
-        self.removals.lack.map_or(0, |lack| self.lacking_bytes(lack)).max(beyond_limit)
-    }
-
-    /// A write waits for prepared shares, which may yet be aborted.
-    pub fn lacking_bytes(&self, lack: Lack) -> u64 {
-        (self.totals.bytes - self.shares.reserved_bytes()).saturating_sub(lack.level_bytes)
-    }
-}
-
-impl Applier<'_> {
-    /// A write to these keys needs `growth_bytes`, which don't fit. Says whether evicting other keys
-    /// can change that, and if so asks the leader for it.
-    pub(super) fn ask_for_room<'k>(
-        &mut self,
-        keys: impl Iterator<Item = (ItemKey<'k>, Option<ItemHeader>)> + Clone,
-        growth_bytes: u64,
-        room_bytes: u64,
-    ) -> bool {
-        let (state, rules) = (&*self.state, self.state.logged.rules);
-        let room_bytes = room_bytes.min(state.totals.capacity_bytes);
-        let (Some(_), Some((first, _)), Some(level_bytes)) =
-            (rules.policy, keys.clone().next(), room_bytes.checked_sub(growth_bytes))
-        else {
-            return false;
-        };
-        let lack = Lack { index: self.index, item: first.hash, level_bytes };
-        let mut others = state.totals.fill.clone();
-        keys.for_each(|(key, item)| others.replace(key, item.map(Header::Owned), None));
-        if others.evictable_bytes(&rules) < state.lacking_bytes(lack).max(1) {
-            return false;
-        }
-        probe::hit("cell: a write waited for items to be evicted");
-        let State { totals: Totals { fill, .. }, removals, .. } = self.state;
-        removals.lack = removals.lack.filter(|it| it.level_bytes < level_bytes).or(Some(lack));
-        // If moves have taken all the room, every few writes would otherwise have to wait.
-        fill.excused_bytes = fill.excused_bytes.min(room_bytes - room_bytes / 100);
-        true
     }
 }

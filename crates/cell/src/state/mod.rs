@@ -21,6 +21,7 @@ mod fill;
 mod home;
 mod items;
 mod key_counts;
+mod lacks;
 mod layout;
 #[cfg(test)]
 mod model;

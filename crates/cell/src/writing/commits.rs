@@ -10,7 +10,9 @@ use huddle_commands::is_blind;
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::commit::COMMIT_KEYS_MAX;
-use huddle_wire::commit::shares::{CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareMessage};
+use huddle_wire::commit::shares::{
+    CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareId, ShareMessage,
+};
 use huddle_wire::data::Refusal;
 use huddle_wire::{CellId, KeyHash, keyspace};
 
@@ -151,12 +153,11 @@ impl Writing<'_> {
         else {
             return;
         };
-        // This keeps a large write from being logged again and again, while room is being made for it.
-        let state = &self.context.state;
-        let lack = state.removals.lack.filter(|lack| items.first() == Some(&lack.item));
-        if lack.is_some_and(|lack| state.lacking_bytes(lack) > 0) {
+        let (Role::Decide { id, .. } | Role::Prepare { id: ShareId { commit: id, .. }, .. }) = role;
+        let Some(bytes) = self.eviction.admits(now, self.context, (id, &share.commit), &items)
+        else {
             return self.context.refuse(requester, Refusal::Overloaded);
-        }
+        };
         // A script that only watches a key goes on afterwards.
         let ends_turn = share.commit.len() > share.commit.watched.len();
         let (command, asker, holding) = match role {
@@ -197,6 +198,7 @@ impl Writing<'_> {
         }
         self.context.keys_since_sweep += items.len();
         self.backlog.note_proposed(index, work);
+        self.eviction.note_proposed(index, id, bytes);
         self.track_new_entries();
     }
 

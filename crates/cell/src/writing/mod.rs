@@ -25,6 +25,7 @@ pub(crate) struct Writing<'a> {
     pub context: &'a mut Context,
     pub copies: &'a mut Copies,
     pub backlog: &'a mut Backlog,
+    pub eviction: &'a mut crate::eviction::Eviction,
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
     pub committing: Option<&'a mut Committing>,

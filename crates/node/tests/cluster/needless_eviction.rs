@@ -152,3 +152,58 @@ fn a_cluster_is_kept_at_its_limit_through_changes_of_leaders() {
         }
     }
 }
+
+#[test]
+fn a_commit_of_several_shares_that_can_never_fit_evicts_nothing() {
+    let settings = Settings { capacity_bytes: 20 * HUNDRED, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 300);
+    assert!(set(shop, "catalog".into(), 13 * HUNDRED as usize, None));
+    for _ in 0..2 {
+        let ended = shop.commit(on_all("SET", &shop.keys_of(0, 100), &[&"x".repeat(100_000)]));
+        assert!(matches!(ended, Err(Uncommitted::Full { .. })), "{ended:?}");
+    }
+    assert_eq!(left(shop), 300);
+}
+
+#[test]
+fn commits_whose_reservations_crowd_each_other_out_all_get_room() {
+    let settings = Settings { capacity_bytes: 60 * HUNDRED, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 0);
+    assert!((0..270).all(|number| set(shop, key(0, number), 200_000, Some(1))));
+    let (keys, value) = (shop.keys_of(0, 320), "x".repeat(100_000));
+    let begin = |keys| shop.begin(on_all("SETRANGE", keys, &["0", &value]));
+    for ticket in Vec::from_iter(keys.chunks(40).map(begin)) {
+        shop.end(ticket).unwrap();
+    }
+}
+
+#[test]
+fn a_few_bytes_beyond_the_limit_cost_one_key_and_not_one_in_each_cell() {
+    let shop = &mut cache(Shop::open(15, 15), HUNDRED, 99);
+    assert_eq!(left(shop), 99);
+    assert!(set(shop, "note".into(), SESSION_BYTES, None));
+    assert_eq!(left(shop), 98);
+}
+
+#[test]
+fn what_was_deleted_before_the_limit_was_lowered_does_not_count() {
+    let shop = &mut cache(Shop::open(6, 6), 0, 50);
+    for turn in 0..10 {
+        shop.order(Order::Configure(vec![Change::MemoryBytes(10 * HUNDRED)])).unwrap();
+        assert!(set(shop, "report".into(), HUNDRED as usize, None));
+        shop.run(seconds(2) + seconds(turn) / 20);
+        shop.commit(on_all("DEL", &["report".into()], &[])).unwrap();
+        shop.order(Order::Configure(vec![Change::MemoryBytes(HUNDRED)])).unwrap();
+        assert_eq!(left(shop), 50);
+    }
+}
+
+#[test]
+fn a_lower_limit_spares_the_keys_that_were_read_before_it() {
+    let shop = &mut cache(Shop::open(3, 3), 0, 200);
+    assert!((0..20).all(|number| exists(shop, key(0, number))));
+    shop.run(seconds(1));
+    shop.order(Order::Configure(vec![Change::MemoryBytes(HUNDRED)])).unwrap();
+    shop.run(seconds(5));
+    assert!((0..20).all(|number| exists(shop, key(0, number))) && left(shop) < 100);
+}

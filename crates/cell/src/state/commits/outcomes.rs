@@ -23,6 +23,7 @@ use super::running::RunKey;
 use super::timing::delayed;
 use super::{Setting, Sharing};
 use crate::state::Applier;
+use crate::state::lacks::Need;
 use crate::state::layout::{self, Section};
 
 /// The most lanes that decide anything here. As many again may be cancelled, since other cells' locks
@@ -195,8 +196,9 @@ impl Applier<'_> {
         };
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
         let growth_bytes = run.keys.iter().map(growth).sum::<i64>().max(0) as u64;
+        let need = Need { id, is_last: true, growth_bytes, room_bytes: setting.room_bytes };
         let fits = self.check_room(&run, setting.room_bytes, growth);
-        self.or_await_room(fits, id, &run, growth_bytes, setting.room_bytes)?;
+        self.or_await_room(fits, &run, need)?;
         let changed_bytes = run.changed_bytes();
         let done = Outcome::Done { yielded: run.yielded, index: self.index, changed_bytes, times };
         if !self.has_room_for(id, &done) {

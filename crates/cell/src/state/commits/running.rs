@@ -22,6 +22,7 @@ use huddle_wire::{MoveId, Redirect};
 
 use super::{Setting, Sharing};
 use crate::state::items::Location;
+use crate::state::lacks::Need;
 use crate::state::layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all,
 };
@@ -393,19 +394,16 @@ impl Applier<'_> {
     pub(super) fn or_await_room(
         &mut self,
         fits: Result<(), Outcome>,
-        id: CommitId,
         run: &Run<'_>,
-        growth_bytes: u64,
-        room_bytes: u64,
+        need: Need,
     ) -> Result<(), Outcome> {
         if fits.is_ok() {
             let first = run.keys.first().map(|key| key.key.hash);
-            self.state.removals.lack.take_if(|lack| Some(lack.item) == first);
+            self.state.removals.lacks.worst.take_if(|lack| Some(lack.item) == first);
             return fits;
         }
         let keys = run.keys.iter().map(|key| (key.key, key.old));
-        let growth_bytes = growth_bytes + self.state.shares.reserved_by(id);
-        if self.ask_for_room(keys, growth_bytes, room_bytes) { Err(Outcome::Busy) } else { fits }
+        if self.ask_for_room(keys, need) { Err(Outcome::Busy) } else { fits }
     }
 
     /// Refuses growth that doesn't fit, and names the first key at which the room runs out.

@@ -25,6 +25,7 @@ use super::claims::Claims;
 use super::running::RunKey;
 use super::timing::delayed;
 use super::{Locks, Setting, Sharing};
+use crate::state::lacks::Need;
 use crate::state::layout::{self, Header, ItemKey, Section, charge_bytes};
 use crate::state::{Applier, State, Totals};
 
@@ -240,10 +241,12 @@ impl Applier<'_> {
             None => 0,
         };
         let growth_bytes = run.keys.iter().map(growth).sum();
+        let need =
+            Need { id: id.commit, is_last: false, growth_bytes, room_bytes: setting.room_bytes };
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
             Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
-            fits => self.or_await_room(fits, id.commit, &run, growth_bytes, setting.room_bytes)?,
+            fits => self.or_await_room(fits, &run, need)?,
         }
         let change = |key: RunKey<'_>| {
             let (replaces, record_bytes) = (replaces(&key), key.old_bytes());
