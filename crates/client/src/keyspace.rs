@@ -5,18 +5,16 @@
 //! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
 use bytes::Bytes;
-use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
-use huddle_wire::step::{Action, Step};
 use huddle_wire::{CellEntry, CellId};
 use tokio::task::JoinSet;
 
 use crate::crowded::Position;
 use crate::driver::Call;
 use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
-use crate::{Client, CommitError, Error, Glob, Pending};
+use crate::{Client, Error, Flush, Glob};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 pub(crate) const PAGE_KEYS: usize = 1024;
@@ -69,75 +67,6 @@ impl WholeScan<'_> {
         let keys = self.client.existing(self.options.matching(&page), self.options).await?;
         self.next = self.next.following(&page);
         Ok(Some(keys))
-    }
-}
-
-/// A flush that its caller can give up between steps. Its errors are those of [`Client::flush_database`].
-pub struct Flush<'a> {
-    client: &'a Client,
-    next: List,
-    /// Qualified keys that have been listed, and not yet deleted.
-    keys: Vec<Bytes>,
-    has_begun: bool,
-    unknown: Option<Pending>,
-}
-
-impl<'a> Flush<'a> {
-    pub(crate) fn new(client: &'a Client, database: Option<Database>) -> Self {
-        let next = list_from(Cursor(0), database, PAGE_KEYS);
-        Self { client, next, keys: Vec::new(), has_begun: false, unknown: None }
-    }
-
-    /// Looks for keys to delete, unless it has some. False once the flush is complete.
-    pub async fn find_keys(&mut self) -> Result<bool, Error> {
-        while self.keys.is_empty() && self.next.from < Cursor::END {
-            let page = self.client.list(&self.next).await.map_err(|error| self.explain(error))?;
-            self.next = self.next.following(&page);
-            self.keys = page.keys;
-        }
-        Ok(!self.keys.is_empty())
-    }
-
-    /// Deletes some of the keys that were found, in one commit.
-    pub async fn delete_some(&mut self) -> Result<(), Error> {
-        let count = self.keys.len().min(CALL_KEYS_MAX);
-        let delete = |key: &Bytes| Step { key: key.clone(), action: Action::Delete };
-        let (steps, reply_bytes_max) =
-            (self.keys[..count].iter().map(delete).collect(), usize::MAX);
-        if let Err(error) =
-            self.client.commit(Commit { steps, reply_bytes_max, ..Commit::default() }).await
-        {
-            self.has_begun |=
-                matches!(error, CommitError::Unknown { .. } | CommitError::Other(Error::Stopped));
-            self.unknown =
-                if let CommitError::Unknown { outcome, .. } = error { Some(outcome) } else { None };
-            return Err(
-                self.explain(Error::Unavailable("a cell didn't confirm its deletes".into()))
-            );
-        }
-        self.has_begun = true;
-        self.keys.drain(..count);
-        Ok(())
-    }
-
-    /// After an error, the deletes that may yet take effect.
-    pub fn take_unknown(&mut self) -> Option<Pending> {
-        self.unknown.take()
-    }
-
-    pub(crate) async fn finish(mut self) -> Result<(), Error> {
-        while self.find_keys().await? {
-            self.delete_some().await?;
-        }
-        Ok(())
-    }
-
-    fn explain(&self, error: Error) -> Error {
-        if self.has_begun {
-            Error::Unknown(format!("some keys may be left: {error}"))
-        } else {
-            error
-        }
     }
 }
 
@@ -238,7 +167,7 @@ impl Client {
         }
         let mut totals = [KeyCount::default(); DATABASES];
         for counts in asking.join_all().await {
-            for (total, count) in totals.iter_mut().zip(counts?) {
+            for (total, count) in totals.iter_mut().zip(counts?.0) {
                 total.keys = total.keys.saturating_add(count.keys);
                 total.expiring = total.expiring.saturating_add(count.expiring);
             }
@@ -273,7 +202,11 @@ impl Client {
         page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))
     }
 
-    async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
+    /// Also gives the last entry that its leader has applied.
+    pub(crate) async fn key_counts_of(
+        self,
+        cell: CellId,
+    ) -> Result<([KeyCount; DATABASES], u64), Error> {
         match self
             .ask_leader(
                 huddle_wire::Group::Cell(cell),
@@ -282,7 +215,7 @@ impl Client {
             )
             .await
         {
-            Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
+            Ok(Notice::KeyCounts { counts, applied, .. }) => Ok((*counts, applied)),
             _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }

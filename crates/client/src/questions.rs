@@ -8,7 +8,7 @@ use huddle_commands::{Error as CommandError, Reply};
 use huddle_router::{Answered, Dating, Found, QueryRequest, Waits, Want};
 use huddle_wire::ServerId;
 use huddle_wire::ask::Ask;
-use huddle_wire::commit::Seen;
+use huddle_wire::commit::{Seen, Version};
 use huddle_wire::keys::Keys;
 use huddle_wire::step::{Action, Step};
 
@@ -142,6 +142,17 @@ impl Client {
             Answered { too_large: true, fanout, .. } => Err(Error::TooLarge { fanout }),
             Answered { found, .. } => Ok(found.into_iter().map(seen).collect()),
         }
+    }
+
+    /// Only the versions of those records.
+    pub(crate) async fn versions(&self, keys: Vec<Bytes>) -> Result<Vec<Version>, Error> {
+        let asks = vec![Ask::Version; keys.len()];
+        let request = QueryRequest { asks, ..QueryRequest::new(keys, Want::Presence) };
+        let version = |found| match found {
+            Found::Record(seen) => Ok(seen.version),
+            _ => Err(Error::Unavailable("a cell didn't tell its keys' versions".into())),
+        };
+        self.ask(request).await?.found.into_iter().map(version).collect()
     }
 }
 

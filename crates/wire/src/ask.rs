@@ -22,6 +22,8 @@ pub enum Ask {
     },
     /// Its whole record, with its version and its leader's time of day.
     Record,
+    /// The same without the item.
+    Version,
 }
 
 /// The answer to an [`Ask`].
@@ -39,7 +41,7 @@ impl Ask {
         match self {
             Self::String => false,
             Self::Call { needs_leader, .. } => *needs_leader,
-            Self::Record => true,
+            Self::Record | Self::Version => true,
         }
     }
 
@@ -48,7 +50,7 @@ impl Ask {
         match self {
             Self::Call { call, seed: 0, .. } => WORD_OVERHEAD_BYTES + call.size_bytes(),
             Self::Call { call, .. } => 4 * WORD_OVERHEAD_BYTES + call.size_bytes(),
-            Self::String | Self::Record => WORD_OVERHEAD_BYTES,
+            Self::String | Self::Record | Self::Version => WORD_OVERHEAD_BYTES,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Clients that give up on slow commands: what keeps them waiting, and what is still run once they have left.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::Shutdown;
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -208,23 +208,30 @@ fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead
     }
 }
 
-/// This shows a limit. To the gateway, this is a client that still waits.
+/// Behind a proxy that stays, a client that has given up looks like this one.
 #[test]
-#[should_panic(expected = "the flush went on")]
-fn a_flush_stops_if_its_client_hangs_up_behind_a_proxy_that_stays() {
-    let (cluster, mut talk) = patient_cluster(3);
-    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    // A flush may also fail for the freeze.
-    for _ in 0..5 {
-        freeze(&cluster, &[0, 1, 2]);
-        TcpStream::connect(proxy.local_addr().unwrap()).unwrap().write_all(b"FLUSHDB\r\n").unwrap();
-        let mut far = Talk::open(cluster.address());
-        std::io::copy(&mut proxy.accept().unwrap().0, far.0.get_mut()).unwrap();
-        sleep(SLOW);
-        signal(&cluster, &[0, 1, 2], Signal::CONT);
-        far.reply();
-        assert_ne!(talk.ask("GET k"), "$-1", "the flush went on");
-    }
+fn a_flush_deletes_no_write_that_is_confirmed_long_after_it_began() {
+    let cluster = hasty_cluster(500);
+    let [mut flusher, mut other] = [(); 2].map(|()| Talk::open(cluster.address()));
+    let exists = format!("EXISTS{}", String::from_iter((0..100).map(|it| format!(" key{it}"))));
+    let count = |talk: &mut Talk| {
+        eventually("they are read", || talk.ask(&exists)[1..].parse::<usize>().ok())
+    };
+    let was_slow = |thousands: usize| {
+        (0..thousands).for_each(|it| set_keys(&mut other, it * 1000..(it + 1) * 1000));
+        let reply = std::thread::scope(|scope| {
+            let flush = scope.spawn(|| flusher.ask("FLUSHDB"));
+            wait_until("it has begun", || flush.is_finished() || count(&mut other) < 100);
+            sleep(SLOW);
+            set_keys(&mut other, 0..100);
+            flush.join().unwrap()
+        });
+        // Deletes whose outcome is unknown may take effect at any time, as any such write may.
+        let is_in_doubt = reply.contains("didn't confirm its deletes");
+        assert!(is_in_doubt || count(&mut other) == 100, "the flush went on, and gave {reply}");
+        reply != "+OK"
+    };
+    assert!([100, 200, 400, 800, 1600].into_iter().any(was_slow));
 }
 
 /// The protocol has no way to say that a reply is coming, and its client might send the write again.

@@ -287,3 +287,31 @@ fn options_may_stand_for_no_limit() {
     let keys = fill(&client, &runtime, 1, &"tea".into());
     assert_eq!(runtime.block_on(client.get(keys[0].clone())), Ok(Some("tea".into())));
 }
+
+#[test]
+fn a_slow_flush_deletes_the_old_keys_and_never_succeeds_beside_changed_or_moved_ones() {
+    let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let flush_slowly = async |keys: &[Bytes]| {
+        let mut flush = client.begin_flush().sparing_later_writes();
+        tokio::time::sleep(RouterOptions::default().deadline).await;
+        client.incr(keys[0].clone(), 1).await.ok()?;
+        let home = client.find(keys[1..2].to_vec()).await.ok()?[0].cell;
+        let moved = huddle_admin::move_to(&client, CellId(1 - home.0), keys[1..2].to_vec()).await;
+        moved.ok().filter(|&count| count == 1)?;
+        loop {
+            match flush.find_keys().await {
+                Ok(true) => flush.delete_some().await.ok()?,
+                Ok(false) => panic!("it succeeded"),
+                Err(error) if error.to_string().contains(": 2 changed") => break,
+                Err(_) => return None,
+            }
+        }
+        client.keys("*".into()).await.ok()
+    };
+    let mut left = eventually("no call fails for a busy machine", || {
+        runtime.block_on(flush_slowly(&fill(&client, &runtime, 3000, &"1".into())))
+    });
+    left.sort();
+    assert_eq!(left, keys("item", 2));
+}

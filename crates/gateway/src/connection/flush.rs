@@ -1,6 +1,6 @@
 //! `FLUSHDB` and `FLUSHALL`, which stop once their client may have left.
 //!
-//! A flush lists each page afresh, so one that went on would delete what was written long after its call.
+//! A proxy can hide that, so a flush never deletes what was written long after its call.
 //! Only a byte would show whether a client that has finished sending still listens, and no byte of the reply
 //! is known before the end. So a slow flush stops at the end of its input, and reads on to see that.
 //! It also stops if it can't read that far, and has TCP look for a machine that has vanished.
@@ -36,11 +36,12 @@ pub async fn run(
         Ok(client) => client,
         Err(error) => return Reply::Error(describe(&error)).into(),
     };
-    let mut flush = if task.kind == TaskKind::FlushAll {
+    let flush = if task.kind == TaskKind::FlushAll {
         client.begin_flush_all()
     } else {
         client.begin_flush()
     };
+    let mut flush = flush.sparing_later_writes();
     socket.set_probing(Probing::Quick);
     socket.watches_for_end = true;
     let result = delete_all(&mut flush, setting, socket, other_bytes).await;
