@@ -8,7 +8,8 @@ use std::fmt;
 use mlua::{BString, Error, Function, Lua, Table, Value};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
-use super::errors::{BEYOND_LIMITS, failure};
+use super::errors::failure;
+use super::limits::Passed;
 use super::replies::REPLY_BYTES_MAX;
 
 /// cjson's default.
@@ -32,16 +33,17 @@ pub fn table(lua: &Lua) -> mlua::Result<Table> {
 
 fn decode(lua: &Lua, text: BString) -> mlua::Result<Value> {
     if text.len() > TEXT_BYTES_MAX {
-        return Err(failure(lua, BEYOND_LIMITS));
+        return Err(Passed::Json.into());
     }
     let text = match parse(lua, &text) {
-        // An error about the data is Lua's own: it has run out of memory.
         Err(error) if !error.is_data() => with_strict_numbers(&text),
-        parsed => return parsed.map_err(|error| failure(lua, error)),
+        // An error about the data is Lua's own: it has run out of memory.
+        parsed => return parsed.map_err(|_| Passed::Memory.into()),
     };
-    parse(lua, &text).map_err(|error| match !error.is_data() && has_json_syntax(&text) {
-        true => failure(lua, BEYOND_LIMITS),
-        false => failure(lua, error),
+    parse(lua, &text).map_err(|error| match error {
+        _ if error.is_data() => Passed::Memory.into(),
+        _ if has_json_syntax(&text) => Passed::Json.into(),
+        _ => failure(lua, error),
     })
 }
 
@@ -67,9 +69,22 @@ fn with_strict_numbers(text: &[u8]) -> Vec<u8> {
 fn strict_number(word: &[u8]) -> Option<String> {
     let word = str::from_utf8(word).ok().filter(|word| !word.starts_with('.'))?;
     let unsigned = word.strip_prefix(['+', '-']).unwrap_or(word);
-    let is_hexadecimal = unsigned.get(..2).is_some_and(|it| it.eq_ignore_ascii_case("0x"));
-    let number = if is_hexadecimal { f64::NAN } else { word.parse().ok()? };
+    let number = if is_hexadecimal(&unsigned.to_ascii_lowercase()) {
+        f64::NAN
+    } else {
+        word.parse().ok()?
+    };
     Some(if number.is_finite() { format!("{number:e}") } else { "1e999".into() })
+}
+
+/// Whether C would read all of the word as a number in base 16.
+fn is_hexadecimal(word: &str) -> bool {
+    let Some(number) = word.strip_prefix("0x") else { return false };
+    let (digits, exponent) = number.split_once('p').unwrap_or((number, "0"));
+    let digits = digits.replacen('.', "", 1);
+    !digits.is_empty()
+        && digits.bytes().all(|it| it.is_ascii_hexdigit())
+        && exponent.parse::<i64>().is_ok()
 }
 
 /// Whatever its depth, the bytes in its strings, and the size of its numbers.
@@ -149,7 +164,7 @@ impl Encoder<'_> {
     fn value(&mut self, value: &Value, depth: usize) -> mlua::Result<()> {
         match value {
             _ if self.text.len() > TEXT_BYTES_MAX => {
-                return Err(failure(self.lua, BEYOND_LIMITS));
+                return Err(Passed::Json.into());
             }
             _ if value.is_nil() || value.is_null() => self.text.extend(b"null"),
             Value::Boolean(truth) => self.text.extend(truth.to_string().bytes()),

@@ -1,10 +1,11 @@
 //! The library `cmsgpack`: Lua's values as MessagePack, with the choices that Redis's makes.
 
-use mlua::{Error, Lua, MultiValue, Table, Value};
+use mlua::{Lua, MultiValue, Table, Value};
 use rmp::{Marker, decode, encode};
 
 use super::arguments::{Arguments, library};
-use super::errors::{TOO_DEEP, check_length, failure};
+use super::errors::failure;
+use super::limits::{Passed, check_length};
 use super::replies::number_of;
 
 /// A table that is nested deeper is packed as nil, as in Redis.
@@ -107,7 +108,7 @@ fn unpack(arguments: &Arguments<'_>, limit: f64, offset: f64) -> mlua::Result<Mu
 fn take(lua: &Lua, rest: &mut &[u8], depth: usize) -> mlua::Result<Value> {
     use Marker::*;
     if depth > UNPACKED_DEPTH_MAX {
-        return Err(Error::runtime(TOO_DEEP[0]));
+        return Err(Passed::Depth.into());
     }
     let missing = || failure(lua, "Missing bytes in input.");
     let number = |number: Option<f64>| number.map(Value::Number).ok_or_else(missing);

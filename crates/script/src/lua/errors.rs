@@ -1,56 +1,16 @@
-//! How a script's errors are worded, as in Redis, and which of them are limits of Huddle's own.
+//! How a script's errors are worded, as in Redis.
 
-use huddle_commands::Error as CommandError;
 use mlua::{Error, Lua, Value};
 
-/// The most that Lua may allocate. Guessed: it fits the widest hash as a table.
-pub const MEMORY_BYTES_MAX: usize = 64 << 20;
-/// The error for JSON that Redis's `cjson` would have taken. It stops the script.
-pub const BEYOND_LIMITS: &str = "Huddle's cjson takes only UTF-8 with its control characters \
-    escaped and its numbers finite and decimal, of at most 8 MiB, and nested at most 127 deep";
 pub const CHUNK_NAME: &str = "@user_script";
-const OUT_OF_MEMORY: &str = "not enough memory";
-/// How `mlua` says that a call has more arguments than it can hold. Redis takes a few more.
-const OUT_OF_STACK: &str = "out of Lua stack";
-/// How Lua says that calls are nested too deeply. Our own frames count too, and near the limit an error
-/// can't be looked at, so it might have been another limit's.
-pub const TOO_DEEP: [&str; 2] = ["stack overflow", "error in error handling"];
 
 /// An error with a code of its own, such as a command's, on its way through Lua.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Raised(String);
 
-/// Refuses to make a string that Lua couldn't hold.
-pub fn check_length(bytes: usize) -> mlua::Result<()> {
-    if bytes > MEMORY_BYTES_MAX { Err(Error::runtime(OUT_OF_MEMORY)) } else { Ok(()) }
-}
-
 pub fn raise(error: impl Into<String>) -> Error {
     Error::external(Raised(error.into()))
-}
-
-/// The reply of a script that must change nothing.
-pub fn stopped(error: Error) -> CommandError {
-    let message = match error {
-        Error::MemoryError(_) => OUT_OF_MEMORY.into(),
-        other => innermost(&other),
-    };
-    let reason = own_limit(&message).unwrap_or_else(|| format!("ERR {message}"));
-    format!("{reason}; the script changed nothing").into()
-}
-
-/// The limit of Huddle's own that an error inside Lua speaks of, if any. Redis would have gone on.
-pub fn own_limit(message: &str) -> Option<String> {
-    if message.contains(OUT_OF_MEMORY) {
-        Some(format!("ERR a script may allocate at most {MEMORY_BYTES_MAX} bytes"))
-    } else if message.contains(OUT_OF_STACK) {
-        Some("ERR a call in a script may have at most about 7,900 arguments".into())
-    } else if TOO_DEEP.iter().any(|it| message.contains(it)) {
-        Some("ERR a script's calls are nested too deeply".into())
-    } else {
-        message.contains(BEYOND_LIMITS).then(|| format!("ERR {}", BEYOND_LIMITS))
-    }
 }
 
 /// An error that a function of ours has raised, or a table that stands for one, as a string.
@@ -107,7 +67,7 @@ fn line_at(lua: &Lua, level: usize) -> Option<Option<usize>> {
     })
 }
 
-fn innermost(error: &Error) -> String {
+pub fn innermost(error: &Error) -> String {
     match error {
         Error::CallbackError { cause, .. } => innermost(cause),
         Error::RuntimeError(message) => message.clone(),

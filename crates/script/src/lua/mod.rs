@@ -2,10 +2,10 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `shebang` | a script's `#!lua` line |
+//! | `shebang`, `brackets` | a script's `#!lua` line, and its long strings |
 //! | `calls`, `redis` | `redis.call`, and the rest of that table |
 //! | `replies`, `numbers` | replies as Lua's values and the reverse, and numbers as text |
-//! | `errors` | how an error is worded, and which ones are Huddle's own limits |
+//! | `errors`, `limits` | how an error is worded, and which ones are Huddle's own limits |
 //! | `cjson`, `cmsgpack`, `bit`, `packing`, `random` | Redis's libraries, with `struct` and `math.random` |
 //! | `arguments` | what those are given |
 //!
@@ -14,11 +14,12 @@
 
 mod arguments;
 mod bit;
+mod brackets;
 mod calls;
 mod cjson;
 mod cmsgpack;
 mod errors;
-
+mod limits;
 mod packing;
 mod random;
 mod redis;
@@ -36,9 +37,8 @@ use mlua::{BString, Error, Function, Lua, LuaOptions, StdLib, Table, Value};
 
 use self::calls::Calls;
 pub use self::calls::may_call;
-use self::errors::{
-    CHUNK_NAME, MEMORY_BYTES_MAX, as_raised, describe, message_of, own_limit, stopped, text_of,
-};
+use self::errors::{CHUNK_NAME, as_raised, describe, message_of, text_of};
+use self::limits::{MEMORY_BYTES_MAX, Passed, stopped};
 use self::shebang::Shebang;
 use crate::overlay::Overlay;
 use crate::work::Script;
@@ -90,9 +90,9 @@ pub(crate) fn run(
             calls.note_lacking_name(&name);
             Ok(())
         })?;
-        let note_error = scope.create_function(|_, error: Value| {
-            if let Some(limit) = error.as_string().and_then(|it| own_limit(&it.to_string_lossy())) {
-                calls.stop(limit);
+        let note_error = scope.create_function(|lua, error: Value| {
+            if let Some(limit) = Passed::by(lua, &error)? {
+                calls.stop(limit.to_string());
             }
             Ok(())
         })?;
@@ -107,10 +107,7 @@ pub(crate) fn run(
     calls.finish(has_failed)?;
     match result.map_err(stopped)? {
         (true, value) => replies::reply_of(&value, is_resp3).map_err(stopped),
-        (false, error) => match text_of(&error) {
-            error if own_limit(&error).is_some() => Err(stopped(Error::runtime(error))),
-            error => Ok(Reply::Error(error.into())),
-        },
+        (false, error) => Ok(Reply::Error(text_of(&error).into())),
     }
 }
 
@@ -142,7 +139,9 @@ fn load(lua: &Lua, text: &[u8]) -> Result<Loaded, CommandError> {
 
 /// It takes no bytecode, with which a script could leave the sandbox.
 fn load_text(lua: &Lua, code: &[u8], name: &str) -> mlua::Result<Result<Function, String>> {
-    match lua.load(code).set_name(name).set_mode(ChunkMode::Text).into_function() {
+    let load =
+        |code: &[u8]| lua.load(code).set_name(name).set_mode(ChunkMode::Text).into_function();
+    match load(code).or_else(|_| load(&brackets::widened(code))) {
         Err(Error::SyntaxError { message, .. }) => Ok(Err(message)),
         loaded => loaded.map(Ok),
     }
@@ -170,6 +169,7 @@ fn prepare(
         load_text(lua, &code, &name.as_ref().unwrap_or(&code).to_string().replace('\0', " "))
     };
     globals.set("loadstring", lua.create_function(load_string)?)?;
+    limits::install(lua)?;
     random::install(lua, &globals.get("math")?, script.seed)?;
     let digest = script.digest.clone();
     let describe = lua.create_function(move |lua, error| describe(lua, &error, &digest))?;

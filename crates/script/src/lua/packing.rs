@@ -3,7 +3,8 @@
 use mlua::{Lua, MultiValue, Table, Value};
 
 use super::arguments::{Arguments, library};
-use super::errors::{check_length, failure};
+use super::errors::failure;
+use super::limits::check_length;
 use super::replies::number_of;
 
 const INTEGER_BYTES_MAX: usize = 32;

@@ -4,27 +4,28 @@ local message_of, as_raised, describe, note_lack, note_error, library = ...
 local raw_pcall, raw_xpcall, error, tostring = pcall, xpcall, error, tostring
 
 -- As in Redis, a command's error is caught as a string. Catching a limit of Huddle's own doesn't undo it.
-local function caught(failure)
-  local message = message_of(failure)
-  note_error(message)
-  return message
-end
 local function plain(ok, ...)
   if ok then return ok, ... end
-  return ok, caught((...))
+  note_error((...))
+  return ok, message_of((...))
 end
 function pcall(...) return plain(raw_pcall(...)) end
 
-local function noted(ok, ...)
-  if not ok then caught((...)) end
-  return ok, ...
-end
-function xpcall(body, handler)
+-- No handler sees an error for want of memory. What a handler returns is the script's own, and no error.
+local function watched(body, handler)
+  local is_handled = false
+  local function noted(ok, ...)
+    if not (ok or is_handled) then note_error((...)) end
+    return ok, ...
+  end
   return noted(raw_xpcall(body, function(failure)
-    caught(failure)
-    return handler(as_raised(failure))
+    note_error(failure)
+    local result = handler(failure)
+    is_handled = true
+    return result
   end))
 end
+function xpcall(body, handler) return watched(body, function(failure) return handler(as_raised(failure)) end) end
 
 -- Lua 5.1 counts the results in a signed integer, and writes beyond its stack if that overflows.
 local raw_unpack, tonumber, type = unpack, tonumber, type
@@ -42,7 +43,7 @@ end
 local raw_resume = coroutine.resume
 local function resumed(ok, ...)
   if ok then return ok, ... end
-  caught((...))
+  note_error((...))
   return ok, as_raised((...))
 end
 function coroutine.resume(...) return resumed(raw_resume(...)) end
@@ -91,4 +92,4 @@ setmetatable(_G, {
   __newindex = function() error("Attempt to modify a readonly table", 2) end,
 })
 
-return function(script) return raw_xpcall(script, describe) end
+return function(script) return watched(script, describe) end

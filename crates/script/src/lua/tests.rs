@@ -114,6 +114,10 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         r#"pcall(cjson.decode, '"a\nb"')"#,
         "pcall(cjson.decode, string.rep('[', 200) .. string.rep(']', 200))",
         "cjson.decode('[1e999]')",
+        "pcall(cjson.decode, '0x1F')",
+        "redis.call('RPUSH', 'k', unpack({}, 1, 9000))",
+        "pcall(function() redis.call('RPUSH', 'k', unpack({}, 1, 9000)) end)",
+        "pcall(error, 'not enough memory') pcall(string.rep, 'x', 1e8)",
         r#"pcall(cjson.decode, '[' .. string.rep('{"":0},', 1e6) .. '0]')"#,
         "local v = string.rep('x', 1e6) pcall(cjson.encode, {v, v, v, v, v, v, v, v, v, v})",
         "return redis.pcall('XADD', 'k', 1)",
@@ -209,6 +213,50 @@ fn a_library_that_was_looked_for_with_rawget_is_lacking_too() {
         assert!(matches!(ending, Ending::Stopped(_)), "{lacking}: {ending:?}");
     }
     assert_eq!(reply("return {rawget({7}, 1), type(rawget(_G, 'mine'))}").0, "*2 :7 $3 nil");
+}
+
+#[test]
+fn a_scripts_own_error_is_never_taken_for_a_limit() {
+    for text in
+        ["stack overflow", "not enough memory", "out of Lua stack", "error in error handling"]
+    {
+        for failing in [
+            "error(text)",
+            "return error(text, 0)",
+            "error({err = text})",
+            "assert(false, text)",
+            "pcall(error, text)",
+            "error(select(2, pcall(error, text)))",
+            "xpcall(error, function() return text end)",
+            "xpcall(function() error(text) end, tostring)",
+            "coroutine.wrap(error)(text)",
+            "coroutine.resume(coroutine.create(error), text)",
+            "return _G[text]",
+            "pcall(cjson.decode, '0xygen')",
+        ] {
+            let ending = run(&format!("redis.call('SET', 'k', 1) local text = '{text}' {failing}"));
+            assert!(
+                matches!(&ending, Ending::Done { steps, .. } if steps.len() == 1),
+                "{failing}: {ending:?}"
+            );
+        }
+    }
+    assert!(reply("\nreturn error('mine')").0.starts_with("-ERR user_script:2: mine script: "));
+    assert!(reply("assert(nil)").0.starts_with("-ERR user_script:1: assertion failed! "));
+    assert_eq!(reply("return {assert(1, 2, 3)}").0, "*3 :1 :2 :3");
+}
+
+#[test]
+fn a_long_string_or_comment_may_have_brackets_inside() {
+    for (text, expected) in [
+        ("return [[a [[ b]]", "a [[ b"),
+        ("--[[ it's [[ ]] return [[[[ ]=] ]=]]", "[[ ]=] ]="),
+        ("-- it's [[\nreturn '\\'[[' .. [=[ [[ ]] ]=] .. [[[[]]", "'[[ [[ ]] [["),
+        ("return loadstring('return [[ [[]]')()", " [["),
+    ] {
+        assert_eq!(reply(text).0, format!("${} {expected}", expected.len()));
+    }
+    assert!(reply("return [[a [[ b").0.contains("Error compiling"));
 }
 
 #[test]
