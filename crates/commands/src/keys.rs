@@ -12,6 +12,7 @@ use indexmap::IndexMap;
 
 use crate::draft::Draft;
 use crate::key::{Context, Key};
+use crate::meter::LOOK_UP_BYTES;
 use crate::tree::NO_PAGES;
 
 /// A script's time to live that is no longer than this always runs from its commit. It could be over
@@ -23,6 +24,8 @@ const SHORT_LIFE_MILLIS_MAX: i64 = 30_000;
 pub struct Keys {
     drafts: IndexMap<Bytes, Draft, Seeded>,
     pub(crate) context: Context,
+    /// What the items' contents took when they were loaded.
+    loaded_bytes: usize,
     /// The bytes that the encoded replies have taken, and the most that they may.
     pub(crate) reply_bytes: usize,
     pub(crate) reply_bytes_max: usize,
@@ -65,6 +68,7 @@ impl Keys {
         Self {
             drafts,
             context,
+            loaded_bytes: 0,
             reply_bytes: 0,
             reply_bytes_max,
             has_shown_clock: false,
@@ -82,6 +86,7 @@ impl Keys {
             self.context.meter.spent_bytes += stored.as_ref().map_or(0, Bytes::len);
             let draft = Draft::new(stored);
             self.context.meter.allow_for(draft.payload_bytes());
+            self.loaded_bytes += draft.payload_bytes();
             draft
         });
     }
@@ -102,8 +107,13 @@ impl Keys {
     }
 
     /// Forgets the work so far, for a caller that bounds the time itself and holds up no server.
+    /// The next command may go through all the loaded items, however short their entries are.
     pub fn renew_allowance(&mut self) {
-        self.context.meter.spent_bytes = 0;
+        let meter = &mut self.context.meter;
+        meter.allow_for(self.loaded_bytes);
+        // An entry takes at least a byte.
+        meter.entry_credit_bytes = LOOK_UP_BYTES * self.loaded_bytes.max(meter.large_item_bytes);
+        meter.spent_bytes = 0;
     }
 
     /// What a loaded key's contents take now.

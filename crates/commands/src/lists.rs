@@ -235,9 +235,15 @@ fn move_one(keys: &mut Keys, names: &[Bytes], from: End, to: End) -> Replied {
     let Some(element) = list(source.item, source.pages)?.and_then(outermost) else {
         return Ok(Reply::Null);
     };
-    // Pushing comes first, so that a list which is its own destination keeps its expiry.
-    push(&mut keys.key(&names[1]), to, std::slice::from_ref(&element))?;
-    take(&mut keys.key(&names[0]), from, 1)?;
+    // A wrong type must leave the source alone.
+    let count = length(&mut keys.key(&names[1]))?;
+    if names[0] == names[1] && count == 1 {
+        // It would lose its expiry while it was empty.
+        keys.key(&names[0]).note_change(true)?;
+    } else {
+        take(&mut keys.key(&names[0]), from, 1)?;
+        push(&mut keys.key(&names[1]), to, std::slice::from_ref(&element))?;
+    }
     Ok(Reply::Bulk(element))
 }
 

@@ -13,8 +13,8 @@ use crate::reply::Reply;
 
 /// What finding an entry of a tree spends, and changing it. Derived: the most with which one command may have all its words.
 pub(crate) const LOOK_UP_BYTES: usize = 64;
-/// What passing over an entry of a tree spends, beside its bytes. Derived: any collection can be read through once.
-const ENTRY_BYTES: usize = 16;
+/// What passing over an entry of a tree spends, beside its bytes. Guessed.
+pub(crate) const ENTRY_BYTES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Meter {
@@ -24,6 +24,8 @@ pub(crate) struct Meter {
     pub collection_bytes_max: usize,
     /// The largest item that has been met, if it is larger than usual. It may be handled twice more.
     pub large_item_bytes: usize,
+    /// What look-ups and passing over entries may still spend for free. Short entries cost far more than their bytes.
+    pub entry_credit_bytes: usize,
 }
 
 impl Default for Meter {
@@ -34,6 +36,7 @@ impl Default for Meter {
             string_bytes_max: VALUE_BYTES_MAX,
             collection_bytes_max: COLLECTION_BYTES_MAX,
             large_item_bytes: 0,
+            entry_credit_bytes: 0,
         }
     }
 }
@@ -64,11 +67,19 @@ impl Meter {
     }
 
     pub fn spend_on_look_ups(&mut self, count: usize) -> Result<(), Limit> {
-        self.spend(count.saturating_mul(LOOK_UP_BYTES))
+        let bytes = self.less_credit(count.saturating_mul(LOOK_UP_BYTES));
+        self.spend(bytes)
     }
 
     pub fn spend_on_entry(&mut self, entry: &[u8]) -> Result<(), Limit> {
-        self.spend(ENTRY_BYTES + entry.len())
+        let bytes = self.less_credit(ENTRY_BYTES);
+        self.spend(bytes + entry.len())
+    }
+
+    fn less_credit(&mut self, bytes: usize) -> usize {
+        let credit = self.entry_credit_bytes.min(bytes);
+        self.entry_credit_bytes -= credit;
+        bytes - credit
     }
 
     /// Pays for each of a tree's entries as it takes it.

@@ -11,10 +11,11 @@ use huddle_wire::item::Kind;
 use huddle_wire::limits::RESULTS_BYTES_MAX;
 use huddle_wire::step::Call;
 
-use crate::draft::Draft;
+use crate::draft::{Body, Draft};
 use crate::error::{Error, Limit};
 use crate::expiry::Unit;
 use crate::key::{Context, Key};
+use crate::meter::ENTRY_BYTES;
 use crate::reply::Reply;
 use crate::row::KeyPlaces;
 use crate::running::{call_needs_value, row_of, run_call};
@@ -90,7 +91,10 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
     let (item, context) =
         (&mut Draft::new(seen.stored.clone()), &mut Context::new(seen.wall_time, 0));
     context.meter.allow_for(item.payload_bytes());
-    let bytes_max = RESULTS_BYTES_MAX.max(item.payload_bytes() + SMALL_RESULTS_BYTES);
+    // Any collection can be read through once. In a reply, each element takes a byte more.
+    let count = if let Body::Trees(_, trees) = &item.body { trees.count() } else { 0 };
+    context.meter.entry_credit_bytes = count * ENTRY_BYTES;
+    let bytes_max = RESULTS_BYTES_MAX.max(item.payload_bytes() + SMALL_RESULTS_BYTES.max(count));
     let mut room_bytes = bytes_max;
     let tell = |ask: &Ask| {
         let key = &mut Key { name, item, pages, context };
@@ -115,7 +119,11 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
         told
     };
     let told = asks.iter().map(tell).collect();
-    (Answer::Told { exists: seen.stored.is_some(), told }, context.meter.spent_bytes)
+    let credited_bytes = count * ENTRY_BYTES - context.meter.entry_credit_bytes;
+    (
+        Answer::Told { exists: seen.stored.is_some(), told },
+        context.meter.spent_bytes + credited_bytes,
+    )
 }
 
 fn failure(error: Error) -> Told {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_commands::{Combine, Command, Reply, only_reads};
+use huddle_commands::{Combine, Command, Error, Limit, Reply, only_reads};
 use huddle_script::Part;
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Database, unqualified};
@@ -165,6 +165,14 @@ impl Request {
         }
     }
 
+    /// Has its steps run beside the gateway, where they hold up no server. False if it has none.
+    pub fn move_beside(&mut self) -> bool {
+        let Self::Unit(unit) = self else { return false };
+        let Some(Data::Steps(steps)) = &mut unit.data else { return false };
+        unit.data = Some(Data::Parts(steps.drain(..).map(Part::Step).collect()));
+        true
+    }
+
     /// The task that it waits for now.
     pub fn next_task(&self) -> Option<&Task> {
         match self {
@@ -210,7 +218,14 @@ impl Request {
         self.error_with(failure, &[], reason)
     }
 
-    /// The same, with more keys after its own.
+    /// The same for a transaction whose step or part at `place` has passed a limit. None for any other request.
+    pub fn limit_of_transaction(&self, place: usize, limit: Limit) -> Option<Error> {
+        let Self::Unit(unit) = self else { return None };
+        let reason = format!("command {}: {limit}", unit.command_at(place));
+        unit.is_transaction.then(|| self.error(Failure::Full, &reason).into())
+    }
+
+    /// Like [`Self::error`], with more keys after its own.
     pub fn error_with(&self, failure: Failure, more: &[Bytes], reason: &str) -> String {
         let keys = Vec::from_iter(self.keys().chain(more).map(unqualified));
         failure.for_all_within(keys.iter().map(|key| &key[..]), reason, self.error_bytes_max())

@@ -255,3 +255,51 @@ fn a_gateway_is_not_opened_to_other_machines_by_accident() {
         );
     }
 }
+
+#[test]
+fn commands_within_the_documented_limits_are_not_refused() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=60000".into());
+    });
+    let redis = &mut cluster.redis();
+    let (digits, ids) = (Vec::from_iter((0..100_000).map(|it| it % 10)), vec!["12345678"; 100_000]);
+    for _ in 0..10 {
+        redis::cmd("RPUSH").arg("digits").arg(&digits).exec(redis).unwrap();
+        redis::cmd("RPUSH").arg("ids").arg(&ids).exec(redis).unwrap();
+    }
+    let fields = Vec::from_iter((0..100_000).map(|it| format!("{it:036}")));
+    let (days, members) = (crate::support::keys("day", 8), crate::support::keys("user:", 50_000));
+    days.iter().for_each(|day| redis::cmd("SADD").arg(day).arg(&members).exec(redis).unwrap());
+    redis::cmd("RPUSH").arg("ring").arg("a").arg(vec![b'b'; 9 << 20]).exec(redis).unwrap();
+    for (place, (command, size)) in [
+        (redis::cmd("LRANGE").arg(&["digits", "0", "-1"]), 1_000_000),
+        (redis::cmd("LRANGE").arg(&["ids", "0", "-1"]), 1_000_000),
+        (redis::cmd("LREM").arg(&["digits", "0", "x"]), 0),
+        (redis::cmd("HMGET").arg("hash").arg(&fields), 100_000),
+        (redis::cmd("SUNIONSTORE").arg("week").arg(&days), 50_000),
+        (redis::cmd("RPOPLPUSH").arg(&["ring", "ring"]), 9 << 20),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        match command.query(redis) {
+            Ok(redis::Value::Array(all)) => assert_eq!(all.len(), size),
+            Ok(redis::Value::BulkString(bytes)) => assert_eq!(bytes.len(), size),
+            other => assert_eq!(other, Ok(redis::Value::Int(size as i64)), "command {place}"),
+        }
+    }
+}
+
+#[test]
+fn a_limit_fails_a_whole_transaction_that_only_reads() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        SADD s a                -> :1
+        MULTI                   -> +OK
+        SCARD s                 -> +QUEUED
+        SRANDMEMBER s -99999999 -> +QUEUED
+        EXEC                    -> -FULL s (command 2: ERR value is out of range...
+        ",
+    );
+}

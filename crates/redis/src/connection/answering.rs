@@ -133,6 +133,8 @@ impl Connection {
         };
         match *values {
             _ if is_too_many && running.commands > 1 => self.cut_smaller(running, keys),
+            // No query may be so wide.
+            Err(Refusal::Invalid(_)) => return self.queue[0].request.move_beside(),
             // With ever more room reserved, runs that crowd each other out come to take turns.
             Err(Refusal::Overflow(bytes)) if running.commands > 1 => {
                 self.sizes.need(bytes.max(2 * running.reply_bytes).min(bytes_max));
@@ -230,6 +232,13 @@ fn failure(request: &Request, values: &[Option<Reply>]) -> Option<Error> {
         let keys = Vec::from_iter(request.keys().map(unqualified));
         let fates = Vec::from_iter(keys.iter().zip(values).map(|(key, it)| (&key[..], fate(it))));
         return Some(describe(&fates, "", request.error_bytes_max()).into());
+    }
+    let limit_in = |(place, value): (usize, &Option<Reply>)| match value {
+        Some(Reply::Error(Error::Limit(limit))) => request.limit_of_transaction(place, *limit),
+        _ => None,
+    };
+    if let Some(error) = values.iter().enumerate().find_map(limit_in) {
+        return Some(error);
     }
     let is_wrong_type = |value: &Option<Reply>| matches!(value, Some(Reply::Error(_)));
     (needs_strings && values.iter().any(is_wrong_type)).then_some(Error::WrongType)

@@ -41,6 +41,11 @@ impl Connection {
             Outcome::Uncommitted(Uncommitted::Conflict) => {
                 self.queue[0].request = Request::Conflict
             }
+            Outcome::Uncommitted(Uncommitted::Limit { limit: Limit::Work, .. })
+                if running.commands == 1 && self.queue[0].request.move_beside() =>
+            {
+                probe::hit("redis: a command was too much work for its cell");
+            }
             Outcome::Uncommitted(Uncommitted::Limit { step, limit }) => {
                 if !self.make_room(running, step, limit) {
                     self.blame(running, step, Some(limit.into()));
@@ -159,8 +164,8 @@ impl Connection {
             (Some(number), None) => {
                 request.error(Failure::Full, &format!("command {number}")).into()
             }
-            (Some(number), Some(Error::Limit(limit))) => {
-                request.error(Failure::Full, &format!("command {number}: {limit}")).into()
+            (_, Some(Error::Limit(limit))) => {
+                request.limit_of_transaction(place, limit).unwrap_or(limit.into())
             }
             (Some(number), Some(error)) => aborted(format!("command {number}: {error}").into()),
             (None, Some(error)) => error,

@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_base::{SeededMap, UnixMillis};
-use huddle_commands::{Error, Keys, Limit, Reply, ask};
+use huddle_commands::{Error, Keys, Limit, Reply};
 use huddle_router::Rejected;
 use huddle_script::Part;
 use huddle_wire::commit::{ONE_KEY_BYTES_MAX, Version};
 use huddle_wire::keyspace::Database;
-use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 use huddle_wire::step::{Action, Step};
 
 use super::{Host, Logins, NO_DATABASE, Session};
@@ -148,22 +147,15 @@ fn check_size(name: &Bytes, words: &[Bytes], limits: Limits) -> Result<(), Proto
     }
 }
 
-/// What a router checks: a query's words, and the steps on one key, each go in one frame.
+/// What a router checks: a commit's steps on one key go in one frame.
 fn check_whole(unit: &Unit) -> Result<(), Error> {
-    let Some(Data::Steps(steps)) = &unit.data else { return Ok(()) };
-    let bytes_max = if unit.writes { ONE_KEY_BYTES_MAX } else { ARGUMENTS_BYTES_MAX };
-    if steps.iter().map(Step::size_bytes).sum::<usize>() <= bytes_max {
+    let (Some(Data::Steps(steps)), true) = (&unit.data, unit.writes) else { return Ok(()) };
+    if steps.iter().map(Step::size_bytes).sum::<usize>() <= ONE_KEY_BYTES_MAX {
         return Ok(());
     }
     let mut frames = SeededMap::<_, usize>::default();
-    for step in steps {
-        let (frame, bytes) = match &step.action {
-            Action::Call(call) if !unit.writes => (None, ask(call.clone(), || 0).size_bytes()),
-            _ => (Some(&step.key), step.size_bytes()),
-        };
-        *frames.entry(frame).or_default() += bytes;
-    }
-    match frames.into_values().all(|bytes| bytes <= bytes_max) {
+    steps.iter().for_each(|step| *frames.entry(&step.key).or_default() += step.size_bytes());
+    match frames.into_values().all(|bytes| bytes <= ONE_KEY_BYTES_MAX) {
         true => Ok(()),
         false => Err(format!("ERR {}", Rejected::ValueTooLong).into()),
     }
