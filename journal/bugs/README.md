@@ -149,7 +149,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | fixed |
-| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
+| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
 | [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
 | [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | fixed |
@@ -160,9 +160,9 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [152](152-oversized-command-closes.md) | One oversized command makes a client repeat the writes before it | fixed |
 | [153](153-pipelined-replies-share-a-limit.md) | Pipelined commands on one hash share the limit on replies | fixed |
 | [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | **fixed in part** |
-| [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
+| [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | fixed |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
-| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | **fixed in part** |
+| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed |
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
@@ -206,7 +206,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [198](198-times-to-live-of-different-times.md) | A query's times to live are of different times | fixed |
 | [199](199-move-takes-an-expiry-back.md) | A key that has just expired moves to a cell whose clock is behind, and a query is torn | fixed |
 | [201](201-one-item-more-than-keys.md) | A cell at rest counts one item more than it has keys | fixed |
-| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | **fixed in part** |
+| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | fixed |
 | [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | fixed |
 | [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | fixed |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
@@ -218,15 +218,37 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | **fixed in part** |
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | **fixed in part** |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
-| [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | **open** |
-| [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | **open** |
+| [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | fixed |
+| [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | fixed |
 | [216](216-refused-set-erases-a-write.md) | A refused `SETEX` erases another client's confirmed write | fixed |
 | [217](217-drain-drops-a-held-key.md) | A confirmed `MSET` loses keys while a large `{tag}` is drained | fixed |
+| [218](218-backlog-tears-reads.md) | On a busy connection, pipelined reads see half of an `MSET` | fixed |
+| [219](219-work-limit-splits-reads.md) | A pipeline of reads with a few `LPOS` sees half of an `MSET` | fixed |
 | [220](220-phpredis-zscan.md) | After a failed `ZSCAN`, phpredis is given other keys' values | fixed |
 | [221](221-phpredis-cluster-crosses-replies.md) | After a failed `EXEC`, phpredis's `RedisCluster` is given other keys' values | fixed |
 | [222](222-phpredis-changes-database.md) | After a failed `EXEC`, phpredis 5 overwrites database 0 | **open** |
 | [223](223-failed-scan-changes-the-user.md) | A failed scan changes a Ruby client's user or database | fixed |
+| [224](224-silent-transaction.md) | An `EXEC` stays silent for 7 s, and default redis-py applies it 11 times | fixed |
+| [225](225-unknown-script-overtaken.md) | An `UNKNOWN` script takes effect after its connection's later read of an undeclared key | fixed |
+| [226](226-script-jumps-the-queue.md) | `SCRIPT` overtakes earlier commands of its transaction, and runs in an aborted one | fixed |
+| [227](227-fanout-inside-commits.md) | A read beside writes reports an earlier query's fan-out | fixed |
+| [228](228-mget-is-no-snapshot.md) | A plain `MGET` shows a later write without an earlier one | fixed |
+| [229](229-commit-without-its-message.md) | `EXEC` commits, though its `PUBLISH` passes a limit | fixed |
+| [230](230-refused-watch.md) | Some refused `WATCH`es abort nothing | fixed |
+| [231](231-too-many-arguments.md) | A script that passes the limit on a call's arguments keeps its writes | fixed |
+| [232](232-script-undone-by-its-error-text.md) | A script's own error is taken for a limit | fixed |
+| [233](233-limit-inside-a-reading-transaction.md) | A limit is an element of the reply of a transaction that only reads | fixed |
+| [234](234-long-list-cannot-be-read.md) | Commands within the documented limits are refused | **fixed in part** |
+| [235](235-store-limit.md) | `SUNIONSTORE` of 5 MB is refused | fixed |
+| [236](236-rotating-a-full-list.md) | A nearly full list can't be rotated | fixed |
+| [238](238-nested-long-brackets.md) | Lua refuses a long string with `[[` inside | fixed |
 | [239](239-power-cut-brings-eviction-back.md) | A power cut brings back an ended eviction policy, or a deleted user | fixed |
+| [240](240-setbits-empty-the-cache.md) | `SETBIT`s that add no byte evict every key of a nearly empty cell | fixed |
+| [241](241-overwrites-evict-other-keys.md) | Overwriting the same keys makes a half-empty cell evict all others | fixed |
+| [242](242-gathering-evicts.md) | Huddle's own moves evict keys, well under `maxmemory` | fixed |
+| [243](243-misses-empty-the-cache.md) | Reads of absent keys evict every real one | fixed |
+| [244](244-growing-evicts.md) | Adding or draining a cell evicts a third of the keys, though all fit | fixed |
+| [245](245-subscriber-misses-unclosed.md) | After one pause, a subscriber misses a message and stays open | fixed |
 | [246](246-recovery-undoes-a-deleted-user.md) | A recovery brings back a user whose deletion was confirmed | fixed |
 | [247](247-deleted-user-writes-on.md) | A deleted user's pipeline goes on reading and writing | fixed |
 | [248](248-new-gateway-admits-a-deleted-user.md) | A new gateway takes old users from a stale seed | fixed |
@@ -234,7 +256,16 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [250](250-old-certificate-stays-in.md) | The holder of a replaced certificate stays connected | fixed |
 | [251](251-subscriber-outlives-its-user.md) | A deleted user's subscriber still gets messages | fixed |
 | [252](252-move-ignores-key-patterns.md) | `HUDDLE.MOVE` and `HUDDLE.BUNDLE` skip the rules on keys | fixed |
+| [253](253-full-with-keys-to-evict.md) | A write always gets `FULL`, with keys left to evict | fixed |
 | [254](254-right-password-refused.md) | Eight good logins make a right password fail | fixed |
+| [255](255-slow-clock-after-a-restart.md) | After a cell restarts, one slow clock makes it lose confirmed writes | fixed |
+| [256](256-fast-clock-and-a-late-answer.md) | One fast clock and a late answer end locks early | fixed |
+| [257](257-drifting-clock-beside-a-dead-server.md) | Beside a dead server, one drifting clock overrules the right one | fixed |
+| [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
+| [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
+| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
+| [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | fixed |
+| [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
 | [264](264-follow-undoes-deletes.md) | `import --follow` brings back keys that clients deleted in Huddle | fixed |
 | [265](265-backup-tears-beside-a-new-cell.md) | A backup that begins as a cell is added holds half of a transaction | fixed |
@@ -259,13 +290,26 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [284](284-upgraded-member-refuses-its-command.md) | After an upgrade, an emptied member refuses its usual command | fixed |
 | [285](285-limited-user-shifts-expiries.md) | An import by a user with key patterns shifts expiries | fixed |
 | [286](286-follow-counts-a-deleted-key.md) | `--follow` fails for a skipped key that is gone | fixed |
+| [287](287-mend-undoes-a-delete.md) | A recovery undoes confirmed deletes in a cell that it calls whole | fixed |
+| [288](288-salvage-leaves-one-copy.md) | A salvage keeps one of two sound disks, and one fault then loses the cell | fixed |
+| [289](289-recovery-drops-released-items.md) | A recovery deletes keys that a whole cell owned and served | fixed |
+| [290](290-salvage-loses-more-than-its-plan.md) | A salvage from a damaged disk loses writes that its plan says are kept | fixed |
+| [291](291-budget-spent-twice.md) | After an election, the permits of bundles are spent again | fixed |
+| [292](292-budget-passed-by-purses.md) | Leaders spend old permits after a lower budget was confirmed | fixed |
+| [293](293-recovery-passes-own-capacity.md) | A recovery makes a server hold more than its own capacity | fixed |
+| [294](294-restarted-spare-never-gets-its-seat.md) | After any recovery, a spare that restarts during its copy stays stuck | fixed |
+| [295](295-repeated-recovery-strands-a-zone.md) | A repeated recovery leaves a zone out for good | fixed |
+| [296](296-recover-waits-for-a-hung-server.md) | `huddle recover` waits minutes for a hung server, and exits with 0 | fixed |
+| [297](297-placeholders-pass-their-share.md) | Placeholders take more than 2% of the capacity | fixed |
 | [298](298-transaction-stops-cell.md) | One small transaction stops its cell's writes for 35 s or more | **open** |
+| [299](299-readers-starve-a-write.md) | Readers keep a shared key from being written | fixed |
 | [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | **open** |
 | [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | **open** |
 | [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
 | [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
 | [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **open** |
 | [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | **open** |
+| [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
 | [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | **open** |
 | [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | **open** |
 | [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | **open** |
@@ -274,10 +318,32 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [313](313-within-refuses-every-write.md) | `within(250 ms)` fails every write | **open** |
 | [314](314-paused-leader-sheds-sound-reads.md) | One paused leader makes a nearly idle gateway refuse other cells' reads | **open** |
 | [315](315-burst-ends-unknown.md) | With no fault, a burst of the library's writes ends as unknown | **open** |
+| [316](316-subscriber-goes-deaf.md) | After publishing was out for some seconds, an ioredis subscriber is deaf for good | fixed |
+| [317](317-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` drops messages that `PUBLISH` had already counted | fixed |
+| [318](318-publish-stalls-a-connection.md) | Without the coordinator's leader, a connection that publishes falls behind without bound | fixed |
+| [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
 | [327](327-large-tag-has-no-home.md) | Handing over a large `{tag}` refuses its new keys for many seconds | **open** |
 | [328](328-drain-of-a-tag-never-ends.md) | A drain never ends if no one cell has room for a tag's names | **open** |
+| [329](329-restore-never-ends-with-large-items.md) | A restore of large items gets nowhere over links of 200 Mbit | fixed |
 | [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | **open** |
-| [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | **open** |
+| [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | **open** |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | **open** |
+| [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **open** |
+| [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
+| [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
+| [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | **open** |
+| [338](338-second-follow-mirrors-a-restart.md) | A second `--follow` mirrors a Redis that restarts from an old file | fixed |
+| [339](339-last-pass-undoes-writes.md) | From Redis 6, the last pass of `--follow --replace` undoes clients' writes | fixed |
+| [340](340-stall-lengthens-expiries.md) | From Redis 6, a stall of Huddle is added to keys' lives | fixed |
+| [341](341-follow-revives-keys-after-a-restart.md) | After Redis restarts from an old file, `--follow` brings deleted keys back | fixed |
+| [342](342-sentinel-fails-every-tool.md) | With a Sentinel and TLS, or a tunnel, every tool fails | fixed |
+| [343](343-cache-refuses-its-own-backup.md) | A cluster that evicts refuses its own backup | fixed |
+| [344](344-follow-stops-for-another-databases-flush.md) | `--follow` stops for a flush of another database | fixed |
+| [345](345-export-refuses-an-empty-redis.md) | `export` calls an empty Redis full | fixed |
+| [346](346-repeated-shard-leaves-its-note.md) | A shard that is restored again leaves its note for good | fixed |
+| [347](347-every-backup-is-kept.md) | Every backup leaves a kept file if values vary in size | fixed |
+| [348](348-export-to-huddle-fails.md) | `export` to another Huddle fails | fixed |
+| [349](349-follow-repeats-a-write-in-doubt.md) | After a lost reply, `--follow` undoes a client's delete | fixed |
+| [350](350-new-certificates-fail-requests.md) | Replacing certificates fails a few `PUBLISH`es, and closes subscribers | **open** |

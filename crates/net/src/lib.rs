@@ -42,12 +42,13 @@ pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
+pub use membership::{Accepting, Acceptor};
 pub use outbox::Outbox;
 pub use password::{Password, read_password};
 pub use reloading::{Reloadable, reload_on_hangup};
 pub use security::{
-    AUTHORITY_FILE, Accepting, Acceptor, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE,
-    GATEWAY_KEY_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor, tls_provider,
+    AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
+    MEMBER_NAME, Security, public_acceptor, tls_provider,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use strangers::{Stranger, StrangerLimits};

@@ -2,13 +2,27 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use rustls::CommonState;
 use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::TlsAcceptor;
 
-use crate::{Acceptor, Connection};
+use crate::{Connection, Reloadable};
+
+/// Takes calls under TLS.
+pub type Acceptor = Reloadable<Accepting>;
+
+/// What an [`Acceptor`] has made of its files.
+#[derive(Clone)]
+pub struct Accepting {
+    pub(crate) tls: TlsAcceptor,
+    /// Judges members' certificates, unless callers show none.
+    pub(crate) members: Option<Arc<dyn ClientCertVerifier>>,
+}
 
 /// What the other end showed in its handshake.
 pub(crate) struct Membership {

@@ -10,26 +10,14 @@ use std::{fmt, io};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
-use crate::membership::Membership;
+use crate::membership::{Accepting, Acceptor, Membership};
 use crate::pem::{certificates, private_key, unusable};
 use crate::sockets::tune;
 use crate::{Connection, Password, Reloadable};
-
-/// Takes calls under TLS.
-pub type Acceptor = Reloadable<Accepting>;
-
-/// What an [`Acceptor`] has made of its files.
-#[derive(Clone)]
-pub struct Accepting {
-    pub(crate) tls: TlsAcceptor,
-    /// Judges members' certificates, unless callers show none.
-    pub(crate) members: Option<Arc<dyn ClientCertVerifier>>,
-}
 
 /// In a folder of certificates: the cluster's authority.
 pub const AUTHORITY_FILE: &str = "ca.pem";
