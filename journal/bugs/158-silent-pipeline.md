@@ -52,3 +52,11 @@ The test is `no_reply_is_awaited_for_much_over_a_deadline_however_often_its_batc
 **What no system can fix** is the long command that arrives after the writes before it were answered. Take two clients that send the same bytes at the same times. One has read the write's reply, and will wait an hour for its `KEYS`.
 The other has read nothing, gives up after 5 s, and sends both again. A server sees no difference until it is too late, so it must either fail every long `KEYS` or let the second repeat its write. Redis does the latter too.
 `docs/limits.md` states it, and `nor_does_one_that_arrives_after_the_write_was_answered` shows it.
+
+## The same run against Redis
+
+We gave Redis 8.8 36,000 keys of 400 `a`s and a number, so that `KEYS` with a pattern of `*`, 200 `a`s and a `b` took 7.3 s. One call of default redis-py 8.2 then sent `INCR` and that `KEYS` in a pipeline.
+It returned after 43 s, and **Redis had applied the `INCR` seven times.** Huddle fails such a `KEYS` after 3 s if it arrives with the write, so it repeats less than Redis does.
+
+Two more cures were weighed, and not built. Treating a command that comes *soon* after a write's reply as pipelined would fail the long `KEYS` of every patient client that has just written.
+RESP3 pushes could keep a client's timer from firing, but RESP2 has none, a client that doesn't expect one takes it for its reply, and they would defeat a timeout that the user chose.

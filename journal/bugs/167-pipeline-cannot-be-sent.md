@@ -40,3 +40,10 @@ slow pipelines are read ahead until a third of the budget is held, which is less
 
 **What no system can fix** is the pipeline that is longer than the memory for it. Its sender reads nothing until it has sent everything, so each command must be kept, or else run or refused and its reply kept.
 With bounded memory, some length forces the server to stop reading or to close, and this client sends everything again after either. Redis keeps up to 1 GiB, and then closes. `docs/limits.md` states it.
+
+## The same run against Redis
+
+redis-py 8.2, with its default timeout and one retry, sent Redis 8.8 a pipeline of an `INCR` and 200,000 calls of a script of 16 ms, which is 14 MB. The call timed out after 15 s, and **Redis had applied the `INCR` twice.**
+So it does the same with less than the 32 MiB that a gateway reads ahead. Its limit of 1 GiB doesn't help, because it runs what it has read before it reads more.
+
+Spilling a pipeline to disk would only move the bound, and a gateway has no disk of its own. It wasn't built.
