@@ -18,14 +18,15 @@ We chose the last. A server answers as soon as its process runs, so a cell that 
 
 ## How it works
 
-It is `crates/node/src/roll_call.rs`. A server serves only with a *pass*, which lasts 8 s. It gets one from two servers of every other cell, or takes what is left of another server's. Every read lease renews it, so a working cell sends nothing.
+It is `crates/node/src/roll_call.rs`. A server serves only with a *pass*, which lasts 8 s. It gets one from two servers of every cell, or takes what is left of another server's. Every read lease renews it, so a working cell sends nothing.
 A server of a later generation, or a locked one, gives no answer.
 
 - **A pass lapses when its cell stops working.** Otherwise one server that was only cut off would hand its pass to two that boot. A pause of a whole cell ends it too.
+- **Its own cell counts, and empty disks don't,** unless all three of a cell answer. We first had both wrong. A whole cell's third server, which had missed the recovery, then got a pass from the given-up cell and shared it back.
 - **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
 - **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next cell, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
 
-**The cost.** If all working cells stop at once while another cell has two servers down, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
+**The cost.** If all working cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
 
 ## What no system can do
 
@@ -46,6 +47,7 @@ We had said that no system can tell [a cell whose disks are all old](rolled-back
 
 So each second a leader tells the hosts and the next cell's servers how far it has applied, and they say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
 A leader whose log is shorter, or has its own entry in that place, logs a comparison. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
+They keep the highest index. We first kept the highest term, so that a cell which had gone back erased their memory.
 Nobody waits for these answers, so they cost no availability. They arrive within a round trip, and a restarted cell needs a lease's time to elect a leader.
 
 If the whole cluster goes back, no system can tell that from a power cut. Three more cases are left, which could be closed at a price.

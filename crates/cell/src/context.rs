@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use huddle_base::{CellClock, Time};
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId};
+use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, MoveId, RequestId, ServerId};
 
 use crate::CellConfig;
 use crate::adopting::Adopting;
@@ -23,7 +24,7 @@ use crate::proposal::{Purpose, Requester};
 use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
-use crate::state::{CellTime, Command, SlotRole, State, Step};
+use crate::state::{CellTime, Command, ItemKey, Location, SlotRole, State, Step};
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
@@ -42,7 +43,7 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub read_holds: ReadHolds,
-    pub adopting: Adopting,
+    pub adopting: Adopting<Requester>,
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
     /// An entry that some replica has applied, as servers outside the cell remember.
@@ -75,7 +76,7 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             read_holds: ReadHolds::default(),
-            adopting: Adopting::default(),
+            adopting: Adopting::new(),
             unapplied_places: (0, 0),
             reached: Position::default(),
             proposals: VecDeque::new(),
@@ -115,6 +116,30 @@ impl Context {
         let position = self.replica.propose(command.encode())?;
         self.has_proposed = true;
         Ok(position)
+    }
+
+    /// Has those of the items adopted that are staged here and proven to be released. Returns the last entry
+    /// that does so, if there is one. Only a leader may call it.
+    pub fn adopt_released<'a>(
+        &mut self,
+        keys: impl Iterator<Item = (&'a [u8], Option<MoveId>)>,
+    ) -> Option<Position> {
+        let (mut last, mut new) = (None, Vec::new());
+        for (key, proof) in keys.take_while(|_| !self.state.incoming.is_empty()) {
+            let location = self.state.find_unowned(self.replica.table(), ItemKey::new(key), proof);
+            let Location::Released(id, _) = location else { continue };
+            let item = (id, Bytes::copy_from_slice(key));
+            match self.adopting.entries.get(&item) {
+                Some(&entry) => last = last.max(Some(entry)),
+                None => new.push(item),
+            }
+        }
+        if new.is_empty() {
+            return last;
+        }
+        let entry = self.propose_untracked(&Command::Round(vec![Step::Adopt(new.clone())])).ok()?;
+        self.adopting.entries.extend(new.into_iter().map(|item| (item, entry)));
+        Some(entry)
     }
 
     /// Whether an entry has been proposed since [`Self::take_has_proposed`] was last called.

@@ -91,7 +91,9 @@ impl Cell {
 
     /// Takes another server's word that the cell has applied this entry.
     pub fn note_reached(&mut self, entry: huddle_replica::Position) {
-        self.context.reached = self.context.reached.max(entry);
+        if entry.index > self.context.reached.index {
+            self.context.reached = entry;
+        }
     }
 
     /// Whether this replica has yet to apply such an entry. It never will if all the cell's disks are old.

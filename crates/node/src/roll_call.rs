@@ -4,7 +4,7 @@
 //! generation again. So a server needs a *pass*, and gets one in either of two ways:
 //!
 //! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
-//! - Two servers of every other cell answer. So it is after a power cut.
+//! - Of every cell, two servers answer with their disks, or all three. So it is after a power cut.
 //!
 //! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
 //! servers without a working cell can't keep each other's alive. See `journal/roll-calls.md`.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::recovery::GUARD_SPAN;
-use huddle_wire::{CellId, Map, ServerId};
+use huddle_wire::{CellEntry, CellId, CellStage, Map, ServerId};
 
 use crate::rollbacks::keepers;
 
@@ -31,8 +31,10 @@ const STRANGERS_MAX: usize = 4;
 #[derive(Default)]
 pub(crate) struct RollCall {
     pass_until: Time,
-    /// When each server was asked the last question that it has answered.
-    answered: BTreeMap<ServerId, Time>,
+    /// When each server was asked the last question that it has answered, and whether it had a disk.
+    answered: BTreeMap<ServerId, (Time, bool)>,
+    /// Whether this server's log of its cell has any entry.
+    pub has_own_disk: bool,
     /// When it next asks; none while its pass has long enough to run.
     ask_at: Option<Time>,
     rounds: u32,
@@ -52,19 +54,32 @@ impl RollCall {
     }
 
     /// Takes a server's answer to the question of `asked_at`, with what was left of its own pass.
-    pub fn handle_answer(&mut self, from: ServerId, asked_at: Time, pass: Duration) {
+    pub fn handle_answer(
+        &mut self,
+        from: ServerId,
+        asked_at: Time,
+        pass: Duration,
+        has_disk: bool,
+    ) {
         self.pass_until = self.pass_until.max(asked_at + pass.min(SPAN));
         let answered = self.answered.entry(from).or_default();
-        *answered = asked_at.max(*answered);
+        *answered = (asked_at, has_disk).max(*answered);
     }
 
-    /// The first cell of which too few servers have answered.
+    /// The first cell whose silent servers may have been recovered. An empty server may have been among those
+    /// before it lost its folder. This server's own cell counts too, since others may take its pass.
     pub fn unheard_cell(&self, now: Time, me: ServerId, map: &Map) -> Option<CellId> {
-        let has_answered = |server: &&ServerId| self.has_answered(now, **server, SPAN);
-        let mut others = map.live_cells().filter(|(_, it)| !it.seats.servers.contains(&me));
-        let unheard =
-            others.find(|(_, it)| it.seats.servers.iter().filter(has_answered).count() < 2);
-        unheard.map(|(cell, _)| cell)
+        let has_disk = |server: ServerId| match server == me {
+            true => Some(self.has_own_disk),
+            false => self.answer(now, server, SPAN),
+        };
+        let is_unheard = |entry: &CellEntry| {
+            let answers = entry.seats.servers.map(has_disk);
+            let counted =
+                answers.into_iter().flatten().filter(|&it| it || entry.stage == CellStage::New);
+            answers.contains(&None) && counted.count() < 2
+        };
+        map.live_cells().find(|(_, entry)| is_unheard(entry)).map(|(cell, _)| cell)
     }
 
     /// Returns the servers to ask now. `has_lease` says whether its replica of a cell may read.
@@ -99,7 +114,7 @@ impl RollCall {
         asked.extend(map.cell_of(me).into_iter().flat_map(|cell| keepers(map, cell)));
         // Only the three hosts call everybody, or a large cluster would start with a link between any two.
         if is_host() && self.rounds > 1 {
-            asked.extend(seated.iter().filter(|&&it| !self.has_answered(now, it, SPAN / 2)));
+            asked.extend(seated.iter().filter(|&&it| self.answer(now, it, SPAN / 2) != Some(true)));
         } else if interval == INTERVAL_MAX {
             let first = me.0 as usize + self.rounds as usize * STRANGERS_MAX;
             asked.extend((first..first + STRANGERS_MAX).map(|at| seated[at % seated.len()]));
@@ -112,7 +127,7 @@ impl RollCall {
         self.ask_at
     }
 
-    fn has_answered(&self, now: Time, server: ServerId, within: Duration) -> bool {
-        self.answered.get(&server).is_some_and(|&at| now < at + within)
+    fn answer(&self, now: Time, server: ServerId, within: Duration) -> Option<bool> {
+        self.answered.get(&server).filter(|it| now < it.0 + within).map(|&(_, has_disk)| has_disk)
     }
 }

@@ -16,7 +16,10 @@ pub(crate) struct Reached(BTreeMap<CellId, Position>);
 impl Reached {
     pub fn note(&mut self, cell: CellId, entry: Position) {
         let known = self.0.entry(cell).or_default();
-        *known = entry.max(*known);
+        // A cell that has gone back has later terms, but not later entries.
+        if entry.index > known.index {
+            *known = entry;
+        }
     }
 
     pub fn by(&self, cell: CellId) -> Option<(CellId, Position)> {

@@ -58,11 +58,12 @@ pub enum PeerMessage {
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
     /// The answer to that `nonce`. For the time of `pass`, the sender may serve without a roll call. It knows
-    /// that the asker's cell has `reached` this entry.
+    /// that the asker's cell has `reached` this entry, and `has_disk` if its own cell's log isn't empty.
     MapVersion {
         map_version: u64,
         nonce: u64,
         pass: std::time::Duration,
+        has_disk: bool,
         reached: Option<(CellId, Position)>,
     },
     /// From a cell's leader: it has applied this entry, which is of this term or an earlier one.

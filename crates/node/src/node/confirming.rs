@@ -69,6 +69,7 @@ impl Node {
     pub(super) fn call_roll(&mut self, now: Time) {
         let Some(map) = self.membership.map() else { return };
         let has_lease = self.cell().is_some_and(|cell| cell.replica().may_read(now));
+        self.roll_call.has_own_disk = self.cell().is_some_and(|it| it.replica().last_index() > 0);
         let servers = self.roll_call.advance(now, self.id(), map, has_lease);
         self.ask_for_later_maps(now, Vec::from_iter(servers));
     }
@@ -78,7 +79,10 @@ impl Node {
         let (id, replica) = (cell.id(), cell.replica());
         let entry = Position { term: replica.term(), index: replica.applied() };
         // A new cell may yet start again from empty disks.
-        if replica.leads() && map.cell(id).is_some_and(|it| it.stage != CellStage::New) {
+        if replica.leads()
+            && self.may_serve()
+            && map.cell(id).is_some_and(|it| it.stage != CellStage::New)
+        {
             keepers(map, id)
                 .into_iter()
                 .for_each(|it| self.send(it, PeerMessage::Reached(id, entry)));

@@ -138,14 +138,18 @@ impl Node {
                 let map_version = self.membership.map_version();
                 let pass = self.roll_call.pass(now);
                 let reached = self.map().and_then(|map| self.reached.by(map.cell_of(from)?));
-                self.send(from, PeerMessage::MapVersion { map_version, nonce, pass, reached });
+                let has_disk = self.roll_call.has_own_disk;
+                self.send(
+                    from,
+                    PeerMessage::MapVersion { map_version, nonce, pass, has_disk, reached },
+                );
             }
             PeerMessage::Reached(cell, entry) => {
                 if self.map().is_some_and(|map| map.cell_of(from) == Some(cell)) {
                     self.reached.note(cell, entry);
                 }
             }
-            PeerMessage::MapVersion { map_version, nonce, pass, reached } => {
+            PeerMessage::MapVersion { map_version, nonce, pass, has_disk, reached } => {
                 let asked_at = self.time_of(nonce);
                 self.note_map_version(now, from, map_version, asked_at);
                 // A later map may have further cells, which the roll call must hear too.
@@ -153,7 +157,7 @@ impl Node {
                     map.server(from).is_some() && (map_version <= map.version || !pass.is_zero())
                 };
                 if asked_at <= now && self.map().is_some_and(counts) {
-                    self.roll_call.handle_answer(from, asked_at, pass);
+                    self.roll_call.handle_answer(from, asked_at, pass, has_disk);
                 }
                 if let Some((cell, (id, entry))) = self.cell_mut().zip(reached)
                     && cell.id() == id

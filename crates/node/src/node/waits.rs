@@ -77,7 +77,7 @@ impl Node {
         let map = self.map().filter(|_| self.cell().is_some() && !self.has_pass())?;
         let cell = self.roll_call.unheard_cell(now, self.id(), map)?;
         Some(Need::Server.because(format!(
-            "a recovery may have given it up while it was away, unless two servers of cell {cell} answer"
+            "a recovery may have given it up while it was away, unless more servers of cell {cell} answer"
         )))
     }
 

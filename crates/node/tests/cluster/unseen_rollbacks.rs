@@ -100,3 +100,24 @@ fn across_handovers_from_it() {
         shop.write(ITEMS);
     });
 }
+
+#[test]
+fn later_disks_that_are_still_old_are_noticed_too() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CELL);
+    let snapshots = [(); 2].map(|()| {
+        let backups = [3, 4, 5].map(|server| back_up(&shop, server));
+        (0..20).for_each(|_| shop.write(item..item + 1));
+        shop.run(seconds(2));
+        backups
+    });
+    for backups in snapshots {
+        (3..6).for_each(|server| shop.kill(server));
+        for (server, backup) in (3..).zip(backups) {
+            shop.servers[server as usize].folder.replace(backup);
+            shop.start(server);
+        }
+        shop.run(seconds(10));
+        assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
+    }
+}

@@ -169,6 +169,19 @@ fn nor_do_they_if_one_of_them_was_only_cut_off() {
 }
 
 #[test]
+fn nor_do_they_beside_a_server_that_missed_the_recovery_and_one_that_was_emptied_since() {
+    for booted in [2..6, 1..6] {
+        let mut shop = Shop::open(6, 6);
+        (2..6).for_each(|server| shop.kill(server));
+        write_off(&mut shop, &[1]);
+        shop.kill(0);
+        shop.wipe(1);
+        booted.for_each(|server| shop.start(server));
+        assert_fool_no_router(&mut shop, 3..6);
+    }
+}
+
+#[test]
 fn nor_do_they_if_they_were_paused() {
     let mut shop = Shop::open(6, 6);
     let paused = [3, 4, 5].map(|server| shop.servers[server].node.take());
