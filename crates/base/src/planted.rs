@@ -205,6 +205,8 @@ pub enum Bug {
     PlanBeforeLocks,
     /// A recovery doesn't ask that the servers which it gives up be off.
     NeverAskForOthersOff,
+    /// Any command on the key `panic` panics.
+    PanicInCommand,
     /// A cell cuts a backup while it has prepared shares or staged items.
     CutBesideShares,
     /// A share doesn't say when the keys that it relied on expire.
@@ -217,7 +219,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 102] = [
+    pub const ALL: [Self; 103] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -320,6 +322,7 @@ impl Bug {
         Self::CompleteWithoutLease,
         Self::PlanBeforeLocks,
         Self::NeverAskForOthersOff,
+        Self::PanicInCommand,
     ];
 
     /// The bug with this name.

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
@@ -26,6 +27,7 @@ impl Keys {
 
     /// The same, where only the head of the item may have been loaded.
     pub fn run_on_pages(&mut self, step: &Step, pages: Pages<'_>) -> Result<Bytes, Limit> {
+        assert!(!(planted::is_on(Bug::PanicInCommand) && step.key == "panic"), "a planted panic");
         self.context.meter.spend(0)?;
         let mut key = Key { pages, ..self.key(&step.key) };
         let reply = unless_limit(match &step.action {
