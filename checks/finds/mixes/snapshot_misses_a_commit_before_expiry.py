@@ -42,8 +42,10 @@ def case(cluster):
     for _, theirs in pipes:
         multiprocessing.Process(target=audit, args=(client.port, theirs), daemon=True).start()
     in_time, missed, end = 0, 0, time.time() + 25
+    lead_seconds = 0.002
     while time.time() < end and missed < 10:
-        twins = [["SET", hold, 1, "PX", 40], ["SET", offer, 1, "PX", 40]]
+        life_millis = 36 + int(lead_seconds * 2000)
+        twins = [["SET", hold, 1, "PX", life_millis], ["SET", offer, 1, "PX", life_millis]]
         assert isinstance(client.pipeline([["MULTI"], *twins, ["DEL", paid], ["EXEC"]])[-1], list)
         expiry, other = client.pipeline([["PEXPIRETIME", hold], ["PEXPIRETIME", offer]])
         if expiry < 0 or other != expiry:
@@ -51,9 +53,11 @@ def case(cluster):
         client.pipeline([["MULTI"], ["EXISTS", hold], ["SET", paid, 1]])
         for ours, _ in pipes:
             ours.send((hold if CONTROL else offer, paid))
-        time.sleep(max(0, (expiry + 1) / 1000 - time.time() - random.random() * 0.002))
+        time.sleep(max(0, (expiry + 1) / 1000 - time.time() - random.random() * lead_seconds))
         bought = client("EXEC") == [1, "OK"]
         lacked_both = any([ours.recv() for ours, _ in pipes])
+        # Payments stay as near to the expiry as they can, however long a commit takes.
+        lead_seconds = min(max(lead_seconds * (0.8 if bought else 1.1), 0.002), 0.2)
         in_time += bought
         missed += bought and lacked_both
     assert in_time >= 10
