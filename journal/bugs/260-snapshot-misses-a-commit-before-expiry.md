@@ -11,7 +11,10 @@ The finder proposed to limit the leader's answers for keys with an unapplied ent
 
 **Test.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive`, in `crates/node/tests/cluster/commits/expiry.rs`.
 
+The original case sent every payment in the last 2 ms, and none of those is in time any more. It now adapts that lead to what a commit takes. On 0.6, 10 of 67 payments are then missed, and with the fix none of 73.
+
 **What is left.** A deciding entry that is committed over 4 s after its date can still show this. Its client was told `UNKNOWN` by then.
 Closing that would take three entries for every such commit on any key with an expiry.
+And if the transaction tests only a *twin* of the snapshot's key, in a cell whose clock is behind, it can find that alive for as long as the clocks differ. `nor_does_a_commit_find_the_twin_alive_in_a_slower_cell` is expected to fail.
 
 **Cost.** Such a commit takes three entries in a row, where it took one in one cell and two across cells. A pipeline's commands share a commit, so it counts too. Commands on one key, and plain `SET`s, don't.

@@ -391,6 +391,21 @@ fn a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive() {
     }
 }
 
+/// What is left of bug 260.
+#[test]
+#[should_panic(expected = "it paid after the offer had expired unpaid")]
+fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
+    let mut shop = Shop::open(6, 6);
+    set_ahead(&mut shop, 0, 200);
+    let (offer, keys) = (shop.keys_of(0, 1).remove(0), shop.keys_of(1, 2));
+    let (hold, paid) = (&keys[0], &keys[1]);
+    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+    while shop.values(&[offer.clone(), paid.clone()]) != ["-", "-"] {}
+    let buying = Commit::of(vec![step("exists", hold, &[]), step("set", paid, &["1"])]);
+    let found = replies(shop.commit(buying)).remove(0);
+    assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+}
+
 /// What is left of bug 211.
 #[test]
 #[should_panic(expected = "it saw one key without the other")]
