@@ -146,15 +146,14 @@ impl Eviction {
         now: Time,
         context: &mut Context,
         (id, commit): (CommitId, &Commit),
-        items: &[KeyHash],
     ) -> Option<u64> {
-        let (Some(_), Some(&item)) = (self.term, items.first()) else { return Some(0) };
-        let state = &mut context.state;
-        state.removals.lacks.note_request(id, item);
-        let own = state.removals.lacks.worst.filter(|lack| lack.item == item);
-        if own.is_some_and(|lack| state.lacking_bytes(lack) > 0) {
-            return None;
+        if self.term.is_none() {
+            return Some(0);
         }
+        let state = &mut context.state;
+        state.removals.lacks.note_request(id, commit.rank);
+        let own = state.removals.lacks.worst.filter(|lack| lack.rank == commit.rank);
+        let lacks_room = own.is_some_and(|lack| state.lacking_bytes(lack) > 0);
         let steps = commit.steps.iter().filter(|it| !matches!(it.action, Action::Delete));
         let (bytes, totals) = (steps.map(|it| it.size_bytes() as u64).sum::<u64>(), &state.totals);
         // A trickle of small writes must not keep a large one out.
@@ -166,9 +165,12 @@ impl Eviction {
                 + self.proposed.map_or(0, |_| state.excess_bytes(now < self.crowded_until))
                 >= bytes.min(totals.capacity_bytes / 100);
         // A refusal ends the whole attempt, which would then never find out what it lacks.
-        let has_begun =
-            || self.unapplied.iter().any(|it| it.1 == id) || state.shares.reserved_by(id) > 0;
-        (!must_wait || has_begun()).then_some(bytes)
+        let has_begun = || {
+            self.unapplied.iter().any(|it| it.1 == id)
+                || state.shares.reserved_by(id) > 0
+                || state.removals.lacks.has(id)
+        };
+        (!(lacks_room || must_wait) || has_begun()).then_some(bytes)
     }
 
     pub fn note_proposed(&mut self, index: u64, id: CommitId, bytes: u64) {

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use huddle_base::probe;
 use huddle_wire::KeyHash;
-use huddle_wire::commit::shares::CommitId;
+use huddle_wire::commit::Rank;
+use huddle_wire::commit::shares::{CommitId, SHARE_BYTES_MAX};
 
 use super::layout::{Header, ItemHeader, ItemKey};
 use super::{Applier, State};
@@ -30,7 +31,9 @@ pub(crate) struct Lacks {
 pub(crate) struct Lack {
     /// The entry that ran the write.
     pub index: u64,
-    /// Its first key, by which it is known again.
+    /// All attempts at its commit have this.
+    pub rank: Option<Rank>,
+    /// The first key of its share. Nothing is lacking once that fits.
     pub item: KeyHash,
     /// It fits once the cell holds no more than this, apart from reservations.
     level_bytes: u64,
@@ -49,18 +52,26 @@ struct Attempt {
 #[derive(Clone, Copy)]
 pub(super) struct Need {
     pub id: CommitId,
+    pub rank: Option<Rank>,
     pub is_last: bool,
     pub growth_bytes: u64,
     pub room_bytes: u64,
 }
 
 impl Lacks {
-    /// The leader has been sent a share of attempt `id` that begins with this item.
-    pub fn note_request(&mut self, id: CommitId, item: KeyHash) {
-        let at = self.attempts.iter().position(|it| it.id != id && it.refused.contains_key(&item));
+    /// The leader has been sent a share of attempt `id`.
+    pub fn note_request(&mut self, id: CommitId, rank: Option<Rank>) {
+        let is_earlier =
+            |it: &Attempt| it.id != id && it.lack.is_some_and(|lack| lack.rank == rank);
+        let at = self.attempts.iter().position(is_earlier);
         if let Some(lack) = at.and_then(|at| self.attempts.remove(at)?.lack) {
-            self.add(Lack { item, ..lack });
+            self.add(lack);
         }
+    }
+
+    /// Whether a share of this attempt has been refused.
+    pub fn has(&self, id: CommitId) -> bool {
+        self.attempts.iter().any(|it| it.id == id)
     }
 
     fn add(&mut self, lack: Lack) {
@@ -93,7 +104,7 @@ impl Applier<'_> {
     pub(super) fn ask_for_room<'k>(
         &mut self,
         keys: impl Iterator<Item = (ItemKey<'k>, Option<ItemHeader>)> + Clone,
-        Need { id, is_last, growth_bytes, room_bytes }: Need,
+        Need { id, rank, is_last, growth_bytes, room_bytes }: Need,
     ) -> bool {
         let (state, index) = (&mut *self.state, self.index);
         let (Some(_), Some((ItemKey { hash: item, .. }, _))) =
@@ -111,6 +122,7 @@ impl Applier<'_> {
         let evictable_bytes = others.evictable_bytes(&state.logged.rules);
         let lack = room_bytes.checked_sub(growth_bytes).map(|level_bytes| Lack {
             index,
+            rank,
             item,
             level_bytes,
         });
@@ -120,6 +132,11 @@ impl Applier<'_> {
         let (lacks, fill) = (&mut state.removals.lacks, &mut state.totals.fill);
         lacks.was_crowded_out |= is_crowded_out;
         if !is_last {
+            // The last share never ran. If it lacked room too, all the others would be logged a third time.
+            let last_bytes =
+                if id.decider == state.id { refused[&item].min(SHARE_BYTES_MAX as u64) } else { 0 };
+            let lack = lack
+                .map(|it| Lack { level_bytes: it.level_bytes.saturating_sub(last_bytes), ..it });
             lacks.attempts.push_front(Attempt { id, refused, lack });
             lacks.attempts.truncate(ATTEMPTS_MAX);
         } else if let Some(lack) = lack {

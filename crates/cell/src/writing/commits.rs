@@ -154,8 +154,7 @@ impl Writing<'_> {
             return;
         };
         let (Role::Decide { id, .. } | Role::Prepare { id: ShareId { commit: id, .. }, .. }) = role;
-        let Some(bytes) = self.eviction.admits(now, self.context, (id, &share.commit), &items)
-        else {
+        let Some(bytes) = self.eviction.admits(now, self.context, (id, &share.commit)) else {
             return self.context.refuse(requester, Refusal::Overloaded);
         };
         // A script that only watches a key goes on afterwards.

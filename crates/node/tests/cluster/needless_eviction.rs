@@ -1,16 +1,21 @@
 //! A key is evicted only for room that is really lacking, and a write that eviction can make room for fits.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use huddle_router::Uncommitted;
 use huddle_wire::commit::Commit;
+use huddle_wire::commit::shares::Outcome;
 use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::data::ReplyBody;
 use huddle_wire::service::{Change, Policy, Victim};
 use huddle_wire::{CellId, Settings};
 
 use crate::commits::{is_decide, on_all, step};
 use crate::eviction::{exists, key, set};
+use crate::harness::Packet;
 use crate::shop::{self, Shop, hashed};
 use crate::{seconds, share_of_slots};
 
@@ -206,4 +211,26 @@ fn a_lower_limit_spares_the_keys_that_were_read_before_it() {
     shop.order(Order::Configure(vec![Change::MemoryBytes(HUNDRED)])).unwrap();
     shop.run(seconds(5));
     assert!((0..20).all(|number| exists(shop, key(0, number))) && left(shop) < 100);
+}
+
+#[test]
+fn a_large_commit_is_logged_only_twice_while_room_is_made_for_it() {
+    let settings = Settings { capacity_bytes: 60 * HUNDRED, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 0);
+    let keys = shop.keys_of(0, 15_000);
+    let (old, new) = keys.split_at(14_770);
+    for some in old.chunks(200) {
+        shop.commit(on_all("SET", some, &[&"x".repeat(4000), "EX", "9999"])).unwrap();
+    }
+    shop.run(seconds(1));
+    let answers = Rc::new(Cell::new(0));
+    let counted = answers.clone();
+    shop.loses = Box::new(move |it| {
+        let has_run = matches!(it, Packet::Reply(_, reply) if matches!(reply.body, ReplyBody::Commit(ref it)
+            if matches!(it.outcome, Outcome::Done { .. } | Outcome::Busy)));
+        counted.set(counted.get() + usize::from(has_run));
+        false
+    });
+    shop.commit(on_all("SET", new, &[&"x".repeat(100_000)])).unwrap();
+    assert_eq!(answers.get(), 22 + 23);
 }

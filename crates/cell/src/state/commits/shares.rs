@@ -241,8 +241,13 @@ impl Applier<'_> {
             None => 0,
         };
         let growth_bytes = run.keys.iter().map(growth).sum();
-        let need =
-            Need { id: id.commit, is_last: false, growth_bytes, room_bytes: setting.room_bytes };
+        let need = Need {
+            id: id.commit,
+            rank: share.commit.rank,
+            is_last: false,
+            growth_bytes,
+            room_bytes: setting.room_bytes,
+        };
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
             Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
