@@ -38,7 +38,8 @@ Two models tried to break it on real processes.
 |---|---|---|
 | With 32 clients' `MSET`s of 800 KB in two full cells of 20 MB, 47% to 91% failed. None had before. | That no estimate was needed at all, and that reservations always pass. Writes that didn't fit were logged again and again, and commits took each other's room. | A write's size may make it wait for eviction that is under way, but never causes any. Once reservations have really kept a write out, they count for a second. None of 345 failed. |
 | Passing `maxmemory` by 2 KB evicted a value of 1 MB in each of five cells. | That rounding each cell's part up was harmless. | One cell in each round may round up. |
-| An `MSET` that could never fit evicted 89% of the sessions. | That a share's lack was its commit's. | The leader adds up what an attempt's shares lack, and evicts only when the router tries again. |
+| An `MSET` that could never fit evicted 89% of the sessions. | That a share's lack was its commit's. | The leader adds up what an attempt's shares lack, and evicts only when the router tries again. That isn't enough. |
+| A lone `MSET` of 24 MB to a full cell of 64 MiB failed 7 times of 8. | The same. Each try made room for one more share, and logged all the others again. | Its later attempts wait before their first share. Four of four succeeded, in 1.3 to 1.7 s. |
 | Lowering `maxmemory` evicted all 1,000 hot keys. | That forgetting all state between two policies cost nothing. The record of reads went too. | It lasts while the log has any policy. |
 
-Two things remain. The last share of a commit runs only once all others are prepared, so a commit that fails there may have evicted for those. And a commit of several shares needs room for what it adds before it frees what it deletes, because its shares are settled one by one.
+A commit of several shares [can still evict in vain](bugs/351-commits-of-several-shares-evict-in-vain.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The leader added up the most that each step might add, and evicted until that much was free. Each `SETBIT` counted its whole offset. The leader also kept that room free for a second, even once the write had filled it.
 
-**Fix.** No estimate evicts. A write is logged and run. Only if it doesn't fit does the cell evict what it lacked, while its router tries again. That ends as soon as the write fits. A write that can't fit even with everything evicted gets `FULL`, and evicts nothing. [The design](../what-calls-for-eviction.md) has more.
+**Fix.** No estimate evicts. A write is logged and run. Only if it doesn't fit does the cell evict what it lacked, while its router tries again. That ends as soon as the write fits. A write that can't fit even with everything evicted gets `FULL`. It evicts nothing, unless it has several shares (bug 351). [The design](../what-calls-for-eviction.md) has more.
 
 **Test.** In the node's `needless_eviction::`, `writes_that_add_nothing_evict_nothing` and `a_write_that_can_never_fit_evicts_nothing`.
 

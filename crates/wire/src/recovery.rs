@@ -149,6 +149,8 @@ const REBUILD_BITS: u32 = 40;
 
 /// The serial is a multiple of this until an order sets the capacity.
 const FOUNDING_STEP: u64 = 1 << 10;
+/// After a recovery it has this bit instead, which no number of such steps reaches.
+const FOUNDING_MARK: u64 = 1 << (REBUILD_BITS - 1);
 
 /// The version of a new generation's first map. It is above any that a map of `version` can reach.
 pub fn first_version_above(version: u64) -> u64 {
@@ -257,7 +259,7 @@ impl Map {
     /// Whether the capacity is the one that the cluster was founded with, and no order's.
     pub fn has_founding_capacity(&self) -> bool {
         match self.is_rebuilt() {
-            true => self.capacity_serial.trailing_ones() >= REBUILD_BITS,
+            true => self.capacity_serial & FOUNDING_MARK > 0,
             false => self.capacity_serial.is_multiple_of(FOUNDING_STEP),
         }
     }
@@ -265,7 +267,7 @@ impl Map {
     /// The serial of this capacity in a generation whose first map has `version`. It is above any that a cell
     /// can have logged, and still shows whether an order has set the capacity.
     pub fn capacity_serial_at(&self, version: u64) -> u64 {
-        version - u64::from(self.has_founding_capacity())
+        version - FOUNDING_MARK * u64::from(self.has_founding_capacity())
     }
 
     /// Raises the serial for a new capacity, above any that a cell can have logged.

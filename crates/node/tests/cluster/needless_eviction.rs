@@ -234,3 +234,28 @@ fn a_large_commit_is_logged_only_twice_while_room_is_made_for_it() {
     shop.commit(on_all("SET", new, &[&"x".repeat(100_000)])).unwrap();
     assert_eq!(answers.get(), 22 + 23);
 }
+
+/// Bug 351 is open.
+#[test]
+#[should_panic(expected = "sessions were evicted in vain")]
+fn a_commit_that_another_cell_refuses_evicts_nothing() {
+    let shop = &mut cache(small_cells(6), 0, 100);
+    let steps = [(0, "6400000"), (1, "16000000")];
+    let steps = steps.map(|(cell, bit)| step("SETBIT", &shop.keys_of(cell, 1)[0], &[bit, "1"]));
+    assert!(matches!(shop.commit(Commit::of(steps.into())), Err(Uncommitted::Full { .. })));
+    assert_eq!(left(shop), 100, "sessions were evicted in vain");
+}
+
+/// Bug 351 is open.
+#[test]
+#[should_panic(expected = "sessions were evicted in vain")]
+fn a_large_commit_that_deletes_as_much_as_it_adds_evicts_nothing() {
+    let settings = Settings { capacity_bytes: 8 * HUNDRED, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 300);
+    let (keys, value) = (shop.keys_of(0, 70), "x".repeat(100_000));
+    let (old, new) = keys.split_at(35);
+    shop.commit(on_all("SET", old, &[&value])).unwrap();
+    let steps = [on_all("DEL", old, &[]).steps, on_all("SET", new, &[&value]).steps];
+    shop.commit(Commit::of(steps.concat())).unwrap();
+    assert_eq!(left(shop), 300, "sessions were evicted in vain");
+}

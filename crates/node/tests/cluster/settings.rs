@@ -10,7 +10,7 @@ use crate::harness::Packet;
 use crate::recovery::order;
 use crate::seconds;
 use crate::shop::{Shop, hashed};
-use crate::tool::{try_plan, try_recover};
+use crate::tool::{try_plan, try_recover, wait_until_mended};
 
 const POLICY: Option<Policy> = Some(Policy { first: Victim::Random, takes_lasting_keys: false });
 
@@ -120,4 +120,20 @@ fn a_recovery_keeps_the_last_confirmed_users_and_its_plan_shows_them() {
     let words = plan.to_string();
     assert!(words.contains("Users: clerk.") && words.contains("volatile-random"), "{words}");
     assert_ne!(plan.hash, without_users.hash);
+}
+
+#[test]
+fn only_an_order_for_the_capacity_ends_the_founding_one_also_after_recoveries() {
+    let shop = &mut Shop::open(6, 6);
+    for memory_bytes in [1 << 30, 2 << 30] {
+        try_recover(shop, &[]).unwrap();
+        wait_until_mended(shop);
+        let change = Order::Configure(vec![Change::MemoryBytes(memory_bytes)]);
+        assert_eq!(order(shop, change), Ok(Effect::Done));
+        assert!(shop.map().has_founding_capacity());
+    }
+    assert_eq!(order(shop, Order::SetCapacity(8 << 30)), Ok(Effect::Done));
+    shop.run(seconds(1));
+    assert!(!shop.map().has_founding_capacity());
+    assert_eq!(shop.status_of(CellId(1)).capacity_bytes, 8 << 30);
 }
