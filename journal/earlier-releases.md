@@ -1,7 +1,88 @@
-# The notes of releases 0.1 to 0.5
+# The notes of releases 0.1 to 0.6
 
 These are the notes as each release had them, with what every fix cost. Much of it no longer holds.
 [The changelog](../CHANGELOG.md) has what a user must still know.
+
+## 0.6.0 (2027-01-09)
+
+### Stronger promises
+
+- `MULTI`, `MSET`, `DEL`, `WATCH` and scripts are atomic on any keys, and no read sees a part of one. A write fails
+  as a whole.
+- A connection's commands take effect in the order sent. The reads of a `MULTI`, and pipelined `GET`s, are a
+  snapshot.
+- A write that meets a leader's death is repeated, and applied once. A follower's death no longer holds ordinary
+  writes up. `UNKNOWN` is left for a cell that stays down.
+- A backup is of one instant.
+- Keys expire by a time on which two servers agree, so one wrong clock deletes nothing early. A transaction has one
+  time of day.
+- After a power cut, a machine that doesn't return stops only its own cell.
+- `huddle recover` prints what would be lost before it acts, and loses nothing else. No restored folder can undo or
+  repeat a recovery.
+- Cached copies stay in use through an election. A dead gateway delays writes to them once, by 0.2 s.
+
+### Narrower promises
+
+- A cluster doesn't serve during this upgrade, and a recovery pauses all of it for some seconds.
+- A backup holds writes back for less than a second, and a cluster makes one at a time.
+- If one server of a cell is dead, **restart the other two one at a time.** If they restart together, they wait for
+  the third or for `huddle recover`.
+- The capacity can be lowered only while every server of every cell is up. A new cell starts only once its three
+  servers are up.
+- A gateway must reach half of the cells. If a recovery asks for `--others-are-off`, **empty the given-up folders
+  before their machines boot again.**
+- A write on several cells locks its keys: for under 2 s if its gateway dies, and after `UNKNOWN` until the silent
+  cell is back. A query can hold writes back for a second.
+- Just after an election, a dead holder of cached copies can delay any write to that cell.
+- A failed read of over 7,000 keys may identify them only by ranges.
+- From eight cells on, a write to a key that a dead gateway or server had copied needs one cell of every
+  [panel](../docs/operating.md#panels). `admin panels off` removes that need.
+- A script that reads `TIME` counts as a write of its keys for `WATCH`.
+- A scan that fails may close the connection of a RESP2 client that has named no library.
+- After raising the capacity more than fivefold, you must restart the servers one at a time.
+
+### For applications
+
+- From 24 servers on, read groups that overlap or soon end are gathered too, as
+  [bundles](../docs/concepts.md#when-an-item-moves) of cached copies. Ten copies take one move of the budget.
+- Missing keys that keep being read are gathered too. They take moves, and a little [capacity](../docs/sizing.md).
+- There are sorted sets, lists, set algebra, bit operations, HyperLogLog, and [eviction, users and
+  publishing](../docs/caches-and-users.md).
+- `MSETNX`, `RENAME`, `RENAMENX`, `COPY`, `SMOVE`, `DUMP`, `RESTORE`, `HUDDLE.BACKUP`, `HUDDLE.BUNDLE` and
+  `HUDDLE.HOTKEYS` are new.
+- An item may take 16 MiB. A hash or set of over 512 elements or 65 KiB keeps no order, and its scan has several
+  pages.
+- [Scripts](../docs/scripts.md) follow Redis 7.2, and may touch undeclared keys. They gain `bit`, `struct`, `cmsgpack`,
+  `coroutine`, `loadstring`, RESP3 and `SELECT`, and store `19.99` as `19.99`.
+- In a new cluster, keys with one `{tag}` start in one cell. **If most keys have one tag, found it with
+  `--ignore-tags`.** An upgraded cluster places keys as before.
+- Once a command has waited 3 s for a dead cell, the next ones that need that cell fail at once.
+- A reply that can never fit a gateway's memory gets `ERR`, and not `UNAVAILABLE`. `AUTH` accepts a password that
+  isn't needed.
+- `INFO` has no `evicted_keys`, and its `keyspace_hits` leaves out unreachable keys.
+- redis-py's cluster client survives the loss of a gateway, and phpredis stays in step through faults.
+
+### For operators
+
+- `import --follow` and `--prune` [copy a Redis that is in use](../docs/coming-from-redis.md), `verify` compares both
+  sides, and `export` goes back. `import` also takes Valkey 9, self-signed certificates, `--from-cert` and
+  `--from-key`.
+- Backups are compressed, so earlier releases can't read them. `--resume` finishes one, and `--run`, `--snapshot`
+  and `--shard` spread one over machines. An earlier file is kept if the new one lacks much of it.
+- `admin retire` forgets a server. `admin add-cell` takes a count. `admin drain` is refused if the other disks lack
+  room. A dead cell no longer makes every setting `PENDING`.
+- A leader whose link loses packets hands over. A broken link between zones costs no server its seat, and a cell
+  with two servers in one zone spreads out by itself. A new cluster's leaders are spread over its zones.
+- A gateway takes up to 128 MiB more memory (`--sign-bytes`), and `--hint-bytes` need no longer cover every item
+  that is read.
+- A full server writes a third as much to its disk, and takes up to 300 MB more memory. Its further `--threads`
+  answer reads by default.
+- `huddle hot-keys`, [metrics of health and disks](../docs/watching.md#metrics-and-alerts), alert rules, a compose file
+  and a Helm chart are new. The status shows domains, clock skew, bundles, and what a waiting server needs.
+- `SIGHUP` reloads certificates, and every size takes units, such as `256MiB`.
+- `simulate` models bundles (`--copy-price`, `--no-bundles`), counts them in `peak_moves_per_minute`, and names the
+  commands that a gateway would refuse. It and `bench` read UTF-16, and take `--separator`. `bench` also takes
+  `--format`, `--columns` and `--pipeline-gap`.
 
 ## 0.5.0 (2027-01-06)
 

@@ -142,7 +142,10 @@ def lacking_for(rows: list[Row]) -> str | None:
         return "root"
     if len(os.sched_getaffinity(0)) < OVERLOAD_CORES and any(row.test.startswith("overload:") for row in rows):
         return f"{OVERLOAD_CORES} cores"
-    tools = TOOLS + FINDS_TOOLS if any(row.is_find for row in rows) else TOOLS
+    has_finds = any(row.is_find for row in rows)
+    if has_finds and not all((CHECKS.parent / it).exists() for paths in SEARCH_PATHS.values() for it in paths):
+        return "the clients of .ci/stock/install"
+    tools = TOOLS + FINDS_TOOLS if has_finds else TOOLS
     return next((tool for tool in tools if not shutil.which(tool)), None)
 
 

@@ -129,7 +129,6 @@ fn of_release(program: Option<&Path>) -> [Job; 3] {
         // Some cases drive stock clients, or examples that are built with the tests.
         Job {
             uses: if uses.is_empty() { &["build"] } else { &["build", "dist"] },
-            download: Some(".ci/stock/install"),
             after: &["install-debian", "install-clients"],
             ..listing("known-bugs", &format!("checks/faults/known_bugs.py {program} --list"))
         },
