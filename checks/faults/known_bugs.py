@@ -27,6 +27,8 @@ SEARCH_PATHS = {
     "PYTHONPATH": ["checks", "checks/faults", "checks/finds", "target/stock/python"],
     "NODE_PATH": [".ci/stock/node_modules"],
 }
+# They use fixed ports, and change the firewall. The other kinds of case make their own namespaces.
+APART = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", 'ip link set lo up && "$@"; exit', ""]
 OVERLOAD_CORES = 6
 SECONDS_MAX = 700
 STATES = ("fixed", "open", "rare", "timed", "release")
@@ -115,7 +117,7 @@ def run(row: Row, program: Path, is_release: bool) -> bool:
         log = Path(folder, "output.txt")
         with log.open("w") as file:
             process = subprocess.Popen(
-                [sys.executable, "-B", *command(row.test, program, folder)],
+                [*(APART if row.is_find else []), sys.executable, "-B", *command(row.test, program, folder)],
                 cwd=CHECKS.parent,
                 env=environment(row, program, folder),
                 stdout=file,
