@@ -1,7 +1,7 @@
 //! The I/O of one attempt: its reads, its runs and its commits, within a deadline and a bound on memory.
 //!
 //! A command of a few bytes can read or make items and replies of many mebibytes. That is known before
-//! anything is written, so it can still be refused. Invariant: the large records and results that attempts
+//! anything is written, so it can still wait its turn. Invariant: the large records and results that attempts
 //! keep take no more than the room, whatever the number of connections, but one attempt alone always fits.
 
 use std::hash::{BuildHasher, RandomState};
@@ -17,7 +17,7 @@ use huddle_commands::{Error, Reply};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Seen};
 use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::attempt::{Attempt, Circumstances, Next};
 use crate::cache::Cache;
@@ -35,6 +35,8 @@ const FREE_BYTES_MAX: usize = 8 << 10;
 /// about a millisecond at most.
 const LIGHT_RECORD_BYTES_MAX: usize = 64 << 10;
 const LIGHT_TASKS_MAX: usize = 64;
+/// Keys that were guessed at are waited for during one part in this many of the time that is left. Guessed.
+const GUESS_DIVISOR: u32 = 3;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
 
 /// Why some parts have no replies.
@@ -123,6 +125,7 @@ impl Driver {
         last_run: &mut Option<Ran>,
     ) -> Result<Vec<Reply>, Unrun> {
         let (mut clock, mut room) = (SlowestClock::default(), None);
+        let mut is_after_guesses = false;
         loop {
             match attempt.take_awaited_time().and_then(|time| clock.reaches(time)) {
                 Some(at) if at <= Instant::now() => {}
@@ -130,7 +133,23 @@ impl Driver {
                 Some(at) => sleep_until(at).await,
                 None => {}
             }
+            let has_guessed = std::mem::take(&mut is_after_guesses);
             next = match next {
+                Next::Read(keys) if has_guessed && keys.len() > 1 => {
+                    let mut seen = read_guesses(client, &keys, tasks.len() - 1, *deadline).await?;
+                    if seen[0].is_none() {
+                        seen.fill(None);
+                    }
+                    let unread = keys.iter().zip(&seen).skip(1).filter(|(_, it)| it.is_none());
+                    attempt.forgo(&unread.map(|(key, _)| key).collect());
+                    match Vec::from_iter(seen.into_iter().flatten()) {
+                        seen if seen.is_empty() => Next::Read(keys[..1].to_vec()),
+                        seen => {
+                            clock.note(Instant::now(), &seen, attempt.reads_all_keys());
+                            attempt.seen(seen, None)
+                        }
+                    }
+                }
                 Next::Read(keys) => {
                     let seen = read(client, keys, tasks.len() - 1).await?;
                     clock.note(Instant::now(), &seen, attempt.reads_all_keys());
@@ -151,10 +170,21 @@ impl Driver {
                     return Err(too_large(tasks.len() - 1));
                 }
                 Next::Run(work) => {
-                    self.take_room(&mut room, attempt.record_bytes())?;
-                    let ran = self.run(&work, *deadline).await?;
-                    self.take_room(&mut room, attempt.record_bytes() + bytes_of(&ran.ending))?;
-                    attempt.ran(last_run.insert(ran).ending.clone())
+                    let (mut bytes, mut ran) = (attempt.record_bytes(), None);
+                    if self.extend_room(&mut room, bytes) {
+                        bytes += bytes_of(&ran.insert(self.run(&work, *deadline).await?).ending);
+                    }
+                    drop(work);
+                    if let Some(ran) = ran.filter(|_| self.extend_room(&mut room, bytes)) {
+                        is_after_guesses = matches!(ran.ending, Ending::Wants { .. });
+                        attempt.ran(last_run.insert(ran).ending.clone())
+                    } else {
+                        // It keeps nothing while it waits, so it waits for nobody who waits for it.
+                        (room, *last_run) = (None, None);
+                        let reading_again = attempt.start_again();
+                        room.replace(self.await_room(bytes, *last_start).await?);
+                        reading_again
+                    }
                 }
                 Next::Commit { commit } => self.commit(client, attempt, commit).await?,
                 Next::End(result) => return result.map_err(stopped),
@@ -200,18 +230,23 @@ impl Driver {
         }))
     }
 
-    /// Replaces what an attempt holds.
-    fn take_room<'a>(
-        &'a self,
-        room: &mut Option<SemaphorePermit<'a>>,
-        bytes: usize,
-    ) -> Result<(), Unrun> {
-        *room = None;
-        if bytes > FREE_BYTES_MAX {
-            let taken = self.room.try_acquire_many(bytes.min(self.room_bytes) as u32);
-            *room = Some(taken.map_err(|_| failed(ClientError::Unavailable(NO_ROOM.into())))?);
+    /// Raises what an attempt holds to `bytes`, if that takes no waiting.
+    fn extend_room<'a>(&'a self, room: &mut Option<SemaphorePermit<'a>>, bytes: usize) -> bool {
+        let held = room.as_ref().map_or(0, SemaphorePermit::num_permits);
+        let lacking = bytes.min(self.room_bytes).saturating_sub(held);
+        if bytes > FREE_BYTES_MAX && lacking > 0 {
+            let Ok(mut all) = self.room.try_acquire_many(lacking as u32) else { return false };
+            room.take().into_iter().for_each(|held| all.merge(held));
+            *room = Some(all);
         }
-        Ok(())
+        true
+    }
+
+    /// Waits in line. It takes a little more, since no room can be added while others wait.
+    async fn await_room(&self, bytes: usize, until: Instant) -> Result<SemaphorePermit<'_>, Unrun> {
+        let waiting = self.room.acquire_many((bytes + FREE_BYTES_MAX).min(self.room_bytes) as u32);
+        let room = timeout_at(until, waiting).await.ok().and_then(Result::ok);
+        room.ok_or_else(|| failed(ClientError::Unavailable(NO_ROOM.into())))
     }
 
     /// Counts what the scripts lack, and forgets those that don't compile.
@@ -236,14 +271,32 @@ impl Driver {
 }
 
 async fn read(client: &Client, keys: Vec<Bytes>, last_task: usize) -> Result<Vec<Seen>, Unrun> {
-    let seen = match client.records(keys.clone(), RECORD_BYTES_MAX).await {
-        Ok(seen) => seen,
-        Err(ClientError::Refused(_)) => return Err(too_large(last_task)),
-        Err(error) => return Err(failed(error)),
-    };
+    let seen = records(client, &keys, last_task).await?;
     let unread = keys.into_iter().zip(&seen).filter(|(_, seen)| seen.is_none()).map(|(key, _)| key);
     let unread: Vec<_> = unread.collect();
     seen.into_iter().collect::<Option<_>>().ok_or_else(|| unreachable(unread))
+}
+
+/// Only the first of the keys that a run wants is sure to be needed, so it does without those that can't be had soon.
+async fn read_guesses(
+    client: &Client,
+    keys: &[Bytes],
+    last_task: usize,
+    deadline: Instant,
+) -> Result<Vec<Option<Seen>>, Unrun> {
+    let client = client.clone().within(deadline.duration_since(Instant::now()) / GUESS_DIVISOR);
+    records(&client, keys, last_task).await
+}
+
+async fn records(
+    client: &Client,
+    keys: &[Bytes],
+    last_task: usize,
+) -> Result<Vec<Option<Seen>>, Unrun> {
+    client.records(keys.to_vec(), RECORD_BYTES_MAX).await.map_err(|error| match error {
+        ClientError::Refused(_) => too_large(last_task),
+        other => failed(other),
+    })
 }
 
 fn bytes_of(ending: &Ending) -> usize {

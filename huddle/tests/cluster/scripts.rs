@@ -350,3 +350,41 @@ fn wait_for_turns(record: &Record) {
     let before = record.turns.load(SeqCst);
     wait_until("the lock has changed hands", || record.turns.load(SeqCst) > before + 10);
 }
+
+#[test]
+fn a_script_does_not_fail_for_a_key_that_it_only_guessed_at() {
+    let cluster = TestCluster::start(6);
+    let mut talk = Talk::open(cluster.address());
+    let [up, down] = [0, 1].map(|cell| {
+        let mut names = (0..).map(|it| format!("k{it}"));
+        names
+            .find(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")) == format!("*1 :{cell}"))
+            .unwrap()
+    });
+    wait_until("it is set", || talk.ask(&format!("SET {up} v")) == "+OK");
+    for server in cluster.servers().iter().filter(|it| it["cell"] == 1) {
+        cluster.signal(Process::Server(server["id"].as_u64().unwrap() as u32), Signal::KILL);
+    }
+    let either = "EVAL \"return redis.call('GET', ARGV[1]) or redis.call('GET', ARGV[2])\" 0";
+    wait_until("it needs no other key", || talk.ask(&format!("{either} {up} {down}")) == "$1 v");
+    assert!(talk.ask(&format!("{either} {down} {up}")).starts_with("-UNAVAILABLE"));
+}
+
+#[test]
+fn scripts_wait_their_turn_for_memory() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options
+            .gateway_args
+            .extend(["--deadline-ms=60000", "--buffer-bytes=32MiB"].map(Into::into));
+    });
+    let names = keys("long", 24);
+    let mut talks = Vec::from_iter(names.iter().map(|_| Talk::open(cluster.address())));
+    names
+        .iter()
+        .for_each(|key| assert_eq!(talks[0].ask(&format!("SETRANGE {key} 999999 x")), ":1000000"));
+    let slow = "for i = 1, 2e7 do end return redis.call('STRLEN', KEYS[1])";
+    for (talk, key) in talks.iter_mut().zip(&names) {
+        talk.send(format!("EVAL \"{slow}\" 2 {key} {}\r\n", names[0]));
+    }
+    talks.iter_mut().for_each(|talk| assert_eq!(talk.reply(), ":1000000"));
+}

@@ -108,6 +108,17 @@ fn csv_is_read_in_each_of_its_layouts() {
 }
 
 #[test]
+fn lists_are_read_as_postgresql_exports_them() {
+    let table = r#"id,keys
+1,"{a,b}"
+2,{b}
+3,"{""{u}:c"",NULL,""d,e""}"
+4,{u}:c f:{u}
+"#;
+    assert_eq!(read(table).unwrap(), "a b | b | {u}:c d,e | {u}:c f:{u}");
+}
+
+#[test]
 fn a_table_with_unknown_columns_is_refused_until_they_are_named() {
     let table = "what,price,who\na,1.5,x\nb,2,x\nb,2,y\n";
     assert!(read(table).unwrap_err().contains("--columns"));

@@ -153,5 +153,7 @@ mod tests {
         let rules = "on >tea ~* +@all";
         assert_eq!(replies("PING", 1, rules, "PING, AUTH tea").await, "+PONG -NOAUTH +OK");
         assert_eq!(replies("AUTH tea", 1, rules, "PING").await, "+OK +PONG");
+        let early = "AUTH default tea, AUTH tea";
+        assert_eq!(replies(early, 5, rules, "AUTH tea").await, "-LOADING -LOADING +OK");
     }
 }

@@ -104,12 +104,22 @@ impl Session {
             _ => return Err(Error::wrong_arity("auth")),
         };
         let (logins, is_default) = (&*self.host.logins, name == DEFAULT.as_bytes());
+        // Until the users are known, only the gateway's own passwords can be judged. They can be guessed at, too.
+        let is_own = || {
+            is_default
+                && self.wrong_passwords < WRONG_PASSWORDS_MAX
+                && logins.right_of(password).is_some()
+        };
+        let Some(users) = logins.users().or_else(|| is_own().then(Arc::default)) else {
+            let is_guess = is_default && logins.free_right() < Right::Operator;
+            self.wrong_passwords = self.wrong_passwords.saturating_add(is_guess.into());
+            self.has_ended |= self.wrong_passwords >= WRONG_PASSWORDS_MAX;
+            return Err("LOADING the gateway has yet to hear of the cluster's users".into());
+        };
         let free = first_settings(logins);
         if words.len() == 1 && free.right == Right::Operator {
             return Err("ERR Client sent AUTH, but no password is set".into());
         }
-        let users = logins.users().or(is_default.then(Arc::default));
-        let users = users.ok_or("LOADING the gateway has yet to hear of the cluster's users")?;
         let own_right = if is_default { logins.usual_right() } else { Right::Operator };
         let earned = match logins.right_of(password).filter(|_| is_default) {
             // A transaction runs to its end, even after the session has ended.

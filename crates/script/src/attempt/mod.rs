@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Seeded, UnixMillis, backoff, probe};
+use huddle_base::{Seeded, SeededSet, UnixMillis, backoff, probe};
 use huddle_commands::Reply;
 use huddle_wire::commit::{
     COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
@@ -256,7 +256,13 @@ impl Attempt {
         })
     }
 
-    fn start_again(&mut self) -> Next {
+    /// Does without some keys that it has asked for. A run that needs one will want it again.
+    pub(crate) fn forgo(&mut self, keys: &SeededSet<&Bytes>) {
+        self.keys.retain(|key, _| !keys.contains(key));
+    }
+
+    /// Drops all records, and reads them again.
+    pub(crate) fn start_again(&mut self) -> Next {
         self.is_time_pinned = false;
         self.keys.values_mut().for_each(|held| held.seen = None);
         self.fetch()

@@ -45,9 +45,7 @@ impl Table<'_> {
         let keys: Vec<&[u8]> = match self.layout.columns {
             Columns::Baskets => row.iter().collect(),
             Columns::Pairs { key, .. } => vec![field(key)?],
-            Columns::Lists { keys } => {
-                field(keys)?.split(|byte| LIST_PUNCTUATION.contains(byte)).collect()
-            }
+            Columns::Lists { keys } => listed(field(keys)?),
         };
         let items = keys.into_iter().filter(|key| !key.is_empty());
         let items = items.map(|key| self.builder.item(whole(key)?));
@@ -85,6 +83,33 @@ impl Table<'_> {
         self.has_id_without_digit |= !shapes::has_digit(id);
         whole(id)
     }
+}
+
+/// The keys of a list. In brackets or braces, double quotes keep one together.
+fn listed(list: &[u8]) -> Vec<&[u8]> {
+    let list = list.trim_ascii();
+    let in_braces = is_in_braces(list);
+    let has_quoting = in_braces || list.starts_with(b"[");
+    let is_mark = |byte: &u8| LIST_PUNCTUATION.contains(byte) || in_braces && b"{}".contains(byte);
+    let mut keys = Vec::new();
+    for (place, piece) in list.split(|&byte| byte == b'"').enumerate() {
+        if has_quoting && place % 2 == 1 {
+            keys.push(piece);
+        } else {
+            keys.extend(piece.split(is_mark).filter(|key| !(in_braces && key == b"NULL")));
+        }
+    }
+    keys
+}
+
+/// Whether it is like PostgreSQL's `{a,b}`, and not like the tagged keys `{a}:1 2:{a}`.
+fn is_in_braces(list: &[u8]) -> bool {
+    let mut depth = 0;
+    let closing = list.iter().position(|&byte| {
+        depth += isize::from(byte == b'{') - isize::from(byte == b'}');
+        depth == 0
+    });
+    list.starts_with(b"{") && closing == Some(list.len() - 1)
 }
 
 fn whole(value: &[u8]) -> Result<&[u8], LineError> {
