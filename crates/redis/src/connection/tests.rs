@@ -130,7 +130,8 @@ impl Bench {
                 ('T', Outcome::Replied(Reply::Error(error.into()), None))
             }
             Work::Task(task) if task.words.first().is_some_and(|it| it.starts_with(b"down")) => {
-                self.now = ends_by;
+                // Not every task heeds haste.
+                self.now = batch.ends_by.min(self.now + DEADLINE);
                 let error = if task.kind.only_looks() { "UNAVAILABLE" } else { "UNKNOWN" };
                 ('T', Outcome::Replied(Reply::Error(error.into()), None))
             }
