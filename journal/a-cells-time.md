@@ -39,7 +39,8 @@ These were weighed by argument. Only the chosen ones were built.
 - The first draft took a prepared share's time from its leader's clock alone, and forgot the cell's time. Bug 211's test caught that.
 - A query first paused for exactly as long as the slower clock needed. With a key expiring in each millisecond, its time then kept moving, since it reached its holding round too late. It asks often again, unless the wait is over a second.
 - A leader first remembered the dates that it had proposed, and set the time back by those. It missed a time that a script had brought, so a cell stayed in doubt for hours. Two of 500 seeds of scripts showed that.
-- A commit near an expiry first gave up its attempt to prepare its last share. It now does that within the attempt.
+- Bug 260's first fix took locks near every expiry, which made a busy rate limiter 47 times slower. We had counted its entries, and not its contention.
+- A silent peer's reading was dropped after 7 s, so two clocks that had leapt won once the right server paused. A model testing the change showed that.
 
 ## Checks
 
@@ -50,6 +51,8 @@ The workloads of commands set many clocks wrong at once. They now set them right
 ## What is left
 
 - The rest of bugs [211](bugs/211-entry-dated-before-an-expiry.md), [212](bugs/212-reading-thread-keeps-an-old-time.md), [258](bugs/258-two-fast-clocks.md) and [260](bugs/260-snapshot-misses-a-commit-before-expiry.md). Each has a test that is expected to fail.
+- In doubt, a commit keeps its keys locked while it waits, so a busy key that is written beside an expiring one can fail too. So can the other writes of a pipeline, which share its commit. Deciding at once and only confirming later would spare the locks.
+- A move waits at most a second for its target's clock, so scripts see `TIME` go back if a key leaves a cell that is further ahead.
 - The workload of clocks needs plots of its own: a whole cell's restart, a pause just as the time is asked for, and a death that outlasts a drift.
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

@@ -6,15 +6,18 @@
 
 **Cause.** A deciding share is dated when it is proposed, but readers see nothing of it until it is committed. The same was true of the last of the prepared shares.
 
-**Fix.** A commit that relies on an item with under 4 s to live, and writes a key that outlives that item, prepares all its shares. Its time is taken from the cells' clocks once their keys are locked.
-The finder proposed to limit the leader's answers for keys with an unapplied entry. That misses a follower which doesn't have the entry yet, and whose witness is the other follower.
+**Fix.** Every replica that holds a deciding entry notes the first expiry that it relies on. Until it is applied, an answer for one of its keys holds only until that expiry, so a query with a later time asks again.
+A commit whose shares are all prepared takes its time from the cells' clocks once their keys are locked.
+
+**The first fix was undone.** A commit that relied on an item with under 4 s to live prepared all its shares, so that every replica knew of it before it took its time. That was complete for confirmed commits.
+But locks make commits on one key go one at a time. A model testing the fix showed a rate limiter with two windows falling from 41,666 requests in 10 s to 878, of which 502 failed.
 
 **Test.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive`, in `crates/node/tests/cluster/commits/expiry.rs`.
 
-The original case sent every payment in the last 2 ms, and none of those is in time any more. It now adapts that lead to what a commit takes. On 0.6, 10 of 67 payments are then missed, and with the fix none of 73.
+The original case sent every payment in the last 2 ms, and none of those is in time any more. It now adapts that lead to what a commit takes. On 0.6, 10 of 67 payments are then missed.
 
-**What is left.** A deciding entry that is committed over 4 s after its date can still show this. Its client was told `UNKNOWN` by then.
-Closing that would take three entries for every such commit on any key with an expiry.
+**What is left.** A follower that hasn't yet received the entry can still give the old answer. The entry must then take longer to reach it than another cell takes to commit the expiry.
+`so_it_has_at_a_follower_that_lacks_the_entry` is expected to fail.
 And if the transaction tests only a *twin* of the snapshot's key, in a cell whose clock is behind, it can find that alive for as long as the clocks differ. `nor_does_a_commit_find_the_twin_alive_in_a_slower_cell` is expected to fail.
 
-**Cost.** Such a commit takes three entries in a row, where it took one in one cell and two across cells. A pipeline's commands share a commit, so it counts too. Commands on one key, and plain `SET`s, don't.
+**Cost.** In a cell with expiring keys, each replica looks up the keys of a commit on several keys once more, unless it only overwrites.

@@ -1,6 +1,6 @@
 # 261. Scripts that share a key see `TIME` go back, with one clock 15 ms ahead
 
-**Fixed.** A model that recorded clients under faults found it.
+**Partly fixed.** A model that recorded clients under faults found it.
 
 **How it showed.** A script on keys of two cells, and then one on the slower cell's key alone, saw times out of order in 597 of 600 pairs.
 
@@ -10,5 +10,7 @@
 So a new leader, or a step back of up to 5 s, shows no earlier one. A move waits up to a second for its target's clock to pass it.
 
 **Test.** `crates/node/tests/cluster/commits/script_times.rs` has the step and the move. The wait is shown by the case `record/script_time_goes_back` in `checks/finds`.
+
+**What is left.** `TIME` still goes back after a longer step, or if the key moves from a cell that is over a second ahead. Either takes two wrong clocks in one cell.
 
 **Cost.** Such a script takes as much longer as its cells' clocks differ, and one more small step and record for each key.

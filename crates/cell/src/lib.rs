@@ -116,6 +116,7 @@ mod proposal;
 mod reachability;
 mod read_holds;
 mod reading;
+mod reliances;
 mod round;
 mod signs;
 mod space;

@@ -16,6 +16,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use super::read_time::{ReadTime, Reliance};
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
+use crate::reliances::ReliedExpiries;
 use crate::state::{
     Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, lend_all,
     missing_records,
@@ -91,11 +92,12 @@ pub(super) struct Holdings<'a> {
     /// The item that a move has staged here under a key.
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
+    pub relied: &'a ReliedExpiries,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged, changes }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -200,6 +202,7 @@ pub(super) fn look_up(
     });
     let answers = answers.collect();
     age.joint = age.joint.max(remembered.joint.latest_date_of(recent));
+    let until = keys.iter().map(|key| relied.limit_for(key.hash)).fold(until, UnixMillis::min);
     let first_expiry =
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
     let times = time.times(Reliance { shows_table, tells_life, first_expiry });

@@ -350,6 +350,7 @@ impl Reading<'_> {
             slots: &state.slots,
             staged,
             changes: &state.changes,
+            relied: &self.pending.reliances.expiries,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
         lending::look_up(now, self.bundles.held(), read, own)

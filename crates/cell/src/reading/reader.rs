@@ -42,6 +42,7 @@ use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
+use crate::reliances::ReliedExpiries;
 use crate::state::{Changes, Locks, Slots, Versions};
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
@@ -60,6 +61,7 @@ pub struct Reader {
     table: FrozenTable,
     slots: Slots,
     changes: Arc<Changes>,
+    relied: ReliedExpiries,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
@@ -134,6 +136,7 @@ impl Cell {
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
             changes: Arc::clone(&state.changes),
+            relied: self.pending.reliances.expiries.clone(),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
             pending: if replica.leads() {
                 Some(PendingItems::default())
@@ -262,6 +265,7 @@ impl Reader {
             slots: &self.slots,
             staged,
             changes: &self.changes,
+            relied: &self.relied,
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =

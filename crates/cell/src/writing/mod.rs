@@ -124,6 +124,6 @@ impl Writing<'_> {
         let table = self.context.replica.table();
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
-        self.pending.track(&self.context.replica, prepare);
+        self.pending.track(&self.context.replica, &self.context.state, prepare);
     }
 }

@@ -23,8 +23,8 @@ const ASK_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while nobody is served, or the time is in doubt. Guessed: under a router's wait before it
 /// asks again.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
-/// A reading is kept for this long after it was asked for. Derived: two may be lost.
-const READING_AGE_MAX: Duration = Duration::from_secs(7);
+/// An answer counts for this long after its question. Guessed.
+const ANSWER_DELAY_MAX: Duration = Duration::from_secs(7);
 /// One that was asked for so long before another may be from before a freeze. Derived: that of the
 /// question before is older.
 const ROUND_SPAN: Duration = ASK_INTERVAL.checked_div(2).unwrap();
@@ -106,12 +106,12 @@ impl AgreedTime {
     /// Takes an answer from one of the cell's other two `seats`.
     pub fn handle_answer(&mut self, now: Time, seats: &[ServerId], from: ServerId, it: TimeOfDay) {
         let TimeOfDay { asked_at, own_micros, remembered_micros } = it;
-        let is_fresh = |asked_at: Time| now - asked_at <= READING_AGE_MAX;
+        let is_fresh = now - asked_at <= ANSWER_DELAY_MAX;
         let Some((first_asked_at, _)) = self.asked_at else { return };
         let is_ours = (first_asked_at..=now).contains(&asked_at);
         let last = self.readings.get(&from);
         let is_latest = last.is_none_or(|last| last.asked_at < asked_at);
-        if !(is_ours && is_latest && is_fresh(asked_at) && seats.contains(&from)) {
+        if !(is_ours && is_latest && is_fresh && seats.contains(&from)) {
             return;
         }
         // The peer looked at some instant between the question and now.
@@ -124,7 +124,8 @@ impl AgreedTime {
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
         let clock = Clock { shown: known.unwrap_or(shown), memory: remembered_micros.map(offsets) };
         self.readings.insert(from, Reading { asked_at, clock });
-        self.readings.retain(|peer, reading| seats.contains(peer) && is_fresh(reading.asked_at));
+        // A silent peer's last reading stays, since it may be of the only right clock.
+        self.readings.retain(|peer, _| seats.contains(peer));
         self.agree(now, first_asked_at);
     }
 

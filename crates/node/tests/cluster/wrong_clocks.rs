@@ -212,6 +212,20 @@ fn two_clocks_that_leap_dont_overrule_the_third() {
 }
 
 #[test]
+fn nor_do_they_once_that_one_is_silent() {
+    let mut shop = Shop::open(3, 3);
+    let right = leader(&shop);
+    let wrong = [1, 2].map(|seat| (right + seat) % 3);
+    hold_lock(&mut shop, HOUR_MILLIS);
+    set_clocks(&mut shop, wrong, 2 * HOUR_MILLIS);
+    shop.run(seconds(1));
+    shop.kill(right);
+    shop.run(seconds(20));
+    set_clocks(&mut shop, wrong, 0);
+    assert_eq!(shop.values(&["lock".into()]), ["theirs"]);
+}
+
+#[test]
 fn just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for() {
     for is_relative in [false, true] {
         let mut shop = Shop::open(3, 3);

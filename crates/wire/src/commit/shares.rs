@@ -31,11 +31,6 @@ pub const MARK_LIFETIME: Duration = Duration::from_secs(60);
 /// takes less, and whoever waits for a router that has stalled keeps half of a deadline.
 pub const SILENCE_MAX: Duration = Duration::from_millis(1500);
 
-/// The longest that a deciding entry is taken to be hidden from readers. A commit that relies on an item with
-/// less to live prepares all its shares. Derived: more than a deadline, so only one whose outcome is unknown
-/// can take longer.
-pub const ENTRY_DELAY_MAX: Duration = Duration::from_secs(4);
-
 /// Whoever numbers a series of commits: a router, and its place among its siblings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Writer(pub RouterId, pub u64);

@@ -45,8 +45,6 @@ pub(super) struct Run<'s> {
     pub keys: Vec<RunKey<'s>>,
     pub yielded: Committed,
     pub times: Times,
-    /// That of the items which it relies on.
-    pub first_expiry: UnixMillis,
 }
 
 pub(super) struct RunKey<'s> {
@@ -169,7 +167,7 @@ impl Applier<'_> {
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        let mut run = Run { keys, yielded: Committed { replies, versions }, times, first_expiry };
+        let mut run = Run { keys, yielded: Committed { replies, versions }, times };
         self.limit_by_doubt(&mut run, wall_time);
         Ok(run)
     }

@@ -1,17 +1,13 @@
 //! At which times of day a run may take effect. `huddle_wire::commit::Times` has the protocol.
-//!
-//! Readers don't know of a deciding share until its entry is committed. If it relies on an item that expires
-//! meanwhile, they could see that gone, and yet not see the writes. So near such an expiry the share counts as
-//! late. It is then prepared, which locks its keys before the commit's time is taken.
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::Stored;
 use huddle_wire::commit::Times;
-use huddle_wire::commit::shares::{ENTRY_DELAY_MAX, Share};
+use huddle_wire::commit::shares::Share;
 
-use super::running::{Run, RunKey};
+use super::running::Run;
 use crate::state::Applier;
 
 impl Applier<'_> {
@@ -41,23 +37,12 @@ impl Applier<'_> {
         let mut times = share.times.map_or(run.times, |others| others.and(run.times));
         if let Some(own) = self.state.time.filter(|_| !share.commit.is_empty()) {
             times.from = times.from.max(own.reached);
-            let latest = self.span_of(date).latest;
-            let end = share.times.map_or(run.first_expiry, |it| it.until.min(run.first_expiry));
-            if times.until < latest
-                || end.since(latest) < ENTRY_DELAY_MAX && writes_beyond(run, end)
-            {
+            if times.until < self.span_of(date).latest {
                 return None;
             }
         }
         (!times.is_empty()).then_some(times)
     }
-}
-
-/// Whether the run writes a key whose readers wouldn't wait for its entry after `end`. Those of an item that
-/// is due do.
-fn writes_beyond(run: &Run<'_>, end: UnixMillis) -> bool {
-    let expiry = |key: &RunKey<'_>| key.old.filter(|item| item.exists)?.expires_at;
-    run.keys.iter().any(|key| key.new.is_some() && expiry(key).is_none_or(|at| at > end))
 }
 
 /// An item whose time to live is to run from so much later.

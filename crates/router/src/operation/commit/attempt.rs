@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
-use huddle_wire::commit::shares::{
-    CommitId, CommitRequest, ENTRY_DELAY_MAX, Prepared, SILENCE_MAX, Share, ShareId,
-};
+use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, SILENCE_MAX, Share, ShareId};
 use huddle_wire::commit::{Committed, Times};
 use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use huddle_wire::{CellId, RequestId};
@@ -225,13 +223,6 @@ impl Attempt {
             self.time = self.time.max(Some(locked_by));
         }
         let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
-        let Cut { cell, ref positions, .. } = self.last().cut;
-        if !positions.is_empty()
-            && self.runs().any(|it| it.times.until.since(time) < ENTRY_DELAY_MAX)
-        {
-            // The last share would most likely be late, so it is prepared too.
-            return self.shares.push(ShareCall::new(Cut { cell, positions: Vec::new(), bytes: 0 }));
-        }
         for share in &mut self.shares {
             if let Progress::Done(Run { times, clock: (clock, heard_at), .. }) = share.progress
                 && times.until < time
