@@ -23,6 +23,7 @@ A server of a later generation, or a locked one, gives no answer.
 
 - **A pass lapses when its cell stops working.** Otherwise one server that was only cut off would hand its pass to two that boot. A pause of a whole cell ends it too.
 - **Its own cell counts, and empty disks don't,** unless all three of a cell answer. We first had both wrong. A whole cell's third server, which had missed the recovery, then got a pass from the given-up cell and shared it back.
+- **Two servers of a cell that were never off renew their passes.** At first they didn't, and ten seconds without a network, beside one dead cell, stopped the cluster. A cell that the coordinator confirms as new isn't awaited either.
 - **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
 - **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next cell, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
 
@@ -48,6 +49,7 @@ We had said that no system can tell [a cell whose disks are all old](rolled-back
 So each second a leader tells the hosts and the next cell's servers how far it has applied, and they say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
 A leader whose log is shorter, or has its own entry in that place, logs a comparison. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
 They keep the highest index. We first kept the highest term, so that a cell which had gone back erased their memory.
+A server passes their word on to its peers, and they repeat it to a leader that reports less.
 Nobody waits for these answers, so they cost no availability. They arrive within a round trip, and a restarted cell needs a lease's time to elect a leader.
 
 If the whole cluster goes back, no system can tell that from a power cut. Three more cases are left, which could be closed at a price.

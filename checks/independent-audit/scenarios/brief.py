@@ -163,7 +163,8 @@ def brief_sabotage(run):
     faults.restart(giver, 0, lambda: [server.back_up() for server in giver])
     run.await_everyone("a restart")
     wait_for(lambda: cluster.call("HUDDLE.MOVE", 1, *keys), WAIT_SECONDS)
-    faults.restart(giver, 0, lambda: [server.roll_back() for server in giver])
+    # The other cell restarts too, or it would remember how far this one had got.
+    faults.restart(cluster.servers, 0, lambda: [server.roll_back() for server in giver])
     run.await_everyone("a restart")
     wait_for(lambda: check_owners(run, keys) and run.verdicts["no two cells claim one item (3)"], WAIT_SECONDS)
 

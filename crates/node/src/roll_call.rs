@@ -1,10 +1,11 @@
 //! Keeps a server that has been off from serving, until it knows that no recovery has given it up.
 //!
 //! A recovery may go on from any one cell, and the servers that it takes along never answer their old
-//! generation again. So a server needs a *pass*, and gets one in either of two ways:
+//! generation again. So a server needs a *pass*, and gets one in one of three ways:
 //!
 //! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
 //! - Of every cell, two servers answer with their disks, or all three. So it is after a power cut.
+//! - It and a peer in its cell have both run on since they had one. So it is after the network has been down.
 //!
 //! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
 //! servers without a working cell can't keep each other's alive. See `journal/roll-calls.md`.
@@ -16,6 +17,7 @@ use huddle_base::{Time, probe};
 use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellEntry, CellId, CellStage, Map, ServerId};
 
+use crate::membership::Membership;
 use crate::rollbacks::keepers;
 
 /// How long an answer counts, and a pass that isn't renewed. Derived: no key of a cell that was given up
@@ -31,6 +33,8 @@ const STRANGERS_MAX: usize = 4;
 #[derive(Default)]
 pub(crate) struct RollCall {
     pass_until: Time,
+    /// Until then it has run without a long pause, ever since it had a pass.
+    runs_on_until: Time,
     /// When each server was asked the last question that it has answered, and whether it had a disk.
     answered: BTreeMap<ServerId, (Time, bool)>,
     /// Whether this server's log of its cell has any entry.
@@ -44,6 +48,18 @@ impl RollCall {
     /// How much longer its pass lasts.
     pub fn pass(&self, now: Time) -> Duration {
         self.pass_until.max(now) - now
+    }
+
+    /// Whether this process has had a pass, and has not been off or paused since.
+    pub fn has_run_on(&self, now: Time) -> bool {
+        now < self.runs_on_until
+    }
+
+    /// Takes the word of a peer in its cell that it [has run on](Self::has_run_on).
+    pub fn note_running_peer(&mut self, now: Time, asked_at: Time) {
+        if self.has_run_on(now) {
+            self.pass_until = self.pass_until.max(asked_at + SPAN);
+        }
     }
 
     /// Ends a pass that has run out. After a pause, requests may come before the server next advances.
@@ -68,7 +84,9 @@ impl RollCall {
 
     /// The first cell whose silent servers may have been recovered. An empty server may have been among those
     /// before it lost its folder. This server's own cell counts too, since others may take its pass.
-    pub fn unheard_cell(&self, now: Time, me: ServerId, map: &Map) -> Option<CellId> {
+    /// One that surely has never started doesn't.
+    pub fn unheard_cell(&self, now: Time, membership: &Membership, map: &Map) -> Option<CellId> {
+        let me = membership.me().id;
         let has_disk = |server: ServerId| match server == me {
             true => Some(self.has_own_disk),
             false => self.answer(now, server, SPAN),
@@ -79,20 +97,26 @@ impl RollCall {
                 answers.into_iter().flatten().filter(|&it| it || entry.stage == CellStage::New);
             answers.contains(&None) && counted.count() < 2
         };
-        map.live_cells().find(|(_, entry)| is_unheard(entry)).map(|(cell, _)| cell)
+        map.live_cells()
+            .find(|&(cell, entry)| is_unheard(entry) && !membership.is_surely_new(cell))
+            .map(|(cell, _)| cell)
     }
 
     /// Returns the servers to ask now. `has_lease` says whether its replica of a cell may read.
     pub fn advance(
         &mut self,
         now: Time,
-        me: ServerId,
+        membership: &Membership,
         map: &Map,
         has_lease: bool,
     ) -> BTreeSet<ServerId> {
+        let me = membership.me().id;
+        if now < self.pass_until.max(self.runs_on_until) {
+            self.runs_on_until = now + SPAN;
+        }
         if has_lease && now < self.pass_until {
             self.pass_until = now + SPAN;
-        } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, me, map).is_none() {
+        } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, membership, map).is_none() {
             probe::hit("node: every cell answered its roll call");
             self.pass_until = now + SPAN;
         }

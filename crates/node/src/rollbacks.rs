@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_base::planted::{self, Bug};
 use huddle_wire::replica::Position;
 use huddle_wire::{CellId, Map, ServerId};
 
@@ -23,7 +24,10 @@ impl Reached {
     }
 
     pub fn by(&self, cell: CellId) -> Option<(CellId, Position)> {
-        self.0.get(&cell).map(|&entry| (cell, entry))
+        self.0
+            .get(&cell)
+            .filter(|_| !planted::is_on(Bug::VoteFromOldDisk))
+            .map(|&entry| (cell, entry))
     }
 }
 

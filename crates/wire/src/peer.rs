@@ -64,10 +64,14 @@ pub enum PeerMessage {
         nonce: u64,
         pass: std::time::Duration,
         has_disk: bool,
+        /// Whether it has been neither off nor paused since it had a pass.
+        has_run_on: bool,
         reached: Option<(CellId, Position)>,
     },
     /// From a cell's leader: it has applied this entry, which is of this term or an earlier one.
     Reached(CellId, Position),
+    /// To a server of the cell, which may have forgotten that: it had reached this entry.
+    Recalled(CellId, Position),
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
     /// heard them.
     HostAddresses(Vec<(ServerId, String)>),

@@ -4,7 +4,7 @@ use huddle_base::Time;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Position;
-use huddle_wire::{CellStage, ServerId};
+use huddle_wire::{CellId, CellStage, ServerId};
 
 use super::Node;
 use crate::rollbacks::keepers;
@@ -70,8 +70,19 @@ impl Node {
         let Some(map) = self.membership.map() else { return };
         let has_lease = self.cell().is_some_and(|cell| cell.replica().may_read(now));
         self.roll_call.has_own_disk = self.cell().is_some_and(|it| it.replica().last_index() > 0);
-        let servers = self.roll_call.advance(now, self.id(), map, has_lease);
+        let servers = self.roll_call.advance(now, &self.membership, map, has_lease);
         self.ask_for_later_maps(now, Vec::from_iter(servers));
+    }
+
+    /// Takes a keeper's word of how far `id` had got. The cell's other servers may reach no keeper.
+    pub(super) fn recall(&mut self, (id, entry): (CellId, Position)) {
+        let Some(cell) = self.cell_mut().filter(|cell| cell.id() == id) else { return };
+        cell.note_reached(entry);
+        if cell.is_short_of_reached() {
+            self.cell_peers()
+                .into_iter()
+                .for_each(|it| self.send(it, PeerMessage::Recalled(id, entry)));
+        }
     }
 
     pub(super) fn tell_keepers(&mut self) {

@@ -8,6 +8,7 @@ use crate::identity::Relation;
 use crate::replicas::replica_message;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
+use huddle_replica::Replica;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, Forwarded, PeerMessage};
@@ -138,18 +139,40 @@ impl Node {
                 let map_version = self.membership.map_version();
                 let pass = self.roll_call.pass(now);
                 let reached = self.map().and_then(|map| self.reached.by(map.cell_of(from)?));
-                let has_disk = self.roll_call.has_own_disk;
+                let (has_disk, has_run_on) =
+                    (self.roll_call.has_own_disk, self.roll_call.has_run_on(now));
                 self.send(
                     from,
-                    PeerMessage::MapVersion { map_version, nonce, pass, has_disk, reached },
+                    PeerMessage::MapVersion {
+                        map_version,
+                        nonce,
+                        pass,
+                        has_disk,
+                        has_run_on,
+                        reached,
+                    },
                 );
             }
             PeerMessage::Reached(cell, entry) => {
                 if self.map().is_some_and(|map| map.cell_of(from) == Some(cell)) {
                     self.reached.note(cell, entry);
                 }
+                if let Some((_, known)) =
+                    self.reached.by(cell).filter(|it| it.1.index > entry.index)
+                {
+                    self.send(from, PeerMessage::Recalled(cell, known));
+                }
             }
-            PeerMessage::MapVersion { map_version, nonce, pass, has_disk, reached } => {
+            PeerMessage::Recalled(id, entry) => {
+                // A follower that is merely behind a sound leader must go on serving.
+                let must_know = |it: &Replica| it.leads() || !it.may_read(now);
+                if let Some(cell) =
+                    self.cell_mut().filter(|it| it.id() == id && must_know(it.replica()))
+                {
+                    cell.note_reached(entry);
+                }
+            }
+            PeerMessage::MapVersion { map_version, nonce, pass, has_disk, has_run_on, reached } => {
                 let asked_at = self.time_of(nonce);
                 self.note_map_version(now, from, map_version, asked_at);
                 // A later map may have further cells, which the roll call must hear too.
@@ -159,12 +182,10 @@ impl Node {
                 if asked_at <= now && self.map().is_some_and(counts) {
                     self.roll_call.handle_answer(from, asked_at, pass, has_disk);
                 }
-                if let Some((cell, (id, entry))) = self.cell_mut().zip(reached)
-                    && cell.id() == id
-                    && asked_at <= now
-                {
-                    cell.note_reached(entry);
+                if asked_at <= now && has_run_on && self.cell_peers().contains(&from) {
+                    self.roll_call.note_running_peer(now, asked_at);
                 }
+                reached.filter(|_| asked_at <= now).into_iter().for_each(|it| self.recall(it));
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::Greeting { .. }

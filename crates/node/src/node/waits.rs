@@ -75,7 +75,7 @@ impl Node {
 
     fn roll_call_wait(&self, now: Time) -> Option<Wait> {
         let map = self.map().filter(|_| self.cell().is_some() && !self.has_pass())?;
-        let cell = self.roll_call.unheard_cell(now, self.id(), map)?;
+        let cell = self.roll_call.unheard_cell(now, &self.membership, map)?;
         Some(Need::Server.because(format!(
             "a recovery may have given it up while it was away, unless more servers of cell {cell} answer"
         )))

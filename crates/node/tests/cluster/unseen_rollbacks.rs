@@ -5,6 +5,7 @@ use huddle_router::{Found, Want};
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, CellStage};
 
+use crate::harness::Packet;
 use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -118,6 +119,27 @@ fn later_disks_that_are_still_old_are_noticed_too() {
             shop.start(server);
         }
         shop.run(seconds(10));
+        assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
+    }
+}
+
+#[test]
+fn one_server_that_reaches_another_cell_is_enough_to_notice() {
+    for linked in 3..6 {
+        let mut shop = Shop::open(6, 6);
+        let (item, backups) = (shop.native_of(CELL), [3, 4, 5].map(|it| back_up(&shop, it)));
+        (0..20).for_each(|_| shop.write(item..item + 1));
+        shop.run(seconds(2));
+        (3..6).for_each(|server| shop.kill(server));
+        shop.loses = Box::new(move |packet| {
+            matches!(*packet, Packet::Peer { from, to, .. }
+                if from.min(to).0 < 3 && from.max(to).0 >= 3 && from.max(to).0 != linked)
+        });
+        for (server, backup) in (3..).zip(backups) {
+            shop.servers[server as usize].folder.replace(backup);
+            shop.start(server);
+        }
+        shop.run(seconds(5));
         assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
     }
 }

@@ -310,6 +310,31 @@ fn half_of_the_cells_go_on_serving_and_need_a_recovery_if_all_of_them_restart_at
     }
 }
 
+#[test]
+fn cells_that_never_stopped_serve_again_beside_a_dead_one_after_the_network_was_down() {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(CellId(1));
+    (6..9).for_each(|server| shop.kill(server));
+    shop.loses = Box::new(|_| true);
+    shop.run(seconds(20));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(5));
+    shop.read(item..item + 1);
+}
+
+#[test]
+fn a_cell_that_never_started_holds_no_cold_start_up() {
+    let mut shop = Shop::open(9, 6);
+    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 9);
+    (6..9).for_each(|server| shop.kill(server));
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(2));
+    (0..6).for_each(|server| shop.kill(server));
+    (0..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
 /// Bug 133.
 #[test]
 fn after_a_power_cut_one_machine_that_never_returns_stops_only_its_cell() {
