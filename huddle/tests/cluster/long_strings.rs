@@ -48,7 +48,10 @@ fn is_too_long(result: RedisResult<()>) {
 
 #[test]
 fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
-    let cluster = TestCluster::start(6);
+    // It judges sizes, not speed. Its transaction takes half of the usual deadline on three idle cores.
+    let cluster = TestCluster::start_with(6, |options, _| {
+        options.gateway_args.push("--deadline-ms=60000".into());
+    });
     let (redis, [one, two]) = (&mut cluster.redis(), [1, 2].map(longest));
     let () = redis.set("a", &one[..VALUE_BYTES_MAX - 3]).unwrap();
     assert_eq!(redis.append("a", &one[VALUE_BYTES_MAX - 3..]), Ok(VALUE_BYTES_MAX));
