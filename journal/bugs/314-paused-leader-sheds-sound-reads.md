@@ -8,4 +8,4 @@
 
 **What to try.** Don't count the wait for a silent cell as lag. No fix has been tried.
 
-**Test.** `library/paused_leader_sheds_sound_reads` in `checks/finds`, which is expected to fail.
+**Test.** `library/paused_leader_sheds_sound_reads` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail.

@@ -8,4 +8,4 @@
 
 **What to try.** Start the deadline at the call, and bound the small commits in flight to each cell. No fix has been tried.
 
-**Test.** `library/burst_ends_unknown` in `checks/finds`, which is expected to fail.
+**Test.** `library/burst_ends_unknown` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail.

@@ -8,4 +8,4 @@
 
 **What to try.** Have all gateways give one view, as bug 303 needs too. No fix has been tried.
 
-**Test.** `connectors/glide_cannot_connect_to_three_gateways` in `checks/finds`, which is expected to fail.
+**Test.** `connectors/glide_cannot_connect_to_three_gateways` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail.

@@ -8,4 +8,4 @@
 
 **What to try.** Let each cell be a full home for the keys on its side of the border. No fix has been tried.
 
-**Test.** `backups/large_tag_has_no_home` in `checks/finds`, which is expected to fail.
+**Test.** `backups/large_tag_has_no_home` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail.

@@ -8,4 +8,4 @@
 
 **What to try.** Let a gateway move its subscriptions to a new link without a gap, and do that at the second step. No fix has been tried.
 
-**Test.** `rights/new_certificates_fail_requests` in `checks/finds`, which is expected to fail.
+**Test.** `rights/new_certificates_fail_requests` in `checks/finds`. It may miss the bug, so CI lets it pass or fail.
