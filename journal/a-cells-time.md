@@ -46,7 +46,7 @@ These were weighed by argument. Only the chosen ones were built.
 
 The simulation's `--workload clocks` makes one server's clock a day off, step or drift, under all other faults. It judges every life by the true time, within 100 ms.
 Its first 100 seeds also pass on the code before this change, so it guards against new mistakes, but hasn't been shown to find the old ones.
-The workloads of commands set many clocks wrong at once. They now set them right when the other faults end, since their last reads would rightly fail otherwise.
+The workloads of commands set many clocks wrong at once. Where those may be over a second apart, only one is now left wrong when the other faults end, since their last reads would rightly fail otherwise.
 
 ## What is left
 

@@ -2,6 +2,7 @@
 
 use huddle_base::{Time, WallClock, probe};
 use huddle_history::commands::Span;
+use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -41,9 +42,13 @@ impl WallClocks {
         self.errors_seen = Span(self.errors_seen.0.min(error), self.errors_seen.1.max(error));
     }
 
-    /// Commands wait while a cell can't tell the time, so wrong clocks end with the other faults.
-    pub fn set_all_right(&mut self) {
-        self.errors_millis.fill(0);
+    /// Commands rightly fail beside several clocks that are seconds apart. So when the faults end, only one
+    /// is that wrong.
+    pub fn leave_one_far_off(&mut self, random: &mut SmallRng) {
+        if 2 * self.error_millis_max > CLOCK_WAIT_MAX.as_millis() as i64 {
+            self.errors_millis.fill(0);
+            self.set_one(random);
+        }
     }
 
     pub fn true_time(now: Micros) -> i64 {

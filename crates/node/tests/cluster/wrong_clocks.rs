@@ -226,6 +226,15 @@ fn nor_do_they_once_that_one_is_silent() {
 }
 
 #[test]
+fn commits_on_a_busy_key_that_soon_expires_take_no_locks() {
+    let mut shop = Shop::open(3, 3);
+    hold_lock(&mut shop, 1000);
+    shop.loses = Box::new(crate::commits::is_settle);
+    shop.commit(on_all("append", &["lock".into(), key(0)], &["more"])).unwrap();
+    assert_eq!(shop.commit_counts().0, 0);
+}
+
+#[test]
 fn just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for() {
     for is_relative in [false, true] {
         let mut shop = Shop::open(3, 3);

@@ -242,12 +242,8 @@ fn an_order_finds_the_keys_of_a_commit_that_is_only_just_confirmed() {
 
 #[test]
 fn a_locked_item_expires_only_if_its_commit_is_decided_too_late() {
-    let is_last_share = |packet: &Packet| {
-        use huddle_wire::commit::shares::CommitRequest::{Decide, Prepare};
-        matches!(super::request_in(packet), Some((CellId(1), Prepare { .. } | Decide { .. })))
-    };
     for (is_held_up, reply, value) in
-        [(is_settle as fn(&Packet) -> bool, 1, "write 1"), (is_last_share, 0, "-")]
+        [(is_settle as fn(&Packet) -> bool, 1, "write 1"), (is_decide, 0, "-")]
     {
         let mut shop = Shop::open(6, 6);
         let (item, other) = (shop.native_of(CellId(0)), shop.keys_of(1, 1).remove(0));

@@ -50,9 +50,20 @@ fn the_next_script_sees_a_later_time_though_the_clocks_were_set_back_before_the_
 
 #[test]
 fn so_it_does_after_the_key_has_moved_to_a_slower_cell() {
+    move_from_a_cell_that_is_ahead(800);
+}
+
+/// What is left of bug 261.
+#[test]
+#[should_panic(expected = "time < time_of")]
+fn and_to_one_that_is_seconds_slower() {
+    move_from_a_cell_that_is_ahead(2500);
+}
+
+fn move_from_a_cell_that_is_ahead(millis: i64) {
     let mut shop = Shop::open(6, 6);
     let servers = shop.map().cell(CellId(1)).unwrap().seats.servers.map(|it| it.0);
-    set_clocks(&mut shop, servers, 800);
+    set_clocks(&mut shop, servers, millis);
     shop.run(seconds(1));
     let item = shop.native_of(CellId(1));
     let time = time_of(&mut shop, &key(item));
