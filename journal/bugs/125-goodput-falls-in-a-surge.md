@@ -18,3 +18,8 @@ Another load gets [87% or more](../faults-at-the-peak.md) at twice and five time
 **A light load can be taken for a surge.** At `46fed098`, seeds 64009616 (`--workload strings`) and 64009973 (`commands`) of `--bundles --freezes --ambushes --panels` refuse a query under a light load.
 In the first, a router had been frozen and then deaf for 400 ms. It seems to have taken the late replies for a jam, and cut its limit to two queries. We didn't trace the second.
 The 1,050 seeds of that mode at `12574592` had no such refusal, so the pacing of crowds may be to blame. This is open.
+
+## After 0.6
+
+One cause of a low share on a full network was [bug 354](354-witnesses-starve-checks.md). Its fix isn't aimed at the two cases above, or at the refusals of a light load.
+Near `ac40cbcb`, seed 65 of `--freezes --ambushes --panels --plant FenceMissesPanel` had such a refusal, after most servers had been frozen together. At `70c08449` that test passes, probably only because the seed draws another run.

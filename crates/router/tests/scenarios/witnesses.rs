@@ -22,6 +22,10 @@ fn modes_of_a_read(cluster: &mut FakeCluster, key: &[Bytes]) -> Vec<ReadMode> {
     let answered = cluster.read(key);
     assert_whole(&answered);
     assert_eq!(answered.servers, [ServerId(0)]);
+    modes(cluster)
+}
+
+fn modes(cluster: &FakeCluster) -> Vec<ReadMode> {
     let mode =
         |body: &RequestBody| if let RequestBody::Read(it) = body { Some(it.mode) } else { None };
     cluster.requests.iter().filter_map(|it| mode(&it.1.body)).collect()
@@ -72,4 +76,24 @@ fn behind_a_queue_few_answers_are_fetched_twice_for_want_of_a_witness() {
     let after = cluster.router.counters();
     assert!(before.answers_unvouched > 0 && after.queries > before.queries + 20);
     assert_eq!(after.answers_unvouched, before.answers_unvouched);
+}
+
+#[test]
+fn a_busy_router_asks_for_checks_while_it_has_a_backlog() {
+    // So little memory keeps the limit at about twenty queries.
+    let options = Options { value_bytes_max: 400_000, ..reading(Reads::AnyReplica) };
+    let (mut cluster, key) = (FakeCluster::warm(1, options), keys("k", 1));
+    cluster.put(&key, None);
+    delay_cell(&mut cluster, CellId(0), 2);
+    let mut last_modes_of_a_stream = |each| {
+        stream(&mut cluster, &key, each, 1500);
+        cluster.requests.clear();
+        stream(&mut cluster, &key, each, 100);
+        let mut modes = modes(&cluster);
+        modes.dedup();
+        modes
+    };
+    assert_eq!(last_modes_of_a_stream(5), [ReadMode::Witnessed]);
+    assert_eq!(last_modes_of_a_stream(30), [ReadMode::Checked]);
+    assert_eq!(last_modes_of_a_stream(5), [ReadMode::Witnessed]);
 }

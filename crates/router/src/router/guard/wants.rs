@@ -73,11 +73,14 @@ impl Guard {
     }
 
     /// A witness is shared by one process's queries, and a check by one server's readers.
+    ///
+    /// A check crosses a full network three times. So a busy router with a backlog makes checks too, or it would see
+    /// a third of the queue that the others see, and take their share: `journal/checks-in-a-surge.md`.
     pub(super) fn uses_witnesses(&self, cluster: &Cluster) -> bool {
         let may_spare_pings = || {
             cluster.routers() <= FEW_ROUTERS_MAX && cluster.median_latency.get() < QUEUED_LATENCY
         };
-        !cluster.is_in_crowd() && (self.is_busy || may_spare_pings())
+        !cluster.is_in_crowd() && !cluster.is_crowded && (self.is_busy || may_spare_pings())
     }
 
     pub fn prefer_checks(&mut self, now: Time, cell: CellId) {
