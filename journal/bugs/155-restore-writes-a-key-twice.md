@@ -1,6 +1,6 @@
 # 155. After a lost reply, a restore writes a key twice, and undoes what followed the first time
 
-**Fixed.** Found by a tester of the operator's tools.
+**Partly fixed.** Found by a tester of the operator's tools.
 
 **How it showed.** On real processes. A batch is applied, and its gateway is killed before the reply leaves. A client reads the restored 100, and increments it.
 The restore sends the batch again and exits with 0, and the counter is 100. `--only-missing` undid a `DEL` in the same way. An import shares the code.

@@ -160,7 +160,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [152](152-oversized-command-closes.md) | One oversized command makes a client repeat the writes before it | fixed |
 | [153](153-pipelined-replies-share-a-limit.md) | Pipelined commands on one hash share the limit on replies | fixed |
 | [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | **fixed in part** |
-| [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | fixed |
+| [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed |
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
@@ -241,6 +241,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [234](234-long-list-cannot-be-read.md) | Commands within the documented limits are refused | **fixed in part** |
 | [235](235-store-limit.md) | `SUNIONSTORE` of 5 MB is refused | fixed |
 | [236](236-rotating-a-full-list.md) | A nearly full list can't be rotated | fixed |
+| [237](237-lists-in-braces.md) | `simulate` silently misreads lists in braces | fixed |
 | [238](238-nested-long-brackets.md) | Lua refuses a long string with `[[` inside | fixed |
 | [239](239-power-cut-brings-eviction-back.md) | A power cut brings back an ended eviction policy, or a deleted user | fixed |
 | [240](240-setbits-empty-the-cache.md) | `SETBIT`s that add no byte evict every key of a nearly empty cell | fixed |
@@ -264,7 +265,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
 | [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
 | [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
-| [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | fixed |
+| [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | **fixed in part** |
 | [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
 | [264](264-follow-undoes-deletes.md) | `import --follow` brings back keys that clients deleted in Huddle | fixed |
@@ -312,6 +313,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
 | [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | **open** |
 | [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | **open** |
+| [309](309-panic-while-applying.md) | A panic in a command would stop its cell at every start | **open** |
 | [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | **open** |
 | [311](311-write-each-drops-changes.md) | `write_each` doesn't take any number of changes | **open** |
 | [312](312-write-each-fails-sound-keys.md) | `write_each` fails sound keys beside one that moved to a dead cell | **open** |
@@ -322,7 +324,12 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [317](317-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` drops messages that `PUBLISH` had already counted | fixed |
 | [318](318-publish-stalls-a-connection.md) | Without the coordinator's leader, a connection that publishes falls behind without bound | fixed |
 | [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
+| [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | **open** |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
+| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | **open** |
+| [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
+| [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
+| [326](326-scripts-refused-without-waiting.md) | Scripts and `COPY` are refused for memory at once, where reads wait | fixed |
 | [327](327-large-tag-has-no-home.md) | Handing over a large `{tag}` refuses its new keys for many seconds | **open** |
 | [328](328-drain-of-a-tag-never-ends.md) | A drain never ends if no one cell has room for a tag's names | **open** |
 | [329](329-restore-never-ends-with-large-items.md) | A restore of large items gets nowhere over links of 200 Mbit | fixed |
@@ -347,3 +354,11 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [348](348-export-to-huddle-fails.md) | `export` to another Huddle fails | fixed |
 | [349](349-follow-repeats-a-write-in-doubt.md) | After a lost reply, `--follow` undoes a client's delete | fixed |
 | [350](350-new-certificates-fail-requests.md) | Replacing certificates fails a few `PUBLISH`es, and closes subscribers | **open** |
+| [351](351-commits-of-several-shares-evict-in-vain.md) | A commit of several shares evicts keys, though it fails or adds nothing | **open** |
+| [352](352-follow-revives-a-renewed-key.md) | After a lost reply, `--follow` undoes a client's write to a renewed key | **open** |
+| [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | **open** |
+| [354](354-witnesses-starve-checks.md) | On a full network, a router that uses witnesses starves one that asks for checks | fixed |
+| [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | **open** |
+| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **open** |
+| [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | **open** |
+| [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | **open** |
