@@ -34,6 +34,8 @@ SECONDS_MAX = 700
 STATES = ("fixed", "open", "rare", "timed", "release")
 # These write 600 MB/s, which delays every sync on that disk by seconds.
 FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
+# The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
+BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
 
 
 class Row(NamedTuple):
@@ -112,7 +114,8 @@ def objection(row: Row, exit_code: int | None, output: str, is_release: bool = F
 def run(row: Row, program: Path, is_release: bool) -> bool:
     exit_code: int | None
     # Not in /tmp, which may be in memory: some cases need a real disk.
-    with tempfile.TemporaryDirectory(dir="/var/tmp", ignore_cleanup_errors=True) as folder:
+    parent = "/dev/shm" if row.bug in BULKY_BUGS else "/var/tmp"
+    with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as folder:
         os.chmod(folder, 0o755)  # or no case could show that files are readable by others
         log = Path(folder, "output.txt")
         with log.open("w") as file:

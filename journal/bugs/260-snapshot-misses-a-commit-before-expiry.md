@@ -21,3 +21,5 @@ The original case sent every payment in the last 2 ms, and none of those is in t
 And if the transaction tests only a *twin* of the snapshot's key, in a cell whose clock is behind, it can find that alive for as long as the clocks differ. `nor_does_a_commit_find_the_twin_alive_in_a_slower_cell` is expected to fail.
 
 **Cost.** In a cell with expiring keys, each replica looks up the keys of a commit on several keys once more, unless it only overwrites.
+
+**A form that needs no wrong clock.** A model testing the second fix showed it in 15 of 16 tries, with syncs of 0.2 s and a life of 150 ms. `reliances::first_expiry` reads the applied table, so it misses an expiry that an unapplied entry sets. No fix has been tried. Its case is `record/snapshot_misses_a_commit_on_a_new_expiry`, which CI leaves out because it needs exact timing.

@@ -327,6 +327,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | **open** |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
 | [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | **open** |
+| [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | **open** |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
 | [326](326-scripts-refused-without-waiting.md) | Scripts and `COPY` are refused for memory at once, where reads wait | fixed |
@@ -362,3 +363,6 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **open** |
 | [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | **open** |
 | [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | **open** |
+| [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | **open** |
+| [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **open** |
+| [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |

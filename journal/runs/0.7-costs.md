@@ -1,1 +1,46 @@
 # What the fixes of 0.7 cost
+
+Both comparisons alternated 0.6 (`03c64072`) with a later commit, three times each, on a virtual machine with 32 cores that ran nothing else. Its host had other tenants. Each cell below has all three runs in order. The workloads' seeds were new, and their traffic is uneven. `bench` checked every answer, and no run of it had an error or a wrong one. `redis-benchmark` picks keys evenly, and checks no answer.
+
+    huddle up --servers 12 --dir FOLDER --port 6400      # 24 servers for bazaar
+    huddle bench builtin:tallow,scale=0.3,hours=5,seed=70102 --gateway 127.0.0.1:6400 --warmup 12 --seconds 6
+    redis-benchmark -p 6400 -r 5000 -c 1 -n 1000 -t set
+    redis-benchmark -p 6400 -r 5000 -c 8 -P 1000 -n 400000 -d 100 -t set
+    redis-benchmark -p 6400 -r 5000 -c 50 -n 30000 setex k:__rand_int__ 100 v
+    redis-benchmark -p 6400 -c 1 -P 100 -n 5000 publish c v
+
+## All the fixes up to `53cbd881`
+
+| figure | 0.6 | `53cbd881` | ratio of the medians |
+|---|---|---|---|
+| `tallow`, queries a second | 18,784; 19,813; 19,652 | 18,513; 14,840; 17,894 | 0.91 |
+| its p99 in ms | 4.7; 4.2; 4.0 | 6.3; 9.5; 6.7 | 1.58 |
+| its fan-out | 1.51; 1.65; 1.56 | 1.52; 1.47; 1.46 | 0.94 |
+| `bazaar`, queries a second | 14,063; 15,209; 14,138 | 13,246; 13,106; 12,739 | 0.93 |
+| its p99 in ms | 10.5; 10.8; 10.9 | 13.0; 12.5; 13.0 | 1.21 |
+| its fan-out | 2.54; 2.53; 2.53 | 2.76; 2.70; 2.69 | 1.07 |
+| lone `SET`s a second | 586; 746; 628 | 705; 577; 620 | 0.99 |
+| pipelined `SET`s, in thousands | 296; 323; 306 | 298; 267; 286 | 0.93 |
+| `SETEX` from 50 clients | 15,512; 15,609; 15,152 | 15,806; 14,158; 14,382 | 0.93 |
+| pipelined `PUBLISH`es | 4,541; 5,230; 4,845 | 3,047; 2,779; 2,800 | 0.58 |
+
+The host took 30 s of CPU time from the later commit's second run, and 3 to 14 s from the others. So the differences in the writes may be noise. Those in the p99, in `bazaar` and in `PUBLISH` show in every pair.
+
+## Before the fixes of time and of the budget
+
+`566f6c8c` has the fixes of commits, rights, eviction and publishing, and makes every query a snapshot. The seed was 70101, and the warm-up 15 s.
+
+| figure | 0.6 | `566f6c8c` |
+|---|---|---|
+| `tallow`, queries a second | 15,264; 16,891; 14,587 | 15,783; 17,557; 17,656 |
+| its p99 in ms | 5.0; 4.6; 5.9 | 7.1; 6.5; 6.3 |
+| its p99 at 4,000 a second | 2.7; 2.7; 3.1 | 2.7; 3.5; 2.7 |
+| `bazaar`, queries a second | 11,389; 13,681; 13,885 | 12,837; 10,518; 12,197 |
+| its p99 in ms | 13.0; 10.3; 10.4 | 11.9; 14.3; 12.9 |
+| its fan-out | 2.50; 2.57; 2.57 | 2.83; 2.88; 2.85 |
+| its p99 at 4,000 a second | 3.1; 2.7; 2.9 | 3.5; 3.5; **76.7** |
+| lone `SET`s a second | 612; 546; 535 | 692; 628; 666 |
+| pipelined `SET`s, in thousands | 286; 256; 255 | 289; 267; 301 |
+| `GET`s from 50 clients | 49,764; 46,157; 44,336 | 55,417; 48,031; 46,970 |
+
+The longer p99 was already there, so snapshots (bug 228) are its likely cause. No fix was timed alone. The 76.7 ms is unexplained.

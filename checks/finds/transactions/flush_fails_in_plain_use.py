@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""A FLUSHDB of 150,000 keys, whose client waits, ends with UNKNOWN and leaves old keys.
+
+By default nobody writes, and another client only reads groups of keys, which are therefore gathered.
+With `--gateway` there is no other client, and the gateway is paused for 2.2 s, 0.9 s into the flush.
+With `--kill` or `--pause` one leader fails then instead, which does no harm.
+With `--writer` another client sets 100 new keys a second. `--control` has none of these.
+"""
+
+import random
+import signal
+import sys
+import threading
+import time
+
+import case_rig
+import rig
+
+MODE = next((it[2:] for it in sys.argv if it.startswith("--")), "reader")
+
+
+def case(cluster):
+    client = cluster.found(6)
+    keys = [f"k{i}" for i in range(150_000)]
+    client.fill(keys, "v" * 100)
+    other, done, leader = case_rig.Client(client.port), threading.Event(), rig.roles(client, 1)[0]
+
+    def disturb():
+        if MODE in ("kill", "pause"):
+            time.sleep(0.9)
+            cluster.processes[leader].send_signal(signal.SIGKILL if MODE == "kill" else signal.SIGSTOP)
+        if MODE == "gateway":
+            time.sleep(0.9)
+            cluster.processes["gateway-1"].send_signal(signal.SIGSTOP)
+            time.sleep(2.2)
+            cluster.processes["gateway-1"].send_signal(signal.SIGCONT)
+        while MODE == "reader" and not done.is_set():
+            group = random.sample(keys, 20)
+            for _ in range(100):
+                other("MGET", *group)
+        while MODE == "writer" and not done.wait(0.01):
+            other("SET", f"new{random.random()}", 1)
+
+    thread = threading.Thread(target=disturb)
+    thread.start()
+    began = time.monotonic()
+    reply = client("FLUSHDB")
+    took = time.monotonic() - began
+    done.set()
+    thread.join()
+    left = case_rig.existing(client, keys)
+    assert reply != "OK" or took > 2.5, f"the flush took only {took:.1f} s"
+    return reply != "OK" or left, f"after {took:.1f} s: {reply}; {left} old keys are left"
+
+
+case_rig.main(case)
