@@ -34,6 +34,8 @@ SECONDS_MAX = 700
 STATES = ("fixed", "open", "rare", "timed", "release")
 # These write 600 MB/s, which delays every sync on that disk by seconds.
 FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
+# This one tests nothing unless a server starts within 0.15 s.
+DELICATE = "follower_that_crashes_whenever_it_is_ready"
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
 BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
 
@@ -156,6 +158,7 @@ def lacking_for(rows: list[Row]) -> str | None:
 
 def print_case(row: Row, program: Path) -> None:
     lane = "last" if row.test in FLOODS else "pinned" if row.test.startswith("overload:") else "timed"
+    lane = "alone" if row.test == DELICATE else lane
     words = [sys.executable, "-B", __file__, str(program), row.name]
     print("case", json.dumps({"name": row.name, "command": words, "lane": lane}))
 

@@ -38,6 +38,8 @@ pub enum Lane {
     Timed,
     /// The same, and it pins its processes to the first cores, so one runs at a time.
     Pinned,
+    /// Its set-up needs quick syncs, so no other timed job runs beside it.
+    Alone,
     /// It would disturb timed jobs, as by flooding the disk, so it starts when they have ended.
     Last,
 }

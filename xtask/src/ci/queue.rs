@@ -38,6 +38,7 @@ impl<'a> Queue<'a> {
             let (seconds, cores) = match job.lane {
                 Lane::Urgent | Lane::Background => (wall_seconds, 0.0),
                 Lane::Idle => (cpu_seconds, used.min(self.cores / IDLE_AT_ONCE_MIN).max(1.0)),
+                Lane::Alone => (wall_seconds, self.cores),
                 Lane::Timed | Lane::Pinned | Lane::Last => {
                     (wall_seconds, (HEADROOM * used).clamp(TIMED_CORES_MIN, self.cores))
                 }
@@ -79,7 +80,7 @@ impl<'a> Queue<'a> {
             Lane::Pinned => self.running.iter().any(|it| it.lane == Lane::Pinned),
             // An urgent job may yet list timed ones.
             Lane::Last => {
-                unended().any(|it| matches!(it.lane, Lane::Urgent | Lane::Timed | Lane::Pinned))
+                unended().any(|it| !matches!(it.lane, Lane::Background | Lane::Idle | Lane::Last))
             }
             _ => false,
         };
@@ -93,7 +94,7 @@ fn pool(lane: Lane) -> Lane {
     match lane {
         Lane::Urgent | Lane::Background => Lane::Urgent,
         Lane::Idle => Lane::Idle,
-        Lane::Timed | Lane::Pinned | Lane::Last => Lane::Timed,
+        Lane::Timed | Lane::Pinned | Lane::Alone | Lane::Last => Lane::Timed,
     }
 }
 
@@ -127,6 +128,21 @@ mod tests {
         assert_eq!(started(&mut queue), ["wide"]);
         queue.end("wide");
         assert_eq!(started(&mut queue), ["short"]);
+    }
+
+    #[test]
+    fn no_timed_job_runs_beside_one_that_must_be_alone() {
+        let times = Times::parse("long\t90\t9\nalone\t60\t1\nshort\t5\t1").unwrap();
+        let mut queue = Queue::new(32, &times);
+        queue.add(vec![
+            job("short", Lane::Timed),
+            job("alone", Lane::Alone),
+            job("long", Lane::Timed),
+        ]);
+        for name in ["long", "alone", "short"] {
+            assert_eq!(started(&mut queue), [name]);
+            queue.end(name);
+        }
     }
 
     #[test]
