@@ -176,7 +176,7 @@ impl Job {
         let priority = match self.lane {
             Lane::Background => "nice -n 15",
             Lane::Idle => "chrt --idle 0",
-            Lane::Urgent | Lane::Timed | Lane::Pinned | Lane::Last => "",
+            Lane::Urgent | Lane::Timed | Lane::Pinned | Lane::Alone | Lane::Last => "",
         };
         let is_apart =
             workplace.has_namespaces && !self.shares_network && shell::is_installed("ip");
