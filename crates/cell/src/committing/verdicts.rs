@@ -105,7 +105,7 @@ impl Committing {
                 } else if prepared_at.is_some()
                     && !context.state.shares.prepared().contains_key(&id)
                 {
-                    self.send(context, from, ShareMessage::Settled(id));
+                    self.send_again(context, from, ShareMessage::Settled(id));
                 }
             }
             ShareMessage::Settled(id) if self.verdicts.settled.len() < VERDICTS_AT_ONCE => {
@@ -119,7 +119,7 @@ impl Committing {
     fn answer(&mut self, context: &mut Context, cell: CellId, id: ShareId) {
         let hasty = planted::is_on(Bug::AbortWithoutCancelling).then_some(Verdict::Abort);
         if let Some(verdict) = context.state.outcomes.verdict(id).or(hasty) {
-            return self.send(context, cell, ShareMessage::Settle(id, verdict));
+            return self.send_again(context, cell, ShareMessage::Settle(id, verdict));
         }
         let cancel = Command::Commit(CommitCommand::Cancel(id.commit));
         if !self.verdicts.cancelling.contains(&id)
@@ -144,6 +144,15 @@ impl Committing {
         }
     }
 
+    /// Sends what may have been lost before, and so also by way of the followers: the link between the
+    /// two leaders may be broken.
+    fn send_again(&mut self, context: &mut Context, to: CellId, message: ShareMessage) {
+        if to != context.state.id {
+            context.outbox.add_detour(to);
+        }
+        self.send(context, to, message);
+    }
+
     /// Asks about the shares that have waited long enough, and tidies if it is time to.
     pub fn advance_verdicts(&mut self, now: Time, context: &mut Context) {
         for (id, asks) in self.holders.take_due(now) {
@@ -155,8 +164,10 @@ impl Committing {
             }
             if asks > 1 {
                 context.outbox.try_next_seat(&context.map, decider, asks);
+                self.send_again(context, decider, ShareMessage::Ask(id));
+            } else {
+                self.send(context, decider, ShareMessage::Ask(id));
             }
-            self.send(context, decider, ShareMessage::Ask(id));
         }
         let tidy_at = &mut self.verdicts.tidy_at;
         *tidy_at = (context.state.outcomes.count() > 0).then(|| tidy_at.unwrap_or(now));
@@ -198,7 +209,7 @@ impl Committing {
                 self.handle_message(context, share.cell, ShareMessage::Settled(id));
             } else {
                 context.outbox.try_next_seat(&context.map, share.cell, self.verdicts.tidyings);
-                self.send(context, share.cell, ShareMessage::Settle(id, verdict));
+                self.send_again(context, share.cell, ShareMessage::Settle(id, verdict));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use huddle_commands::Reply;
 use huddle_router::{Found, Output, Uncommitted, Want};
+use huddle_wire::CellId;
 
 use super::{is_decide, on_all, replies};
 use crate::harness::Packet;
@@ -63,4 +64,32 @@ fn hasty_operations_give_up_just_the_keys_that_are_in_doubt() {
     let Output::Answered(_, answered) = shop.finish(query) else { unreachable!() };
     assert!(matches!(answered.found[..], [Found::Unreachable, Found::Absent(_)]));
     assert!(shop.now - began < seconds(1) / 4, "it took {:?}", shop.now - began);
+}
+
+#[test]
+fn a_broken_link_between_two_leaders_keeps_no_key_of_a_silent_router_locked() {
+    for (is_decided, inward, outward) in
+        [(false, true, true), (true, true, true), (false, true, false), (true, false, true)]
+    {
+        let mut shop = Shop::open(6, 6);
+        let keys = shop.spread_keys();
+        let [holder, decider] = [0, 1].map(|cell| shop.leader_of(CellId(cell)).unwrap());
+        shop.loses = Box::new(move |packet| {
+            let Packet::Peer { from, to, .. } = packet else { return false };
+            let link = (from.0, to.0);
+            inward && link == (decider, holder) || outward && link == (holder, decider)
+        });
+        shop.begin(on_all("incr", &keys, &[]));
+        let decide = shop.intercept(is_decide);
+        let (_paused, since) = (shop.freeze_router(), shop.now);
+        if is_decided {
+            shop.deliver_late(decide);
+        }
+        let count = Reply::Integer(1 + i64::from(is_decided));
+        assert_eq!(replies(shop.commit(on_all("incr", &keys[..1], &[]))), [count]);
+        assert!(shop.now - since < seconds(2), "it took {:?}", shop.now - since);
+
+        shop.run(seconds(150));
+        assert_eq!(shop.commit_counts(), (0, 0), "every verdict is confirmed and forgotten");
+    }
 }
