@@ -125,6 +125,7 @@ fn run() -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    huddle_base::panics::abort_unless_contained();
     match run() {
         Ok(code) => code,
         // As after `huddle status | head`: there is nothing to add.

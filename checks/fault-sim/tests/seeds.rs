@@ -399,7 +399,7 @@ fn every_planted_bug_is_caught() {
             | Bug::CountEarlierWitness => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
-            // Only `extremes::` in the node's tests has that key.
+            // Only `commits::panics::` in the node's tests has that key.
             Bug::PanicInCommand => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],

@@ -1,10 +1,11 @@
-//! The small tools that every layer shares: time, averages, sizes, addresses, prefetching, a token bucket and
-//! seeded hash tables, and the probes and planted bugs with which the tests are tested.
+//! The small tools that every layer shares: time, averages, sizes, addresses, prefetching, panics, a token bucket
+//! and seeded hash tables, and the probes and planted bugs with which the tests are tested.
 //!
 //! Nothing here knows of a message or does I/O.
 
 mod addresses;
 mod averages;
+pub mod panics;
 pub mod planted;
 mod prefetching;
 pub mod probe;

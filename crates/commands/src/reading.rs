@@ -18,7 +18,7 @@ use crate::key::{Context, Key};
 use crate::meter::ENTRY_BYTES;
 use crate::reply::Reply;
 use crate::row::KeyPlaces;
-use crate::running::{call_needs_value, row_of, run_call};
+use crate::running::{call_needs_value, contained, row_of, run_call};
 use crate::stored::Stored;
 use crate::strings;
 use crate::table::find;
@@ -107,7 +107,13 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
             Ask::String => Told::Reply(Reply::from(strings::get(key)).encode()),
             Ask::Call { call, seed, .. } if row_of(call).is_none_or(|row| !row.writes) => {
                 key.context.seed = *seed;
-                Told::Reply(Reply::from(run_call(key, call)).encode())
+                let run =
+                    |pages: Pages<'_>| run_call(&mut Key { name, item, pages, context }, call);
+                let replied = contained(&[name], pages, run);
+                if matches!(replied, Err(Error::Limit(Limit::Bug))) {
+                    *item = Draft::new(seen.stored.clone());
+                }
+                Told::Reply(Reply::from(replied).encode())
             }
             _ => failure("ERR a query can't write".into()),
         };

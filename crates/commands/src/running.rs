@@ -3,9 +3,11 @@
 //! A step may have come from any router, so one with an unknown number or the wrong number of words
 //! gets an error reply.
 
+use std::slice;
+
 use bytes::Bytes;
-use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
+use huddle_base::{UnixMillis, panics};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
@@ -27,15 +29,16 @@ impl Keys {
 
     /// The same, where only the head of the item may have been loaded.
     pub fn run_on_pages(&mut self, step: &Step, pages: Pages<'_>) -> Result<Bytes, Limit> {
-        assert!(!(planted::is_on(Bug::PanicInCommand) && step.key == "panic"), "a planted panic");
         self.context.meter.spend(0)?;
-        let mut key = Key { pages, ..self.key(&step.key) };
-        let reply = unless_limit(match &step.action {
-            Action::Call(call) => run_call(&mut key, call),
-            Action::Put { stored, lifetime_millis } => put(&mut key, stored, *lifetime_millis),
-            Action::Delete => Ok(Reply::flag(key.item.delete())),
-        })?
-        .encode();
+        let reply = contained(slice::from_ref(&step.key), pages, |pages| {
+            let mut key = Key { pages, ..self.key(&step.key) };
+            let reply = unless_limit(match &step.action {
+                Action::Call(call) => run_call(&mut key, call),
+                Action::Put { stored, lifetime_millis } => put(&mut key, stored, *lifetime_millis),
+                Action::Delete => Ok(Reply::flag(key.item.delete())),
+            });
+            Ok::<_, Limit>(reply?.encode())
+        })?;
         self.reply_bytes += reply.len();
         if self.reply_bytes > self.reply_bytes_max {
             return Err(Limit::Reply { bytes: self.reply_bytes as u64 });
@@ -46,7 +49,7 @@ impl Keys {
     /// Runs any command on its keys, which must be loaded. After an error, these keys must be dropped.
     pub fn execute(&mut self, command: &Command) -> Result<Reply, Limit> {
         self.context.meter.spend(0)?;
-        match command.row().run {
+        contained(command.keys(), NO_PAGES, |_| match command.row().run {
             Run::Beside(function) | Run::Joint(function) => {
                 unless_limit(function(self, command.keys(), command.words()))
             }
@@ -58,8 +61,26 @@ impl Keys {
                     command.keys().iter().enumerate().map(run).collect();
                 Ok(fold.apply(replies?.into_iter()))
             }
-        }
+        })
     }
+}
+
+/// Runs a command's own code on these keys, which must be dropped if it panics. A page may be damaged on one
+/// replica alone, so a panic in reading it stays fatal.
+#[inline]
+pub(crate) fn contained<T, E: From<Limit>>(
+    names: &[impl AsRef<[u8]>],
+    pages: Pages<'_>,
+    run: impl FnOnce(Pages<'_>) -> Result<T, E>,
+) -> Result<T, E> {
+    let result = panics::contain(|| {
+        let result = run(&|page| panics::uncontained(|| pages(page)));
+        if planted::is_on(Bug::PanicInCommand) {
+            assert!(names.iter().all(|name| name.as_ref() != b"panic"), "a planted panic");
+        }
+        result
+    });
+    result.unwrap_or_else(|| Err(Limit::Bug.into()))
 }
 
 impl Combine {
@@ -93,7 +114,7 @@ pub fn needs_value(step: &Step) -> bool {
 /// words are wrong, it writes nothing.
 pub fn is_blind(step: &Step) -> bool {
     match &step.action {
-        Action::Call(call) => row_of(call).is_some_and(|row| (row.is_blind)(&call.words)),
+        Action::Call(call) => judge(call, |row| row.is_blind).unwrap_or(false),
         Action::Put { .. } => true,
         Action::Delete => false,
     }
@@ -101,7 +122,7 @@ pub fn is_blind(step: &Step) -> bool {
 
 /// About the most that a step adds to its item.
 pub fn growth_bytes_max(step: &Step) -> usize {
-    let padding = |call: &Call| row_of(call).map(|row| (row.padding_bytes)(&call.words));
+    let padding = |call: &Call| judge(call, |row| row.padding_bytes);
     let call = if let Action::Call(call) = &step.action { Some(call) } else { None };
     step.size_bytes() + call.and_then(padding).unwrap_or(0).min(VALUE_BYTES_MAX)
 }
@@ -122,7 +143,13 @@ pub fn only_reads(step: &Step) -> bool {
 }
 
 pub(crate) fn call_needs_value(call: &Call) -> bool {
-    row_of(call).is_some_and(|row| (row.needs_value)(&call.words))
+    judge(call, |row| row.needs_value).unwrap_or_else(|| row_of(call).is_some())
+}
+
+/// What one of its row's functions says of a call's words. None if it has no row, or that function panics.
+fn judge<T>(call: &Call, function: impl FnOnce(&Row) -> fn(&[Bytes]) -> T) -> Option<T> {
+    let function = function(row_of(call)?);
+    panics::contain(|| function(&call.words))
 }
 
 pub(crate) fn row_of(call: &Call) -> Option<&'static Row> {

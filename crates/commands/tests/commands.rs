@@ -355,3 +355,23 @@ fn a_whole_item_is_stored_as_it_always_was() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a damaged page")]
+fn a_panic_in_reading_a_page_is_not_contained() {
+    use huddle_commands::{Command, Keys, find, trees};
+    let step = |name: &str, words: Vec<bytes::Bytes>| {
+        let command = Command::new(find(name.as_bytes()).unwrap(), Default::default(), words);
+        command.unwrap().into_steps().0.remove(0)
+    };
+    let keys_with = |stored| {
+        let mut keys = Keys::new(Default::default(), 0, usize::MAX);
+        keys.load("k".into(), stored);
+        keys
+    };
+    let mut keys = keys_with(None);
+    keys.run(&step("rpush", vec!["k".into(); 20_000])).unwrap();
+    let list = keys.into_changes().next().unwrap().1.unwrap();
+    let mut keys = keys_with(Some(trees::split(&list).unwrap().head.into()));
+    _ = keys.run_on_pages(&step("lpop", vec!["k".into()]), &|_| panic!("a damaged page"));
+}

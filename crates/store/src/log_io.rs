@@ -3,7 +3,7 @@
 //! The engine's own file layer drops the operating system's reason for an error, and answers a full
 //! disk by creating more files. Ours keeps the reason, and the first failure is final.
 //!
-//! The engine answers a failed sync with a panic, which a release build can't catch. It syncs its folder
+//! The engine answers a failed sync with a panic, which ends the process at once. It syncs its folder
 //! without going through the file layer, so only a panic hook can turn all of those into reports.
 
 use std::borrow::Cow;
@@ -40,9 +40,11 @@ pub(crate) fn report_panics_to(context: &Arc<Context>) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let earlier_hook = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| match disk_of(panic) {
-            Some(context) => context.report(failure_of(panic)),
-            None => earlier_hook(panic),
+        panic::set_hook(Box::new(move |panic| {
+            if let Some(context) = disk_of(panic) {
+                context.report(failure_of(panic));
+            }
+            earlier_hook(panic);
         }));
     });
     DISK.set(Arc::downgrade(context));

@@ -87,6 +87,9 @@ pub enum Limit {
     Channels,
     #[error("ERR a pattern may take at most {PATTERN_BYTES_MAX} bytes")]
     Pattern,
+    /// The command's own code has panicked.
+    #[error("ERR the command met a bug in Huddle, and changed nothing: please report it")]
+    Bug,
 }
 
 impl Step {

@@ -28,6 +28,7 @@ mod long_strings;
 mod operating;
 mod overload;
 mod own_limits;
+mod panics;
 mod phpredis;
 mod pipelines;
 mod recovery;

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Want};
 use huddle_wire::codec::Message;
@@ -223,15 +222,4 @@ fn an_offer_stays_small_though_its_items_grow_before_it_is_repeated() {
     assert!(matches!(shop.notices[..], [Notice::Moved { count: 1, .. }]));
     let found = shop.query_keys(keys, Want::Values).found;
     assert!(found.iter().all(|found| *found == Found::Value(value.clone())));
-}
-
-// Expected to fail: bug 309.
-#[test]
-#[should_panic(expected = "a planted panic")]
-fn a_command_that_panics_does_not_stop_its_cell() {
-    let mut shop = Shop::open(3, 3);
-    planted::plant(Some(Bug::PanicInCommand));
-    shop.begin_write(vec![Change::set("panic", "1")]);
-    shop.run(Duration::from_secs(5));
-    shop.write(ITEMS);
 }

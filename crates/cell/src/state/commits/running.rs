@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededMap, UnixMillis, probe};
+use huddle_base::{SeededMap, UnixMillis, panics, probe};
 use huddle_commands::trees::whole_bytes;
 use huddle_commands::{
     Keys, Limit, Stored, is_blind, is_placeholder, is_sought_placeholder, needs_value, placeholder,
@@ -243,8 +243,9 @@ impl Applier<'_> {
         for (key, is_relative) in keys.iter_mut().zip(overlay.relative_expiries()) {
             key.is_expiry_relative = is_relative;
         }
-        let mut keys = keys.iter_mut();
-        for (name, value) in overlay.into_changes() {
+        let (mut keys, mut changes) = (keys.iter_mut(), overlay.into_changes());
+        let bug = || Outcome::Limit { position: 0, limit: Limit::Bug };
+        while let Some((name, value)) = panics::contain(|| changes.next()).ok_or_else(bug)? {
             let key = keys.find(|key| *key.name == name).expect("they are in the order of loading");
             // A watch must notice a key that came and went, so even a placeholder is deleted. And
             // another holder may yet write a key that is absent now.

@@ -5,6 +5,7 @@ mod contention;
 mod expiry;
 mod limits;
 mod once;
+mod panics;
 mod script_times;
 mod silence;
 mod snapshots;
