@@ -283,18 +283,40 @@ class DoubtfulCopies(WithTools):
             set_all(source, {f"cart:{number}": "x" * 20_000 for number in range(count)}, ex=9000)
             self.tool("import", source, failure=failure)
 
-    def test_a_write_whose_reply_is_lost_undoes_no_delete(self):
-        def apply_and_delete():
+    def follow_and_lose_a_reply(self, source, is_written, meanwhile):
+        """A follower whose next write is applied. Its connection breaks before the reply, and after `meanwhile`."""
+
+        def apply_and_break():
             with socket.create_connection(("127.0.0.1", gateway.port)) as direct:
                 direct.sendall(f"AUTH {PASSWORD}\r\n".encode() + way.request)
-                wait_until(lambda: huddle.exists("session"), "the write")
-            huddle.delete("session"), follower.terminate()
+                wait_until(is_written, "the write")
+            meanwhile(), follower.terminate()
             way.sender.shutdown(socket.SHUT_RDWR)
 
-        source, huddle, gateway = self.start(), self.connect(), SimpleNamespace(port=self.port)
-        way = self.before(gateway, b"\r\nreplace\r\n", apply_and_delete)
+        gateway = SimpleNamespace(port=self.port)
+        way = self.before(gateway, b"\r\nreplace\r\n", apply_and_break)
+        way.is_armed = False
         with mock.patch.object(self, "port", way.port):
             follower = self.follow(source)
+        way.is_armed = True
+        return follower
+
+    def test_a_write_whose_reply_is_lost_undoes_no_delete(self):
+        source, huddle = self.start(), self.connect()
+        follower = self.follow_and_lose_a_reply(
+            source, lambda: huddle.exists("session"), lambda: huddle.delete("session")
+        )
         source.set("session", "ann")
         self.assert_fails(follower, "were written in Huddle")
+        self.assertFalse(huddle.exists("session"))
+
+    def test_a_write_that_expires_while_its_reply_is_lost_stops_nothing(self):
+        def expire():
+            wait_until(lambda: not huddle.exists("session"), "the expiry")
+
+        source, huddle = self.start(), self.connect()
+        source.set("session", "ann")
+        follower = self.follow_and_lose_a_reply(source, lambda: huddle.get("session") != b"ann", expire)
+        source.set("session", "bob", ex=5)
+        self.assertEqual(follower.wait(), 0)
         self.assertFalse(huddle.exists("session"))

@@ -245,11 +245,13 @@ impl Copier {
                 Err(_) => left.push(change),
                 Ok(_) if held == change.digest => self.note(&mut record, &change),
                 // The write may have been applied, and a client have put the key back as it was.
-                Ok(_)
-                    if change.in_doubt_at.is_some_and(|sent| unmoved != Ok(sent))
-                        && !self.may_have_expired(&record, &change, clock) =>
-                {
-                    foreign.add(change.database.number(), &change.key)
+                // So it is never sent again, and only its own expiry can settle the doubt.
+                Ok(_) if change.in_doubt_at.is_some_and(|sent| unmoved != Ok(sent)) => {
+                    match (held, change.trace.expiry) {
+                        (ABSENT, at) if at.has_passed(clock) => self.note(&mut record, &change),
+                        (ABSENT, at) if at.may_have_passed(clock) => left.push(change),
+                        _ => foreign.add(change.database.number(), &change.key),
+                    }
                 }
                 Ok(version) if self.may_change(&record, &change, held, clock) => {
                     due.push((change, version))
@@ -260,8 +262,9 @@ impl Copier {
         drop(record);
         ensure!(
             foreign.count == 0,
-            "at least {foreign} were written in Huddle, but not by this run, and were left as they \
-             are. If nothing but imports has written there, give --replace --prune"
+            "at least {foreign} were written in Huddle, but not by this run, or expired while a \
+             reply was lost. They were left as they are. If nothing but imports has written there, \
+             give --replace --prune"
         );
         let (puts, deletes) = due.into_iter().partition::<Vec<_>, _>(|it| it.0.entry.is_some());
         let mut reason = anyhow!("a cell doesn't take writes");
@@ -281,13 +284,7 @@ impl Copier {
                     }
                     Loaded::Expired => left.push(Change::delete(change.database, change.key)),
                     Loaded::TooLarge => bail!("the cluster refused an item as too large"),
-                    // It may have been written, and be gone by the next look.
-                    Loaded::Unknown => {
-                        let copied = &mut record.copied[change.database.number()];
-                        let trace = copied.entry(self.hash(&change.key));
-                        trace.and_modify(|it| it.expiry = it.expiry.min(change.trace.expiry));
-                        left.push(Change { in_doubt_at: Some(version), ..change });
-                    }
+                    Loaded::Unknown => left.push(Change { in_doubt_at: Some(version), ..change }),
                     _ => left.push(change),
                 }
             }
@@ -297,11 +294,6 @@ impl Copier {
         } else {
             reason
         })
-    }
-
-    fn may_have_expired(&self, record: &Record, change: &Change, clock: Clock) -> bool {
-        let earlier = record.copied[change.database.number()].get(&self.hash(&change.key));
-        earlier.into_iter().chain([&change.trace]).any(|it| it.expiry.may_have_passed(clock))
     }
 
     /// A key that existed when it was watched may have expired before it was read.

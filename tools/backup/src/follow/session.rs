@@ -169,9 +169,7 @@ impl<'a> Session<'a> {
             let mut record = self.copier.record();
             if let Some(upheaval) = record.upheaval.take() {
                 record.survey.check_losses(upheaval).context(Fatal)?;
-                if record.deleted > 0 {
-                    record.survey.check_returns(upheaval, keys).context(Fatal)?;
-                }
+                record.survey.check_returns(upheaval, keys).context(Fatal)?;
                 if self.copier.may_replace && !record.has_compared_all {
                     record.survey.check_replacing(upheaval).context(Fatal)?;
                 }

@@ -40,6 +40,11 @@ impl Expiry {
         Self(time.and_then(|at| (at.0.max(0) / 1000).try_into().ok()).unwrap_or(u32::MAX))
     }
 
+    /// By the cluster's time.
+    pub fn has_passed(self, clock: Clock) -> bool {
+        self < Self::of(Some(clock.earliest()))
+    }
+
     /// On either side, and in any cell.
     pub fn may_have_passed(self, clock: Clock) -> bool {
         self <= Self::of(Some(clock.latest().plus(SKEW_MILLIS_MAX)))
