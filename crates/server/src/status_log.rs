@@ -55,7 +55,7 @@ impl StatusLog {
         }
         let ServerStatus { id, map_version, cell: status, .. } = node.status(now);
         if let Some(map) = node.map().filter(|_| map_version != self.crowding.1) {
-            let mut crowded = map.crowded_groups().filter_map(|group| map.seats(group));
+            let mut crowded = map.groups_at_risk().filter_map(|group| map.seats(group));
             let is_crowded = crowded.any(|seats| seats.servers.contains(&id));
             if !std::mem::replace(&mut self.crowding, (is_crowded, map_version)).0 && is_crowded {
                 tracing::warn!(

@@ -48,8 +48,17 @@ impl Map {
     /// The groups that have two seats in one domain, and none in another of the cluster's.
     pub fn crowded_groups(&self) -> impl Iterator<Item = Group> {
         let possible = self.domains_of(self.servers.iter().map(|it| it.id)).len().min(3);
-        let cells = self.live_cells().map(|(id, cell)| (Group::Cell(id), cell.seats));
-        let groups = cells.chain([(Group::Coordinator, self.coordinator)]);
-        groups.filter(move |(_, it)| self.domains_of(it.servers).len() < possible).map(|it| it.0)
+        self.holders().filter(move |it| self.domains_of(it.1).len() < possible).map(|it| it.0)
+    }
+
+    /// The groups that the loss of one domain would stop. There are none if no server names its domain.
+    pub fn groups_at_risk(&self) -> impl Iterator<Item = Group> {
+        let is_named = self.servers.iter().any(|it| !it.domain.is_empty());
+        self.holders().filter(move |it| is_named && self.domains_of(it.1).len() < 3).map(|it| it.0)
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (Group, [ServerId; 3])> {
+        let cells = self.live_cells().map(|(id, cell)| (Group::Cell(id), cell.seats.servers));
+        cells.chain([(Group::Coordinator, self.coordinator.servers)])
     }
 }

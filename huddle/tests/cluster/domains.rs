@@ -63,6 +63,11 @@ fn the_status_shows_domains_and_fails_while_a_cell_is_at_risk_or_down() {
     let text = cluster.status_text();
     assert!(text.contains("3 (a)") && text.contains("cell 0 is AT RISK"), "{text}");
 
+    cluster.kill(Process::Server(2));
+    wait_until("the third domain is gone", || cluster.command("admin retire 2").status.success());
+    wait_until("the gateway knows that", || cluster.servers().len() == 3);
+    assert_eq!(cluster.status()["verdict"], "at-risk");
+
     [0, 3].into_iter().for_each(|server| cluster.kill(Process::Server(server)));
     await_code(&cluster, 4);
     assert_eq!(cluster.status()["verdict"], "down");

@@ -111,7 +111,7 @@ pub struct Cell {
     /// `healthy` with three ready servers, `degraded` with two, and otherwise `down`.
     pub health: String,
     pub servers: [ServerId; 3],
-    /// Whether it has two servers in one domain, and none in another of the cluster's.
+    /// Whether it has two servers in one domain.
     pub crowded: bool,
     /// The seat that is about to change hands.
     pub succession: Option<Succession>,
@@ -166,7 +166,7 @@ impl Status {
         let ClusterStatus { map, moves, servers, overview, .. } = &cluster;
         let settings = &map.settings;
         let accounts = overview.as_ref().map(|overview| overview.accounts);
-        let crowded = BTreeSet::from_iter(map.crowded_groups());
+        let crowded = BTreeSet::from_iter(map.groups_at_risk());
         let cell = |(id, entry)| Cell::new(id, entry, crowded.contains(&Group::Cell(id)), &cluster);
         let cells: Vec<_> = map.live_cells().map(cell).collect();
         let coordinator = Coordinator {
