@@ -64,7 +64,11 @@ def strike(cluster: lab.Huddle) -> None:
 def recover(cluster: lab.Huddle, *words: str) -> dict[str, Any]:
     seed = cluster.servers[max(cluster.servers)]["peer_address"]
     command = [cluster.program, "recover", "--json", "--seeds", seed, *words]
-    report: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as tool:
+        assert tool.stdout
+        report: dict[str, Any] = json.loads(tool.stdout.readline())
+        # It would now wait for the cells, whose stages are timed here.
+        tool.kill()
     return report
 
 

@@ -5,6 +5,7 @@ There is one rule: nothing is lost beyond what the plan printed, and no older va
 
 import json
 import re
+import select
 import subprocess
 import time
 from collections.abc import Collection, Sequence
@@ -51,6 +52,17 @@ class NoPlanError(Exception):
     """The tool kept refusing, or never heard from all the servers that run."""
 
 
+def report_of(command: Sequence[str], seconds: float, group: int | None) -> dict[str, Any]:
+    """What a run with `--json` prints in time. The run ends there, so that a check's next steps meet the mend."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, group=group) as tool:
+        assert tool.stdout
+        output = select.poll()
+        output.register(tool.stdout)
+        line = tool.stdout.readline() if output.poll(seconds * 1000) else b""
+        tool.kill()
+    return dict(json.loads(line or "{}"))
+
+
 def recover(
     program: str,
     seeds: str,
@@ -63,9 +75,10 @@ def recover(
 
     It vouches that the others are off if it is asked to. The tool runs in the Unix `group`, for a firewall's sake.
     """
+    tool = [program, "recover", "--seeds", seeds]
 
     def run(*words: str) -> str:
-        command = [program, "recover", "--seeds", seeds, *words]
+        command = [*tool, *words]
         done = subprocess.run(command, capture_output=True, text=True, timeout=TOOL_SECONDS, check=False, group=group)
         return done.stdout
 
@@ -75,7 +88,7 @@ def recover(
         if not fields.get("error") and set(fields.get("answering", [-1])) == set(answering):
             text = run()
             vow = ["--others-are-off"] if fields["needs_others_off"] else []
-            outcome = json.loads(run("--json", "--apply", fields["hash"], *vow) or "{}")
+            outcome = report_of([*tool, "--json", "--apply", fields["hash"], *vow], TOOL_SECONDS, group)
             if outcome.get("applied"):
                 return Plan(fields, text)
             fields = outcome

@@ -3,12 +3,9 @@
 One of four cells is struck. The keys of the other three, and a bank among them, must keep every promise throughout.
 """
 
-import contextlib
 import functools
-import json
 import random
 import shutil
-import subprocess
 import time
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -70,10 +67,7 @@ class Disaster:
 
     def tool(self, *words: str, seconds: float = 90) -> dict[str, Any]:
         command = [HUDDLE, "recover", "--seeds", self.c.seeds, "--json", *words]
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            done = subprocess.run(command, capture_output=True, timeout=seconds, group=self.c.gateways[-1].group)
-            return dict(json.loads(done.stdout or "{}"))
-        return {}
+        return recovering.report_of(command, seconds, self.c.gateways[-1].group)
 
     def check_verdicts(self, cells: list[dict[str, Any]], verdicts: Sequence[str]) -> None:
         for cell in cells:

@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
 use huddle_admin::Recoverer;
 use huddle_net::Security;
 use huddle_recover::{CellPlan, Obstacle, Options, Outcome, Plan, Verdict};
-use huddle_wire::control::survey::PlanHash;
+use huddle_wire::control::survey::{Charter, PlanHash};
 use huddle_wire::{CellId, ServerId};
 use serde_json::{Value, json};
 
@@ -56,25 +57,39 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut report = json!({ "applied": false });
     let mut words = String::new();
-    let result = recover(&args, &mut report, &mut words);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(recover(&args, &mut report, &mut words));
     if let Err(error) = &result {
         report["error"] = format!("{error:#}").into();
     }
+    // What was lost is printed before the wait, which may be interrupted.
     match args.json {
         true => writeln!(io::stdout(), "{report}")?,
         false => write!(io::stdout(), "{words}")?,
     }
-    result
+    let Some((mut recoverer, charter)) = result? else { return Ok(()) };
+    tracing::info!("waiting until every cell serves");
+    runtime.block_on(recoverer.await_cells(&args.seeds, &charter.map)).map_err(|left| {
+        let cells = Vec::from_iter(left.waiting.iter().map(CellId::to_string)).join(", ");
+        anyhow!(
+            "the plan is applied, but these cells don't serve all their keys yet: {cells}. \
+             `huddle status` shows what they wait for. To wait longer, run this again"
+        )
+    })
 }
 
-fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Result<()> {
+/// If the plan is applied, it returns what is needed to wait for the cells.
+async fn recover(
+    args: &Args,
+    report: &mut Value,
+    words: &mut String,
+) -> anyhow::Result<Option<(Recoverer, Arc<Charter>)>> {
     let keep = args.keep.iter().copied().map(ServerId).collect();
     let options = Options { apply: args.apply, keep, others_are_off: args.others_are_off };
     let security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let mut recoverer = Recoverer::new(args.cluster.clone(), security);
     let random = getrandom::u64().map_err(|error| anyhow!("no randomness: {error}"))?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    match runtime.block_on(recoverer.run(&args.seeds, &options, random)) {
+    match recoverer.run(&args.seeds, &options, random).await {
         Outcome::Planned(plan) => {
             describe(&plan, report);
             *words = format!("{plan}\n\n{}\n", how_to_apply(&plan));
@@ -100,7 +115,6 @@ fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Resul
             for server in &late {
                 *words += &format!("Server {server} enters it as soon as it reaches the others.\n");
             }
-            *words += "`huddle status` shows when every cell serves.\n";
             (report["applied"], report["hash"]) = (true.into(), charter.hash.to_string().into());
             (report["new_generation"], report["late"]) = (generation.into(), json!(late));
             let seated = |server: &ServerId| match charter.map.cell_of(*server) {
@@ -114,6 +128,7 @@ fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Resul
                      until it has. If it hangs or is gone, stop it and run huddle recover again"
                 );
             }
+            return Ok(Some((recoverer, charter)));
         }
         Outcome::Refused(obstacle @ Obstacle::NoAnswer) => {
             let reasons = recoverer.failures.iter().map(|(seed, why)| format!("\n  {seed}: {why}"));
@@ -121,7 +136,7 @@ fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Resul
         }
         Outcome::Refused(obstacle) => bail!(obstacle),
     }
-    Ok(())
+    Ok(None)
 }
 
 fn how_to_apply(plan: &Plan) -> String {

@@ -366,3 +366,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | **open** |
 | [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **open** |
 | [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |
+| [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |

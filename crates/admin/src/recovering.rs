@@ -1,16 +1,17 @@
 //! Sockets around [`huddle_recover`], which makes the decisions of `huddle recover`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
 use huddle_net::{Error, Hello, Port, Security};
-use huddle_recover::{Obstacle, Options, Outcome, Recovery, Step};
+use huddle_recover::{Obstacle, Options, Outcome, Progress, Recovery, Step};
+use huddle_wire::Map;
 use huddle_wire::codec::Malformed;
 use huddle_wire::control::survey::{RecoverRequest, Survey};
 use huddle_wire::control::{Control, Notice};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a server may take to greet. One that is paused takes the connection, and says nothing. Guessed.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +24,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Servers that have just been stopped still count as heard for three seconds. So a survey that finds
 /// one is repeated this often, a second apart.
 const SURVEYS_MAX: u32 = 5;
+/// The wait for the cells ends if they show no progress for this long. Guessed.
+const STANDSTILL_MAX: Duration = Duration::from_secs(60);
+/// How often they are asked. Guessed.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Calls the servers of one cluster.
 pub struct Recoverer {
@@ -50,6 +55,27 @@ impl Recoverer {
             }
             surveys += 1;
             sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Waits until every cell serves, in the generation that began with the map `first`. If they come to a
+    /// standstill, it says where.
+    pub async fn await_cells(&mut self, seeds: &[String], first: &Map) -> Result<(), Progress> {
+        let (mut latest, mut changed_at) = (Progress::of(first, &[]), Instant::now());
+        loop {
+            let addresses = BTreeSet::from_iter(latest.addresses.iter().chain(seeds).cloned());
+            let question = |address| (address, Control::Recover(RecoverRequest::Survey));
+            let answers = self.ask_all(addresses.into_iter().map(question).collect()).await;
+            let now = Progress::of(first, &Vec::from_iter(answers.into_iter().map(|it| it.1)));
+            if now.waiting.is_empty() {
+                return Ok(());
+            } else if now.step != latest.step {
+                changed_at = Instant::now();
+            } else if changed_at.elapsed() >= STANDSTILL_MAX {
+                return Err(now);
+            }
+            latest = now;
+            sleep(PROGRESS_INTERVAL).await;
         }
     }
 

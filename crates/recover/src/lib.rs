@@ -12,7 +12,7 @@
 //! 4. **Commit,** once all are locked. Each takes the `charter`, and starts again from its seeds.
 //!
 //! If any cell is salvaged or lost, the new coordinator then leads all cells through a *mend*, which
-//! rebuilds their directories.
+//! rebuilds their directories. The tool waits until every cell serves (`progress`).
 //!
 //! Invariants:
 //! - A locked server's disks never change again in its generation, so no report of a lock gets old.
@@ -25,6 +25,7 @@ mod history;
 mod obstacle;
 mod plan;
 mod procedure;
+mod progress;
 mod seating;
 mod verdicts;
 mod words;
@@ -32,4 +33,5 @@ mod words;
 pub use obstacle::Obstacle;
 pub use plan::{CellPlan, Plan};
 pub use procedure::{Options, Outcome, Recovery, Step};
+pub use progress::Progress;
 pub use verdicts::Verdict;

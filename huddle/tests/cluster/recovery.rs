@@ -234,3 +234,33 @@ fn a_salvage_from_a_damaged_disk_names_the_damage_and_promises_no_time() {
     assert_eq!(plan["cells"][0]["complete_at_unix_millis"], Value::Null);
     assert_eq!(plan["damaged"], serde_json::json!([{"server": 0, "cell": 0}]));
 }
+
+/// A cluster whose second cell has one disk left, and the options that salvage it.
+fn with_a_cell_to_salvage() -> (TestCluster, String) {
+    let mut cluster = TestCluster::start(6);
+    (3..6).for_each(|server| cluster.kill(Process::Server(server)));
+    cluster.manifest.servers[4..].iter().for_each(|it| std::fs::remove_dir_all(&it.dir).unwrap());
+    (3..6).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+    let plan = eventually("all servers answer", || {
+        let plan: Value = serde_json::from_slice(&cluster.run_recover("--json").stdout).unwrap();
+        Some(plan).filter(|it| it["answering"] == Value::from_iter(0..6))
+    });
+    assert_eq!(verdicts(&plan), ["whole", "salvaged"]);
+    (cluster, format!("--apply {} --others-are-off", plan["hash"].as_str().unwrap()))
+}
+
+#[test]
+fn recover_succeeds_only_once_every_cell_serves() {
+    let (cluster, apply) = with_a_cell_to_salvage();
+    succeeds(cluster.run_recover(&apply));
+    assert!((3..6).any(|server| cluster.is_ready(Process::Server(server))));
+}
+
+#[test]
+fn recover_fails_if_a_cell_stops_in_the_mend() {
+    let (mut cluster, apply) = with_a_cell_to_salvage();
+    let (tool, report) = cluster.start_recover(&apply);
+    assert_eq!(report["applied"], true);
+    (3..6).for_each(|server| cluster.kill(Process::Server(server)));
+    fails_saying(tool.wait_with_output().unwrap(), "don't serve all their keys yet");
+}

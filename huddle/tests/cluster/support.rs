@@ -133,15 +133,32 @@ impl TestCluster {
 
     /// Runs `huddle recover WORDS` with every server as a seed.
     pub fn run_recover(&self, words: &str) -> Output {
-        let seeds = Vec::from_iter(self.manifest.servers.iter().map(|it| it.peer_address.as_str()));
-        huddle(&format!("recover --seeds {} {words}", seeds.join(",")))
+        huddle(&self.recover_words(words))
     }
 
-    /// Applies a plan in which these servers take part, once there is one, and returns it.
+    /// The same with `--json`, up to its report. It may then still wait for the cells.
+    pub fn start_recover(&self, words: &str) -> (Child, Value) {
+        let mut command = Command::new(PROGRAM);
+        command.args(self.recover_words(words).split_whitespace()).arg("--json");
+        let mut tool = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let report = BufReader::new(tool.stdout.take().unwrap()).lines().next();
+        (tool, serde_json::from_str(&report.unwrap().unwrap()).unwrap())
+    }
+
+    fn recover_words(&self, words: &str) -> String {
+        let seeds = Vec::from_iter(self.manifest.servers.iter().map(|it| it.peer_address.as_str()));
+        format!("recover --seeds {} {words}", seeds.join(","))
+    }
+
+    /// Applies a plan in which these servers take part, once there is one, and returns it. It doesn't
+    /// wait for the cells, so that a test meets the mend.
     pub fn recover(&self, answering: impl IntoIterator<Item = u32>) -> Value {
         let answering = Value::from_iter(answering);
         let run = |words: &str| -> Value {
-            serde_json::from_slice(&self.run_recover(&format!("--json {words}")).stdout).unwrap()
+            let (mut tool, report) = self.start_recover(words);
+            tool.kill().unwrap();
+            tool.wait().unwrap();
+            report
         };
         eventually("a plan is applied", || {
             let plan = Some(run("")).filter(|plan| plan["answering"] == answering)?;

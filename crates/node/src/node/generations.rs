@@ -107,6 +107,7 @@ impl Node {
             own_limits: self.replicas.storage.unchecked_limits(),
             enrolment: self.replicas.enrolment.clone(),
             disks: self.replicas.survey(map.as_deref()),
+            serves: self.status(now).cell.filter(|_| self.is_ready(now)).map(|it| it.id),
             heard: self.duplicates.heard_lately(now).collect(),
             newcomers: self.membership.newcomers(),
             item_counts: reports.map(|all| all.iter().map(|it| (it.cell, it.items)).collect()),

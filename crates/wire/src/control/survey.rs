@@ -65,6 +65,8 @@ pub struct Survey {
     pub enrolment: Enrolment,
     /// Its disks of cells, whether or not it has a seat in them.
     pub disks: Vec<CellDisk>,
+    /// The cell in which it is ready to answer clients.
+    pub serves: Option<CellId>,
     /// The servers of its generation that it has heard from in the last seconds.
     pub heard: Vec<ServerId>,
     /// Servers that have called it, and that its map lacks.
