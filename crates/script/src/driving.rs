@@ -172,7 +172,9 @@ impl Driver {
                 Next::Run(work) => {
                     let (mut bytes, mut ran) = (attempt.record_bytes(), None);
                     if self.extend_room(&mut room, bytes) {
+                        let began = Instant::now();
                         bytes += bytes_of(&ran.insert(self.run(&work, *deadline).await?).ending);
+                        attempt.note_run_time(began.elapsed());
                     }
                     drop(work);
                     if let Some(ran) = ran.filter(|_| self.extend_room(&mut room, bytes)) {
@@ -277,7 +279,8 @@ async fn read(client: &Client, keys: Vec<Bytes>, last_task: usize) -> Result<Vec
     seen.into_iter().collect::<Option<_>>().ok_or_else(|| unreachable(unread))
 }
 
-/// Only the first of the keys that a run wants is sure to be needed, so it does without those that can't be had soon.
+/// Only the first of the keys that a run wants is sure to be needed, so it does without those that can't be had soon, or
+/// are too large.
 async fn read_guesses(
     client: &Client,
     keys: &[Bytes],
@@ -285,7 +288,10 @@ async fn read_guesses(
     deadline: Instant,
 ) -> Result<Vec<Option<Seen>>, Unrun> {
     let client = client.clone().within(deadline.duration_since(Instant::now()) / GUESS_DIVISOR);
-    records(&client, keys, last_task).await
+    match records(&client, keys, last_task).await {
+        Err(Unrun::Stopped { .. }) => Ok(vec![None; keys.len()]),
+        seen => seen,
+    }
 }
 
 async fn records(

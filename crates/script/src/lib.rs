@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `eval`, `cache` | `EVAL` and `SCRIPT` as clients write them, and scripts by their SHA-1 |
 //! | `attempt` | the loop of read, run and commit, without I/O |
-//! | `work`, `performing`, `overlay` | one run of all the parts, on given records |
+//! | `work`, `performing`, `overlay`, `stand_ins` | one run of all the parts, on given records |
 //! | `lua` | the sandbox and its libraries |
 //! | `runners`, `runner` | the child processes that run Lua, and one such process |
 //! | `scripts`, `queues`, `driving` | a gateway's side: scripts on one key share a commit, and the loop's I/O |
@@ -29,6 +29,7 @@ mod runner;
 mod runners;
 mod scripts;
 mod slowest_clock;
+mod stand_ins;
 mod work;
 
 pub use attempt::{Attempt, Circumstances, Next};

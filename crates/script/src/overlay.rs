@@ -1,8 +1,8 @@
 //! The keys of one run: which it has touched, and which of those it wasn't given.
 //!
 //! A run doesn't wait for a missing key, or a cell that is down would soon hold every runner. It takes
-//! the key for absent and goes on *guessing*, so that one more read can fetch all the keys that a loop
-//! will touch. Nothing else of such a run is used.
+//! the key for absent, or gives it a stand-in, and goes on *guessing*, so that one more read can fetch all the
+//! keys that a loop will touch. Nothing else of such a run is used.
 
 use bytes::Bytes;
 use huddle_base::Seeded;
@@ -11,6 +11,7 @@ use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse, growth_bytes_
 use huddle_wire::step::Step;
 use indexmap::IndexMap;
 
+use crate::stand_ins::StandIns;
 use crate::work::{Ending, Work};
 
 /// How many commands may run on guesses. Guessed: a script runs so many in a few hundredths of a second.
@@ -28,17 +29,27 @@ pub(crate) struct Overlay<'a> {
     touched: IndexMap<Bytes, usize, Seeded>,
     /// None until a key was missing.
     guessed_commands: Option<usize>,
+    stand_ins: Option<StandIns<'a>>,
     made_bytes: usize,
     /// Is told how the run has ended if it never returns.
     pub if_never_ending: &'a dyn Fn(Ending),
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(work: &Work, if_never_ending: &'a dyn Fn(Ending)) -> Self {
+    pub fn new(work: &'a Work, if_never_ending: &'a dyn Fn(Ending)) -> Self {
         let mut keys = Keys::new(work.time, work.seed, usize::MAX);
         work.records.iter().for_each(|(key, stored)| keys.load(key.clone(), stored.clone()));
         let touched = IndexMap::default();
-        Self { keys, task: 0, touched, guessed_commands: None, made_bytes: 0, if_never_ending }
+        let stand_ins = work.uses_stand_ins.then(|| StandIns::new(&work.records));
+        Self {
+            keys,
+            task: 0,
+            touched,
+            stand_ins,
+            guessed_commands: None,
+            made_bytes: 0,
+            if_never_ending,
+        }
     }
 
     /// After an error the run is over.
@@ -52,7 +63,14 @@ impl<'a> Overlay<'a> {
                 (self.if_never_ending)(self.wants());
                 self.guessed_commands = Some(0);
             }
-            command.keys().iter().for_each(|key| self.keys.load(key.clone(), None));
+            for key in command.keys() {
+                let record =
+                    self.stand_ins.as_ref().and_then(|it| it.record_for(command.row().name, key));
+                self.keys.load(key.clone(), record);
+            }
+        }
+        if let Some(stand_ins) = &mut self.stand_ins {
+            command.keys().iter().for_each(|key| stand_ins.note(command.row().name, key));
         }
         self.guessed_commands = self.guessed_commands.map(|count| count + command.keys().len());
         if self.guessed_commands > Some(GUESSED_COMMANDS_MAX) {

@@ -65,6 +65,8 @@ pub struct Work {
     pub seed: u64,
     /// The most that all replies may take.
     pub reply_bytes_max: usize,
+    /// Whether a key that it wasn't given is taken to be like one that it was, and not for absent.
+    pub uses_stand_ins: bool,
 }
 
 /// What a run gave.

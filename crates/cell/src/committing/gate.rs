@@ -6,7 +6,7 @@
 //!
 //! Invariant: nothing that waits here has been proposed, so it can still be refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -52,6 +52,10 @@ impl Wish {
             Self::Share(write) => write.share.commit.keys().any(is_it),
             Self::Lock(lock) => lock.keys.iter().any(|(key, _)| is_it(key)),
         }
+    }
+
+    fn is_whole_commit(&self) -> bool {
+        matches!(self, Self::Share(ShareWrite { role: Role::Decide { prepared, .. }, .. }) if prepared.is_empty())
     }
 
     /// On what terms it will hold its keys, if it will.
@@ -161,10 +165,25 @@ impl Gate {
 
     /// Whether somebody older than `rank` waits for the key.
     fn is_wanted(&self, key: &[u8], rank: Rank) -> bool {
-        !self.wanted.is_empty() && {
-            let item = KeyHash::of(key);
-            self.wanted.range((item, Rank::default())..(item, rank)).next().is_some()
-        }
+        !self.wanted.is_empty() && self.older_waiters(key, rank).next().is_some()
+    }
+
+    fn older_waiters(&self, key: &[u8], rank: Rank) -> impl Iterator<Item = Rank> {
+        let item = KeyHash::of(key);
+        self.wanted.range((item, Rank::default())..(item, rank)).map(|(&(_, older), _)| older)
+    }
+
+    /// A commit of one share holds nothing while it waits, so it is in no deadlock, and lets a turn run out.
+    /// The script would otherwise lose its whole run.
+    fn wound(&self, now: Time, oldest: Rank, holders: &mut Holders) {
+        let lone = self
+            .waiters
+            .iter()
+            .filter(|((rank, _), it)| it.wish.is_whole_commit() && !holders.has_turn(*rank));
+        let patient = BTreeSet::from_iter(lone.map(|(&(rank, _), _)| rank));
+        holders.wound(now, oldest, |key, rank, is_turn| {
+            self.older_waiters(key, rank).any(|older| !is_turn || !patient.contains(&older))
+        });
     }
 
     /// Keeps those who are younger than `rank` from taking these items.
@@ -203,7 +222,7 @@ impl Gate {
     pub fn review(&mut self, now: Time, context: &mut Context, holders: &mut Holders) -> bool {
         if let Some(&(oldest, _)) = self.waiters.keys().next().filter(|_| self.review_at <= now) {
             self.review_at = now + GRACE / 2;
-            holders.wound(now, oldest, |key, rank| self.is_wanted(key, rank));
+            self.wound(now, oldest, holders);
             let in_doubt = holders.keys_in_doubt();
             let overdue = self.waiters.iter().filter(|(_, it)| {
                 now - it.since >= WAIT_MAX

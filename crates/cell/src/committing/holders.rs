@@ -191,6 +191,24 @@ impl Holders {
         }
     }
 
+    /// A share of the script's commit holds these keys now. Its other shares are still to come.
+    pub fn shorten_turn(&mut self, rank: Rank, keys: &[Bytes]) {
+        let Some(turn) = self.turns.get_mut(&rank) else { return };
+        for key in keys {
+            if self.turn_keys.get(key) == Some(&rank) {
+                self.turn_keys.remove(key);
+            }
+        }
+        turn.keys.retain(|key| self.turn_keys.contains_key(key));
+        if turn.keys.is_empty() {
+            self.turns.remove(&rank);
+        }
+    }
+
+    pub(super) fn has_turn(&self, rank: Rank) -> bool {
+        self.turns.contains_key(&rank)
+    }
+
     pub fn hear(&mut self, now: Time, connection: ConnectionId) {
         self.heard.0.insert(connection, now);
     }
@@ -208,25 +226,28 @@ impl Holders {
 
     /// Makes those give way who have long held a key for which somebody older waits. Everybody else
     /// waits only for older ones, so nothing deadlocks: this is *wound-wait*. Returns their ranks.
+    /// `is_wanted` is also told whether the holder is a turn.
     pub(super) fn wound(
         &mut self,
         now: Time,
         oldest: Rank,
-        is_wanted: impl Fn(&[u8], Rank) -> bool,
+        is_wanted: impl Fn(&[u8], Rank, bool) -> bool,
     ) -> Vec<Rank> {
         let mut wounded = Vec::new();
-        let is_in_the_way = |rank: Rank, since: Time, keys: &[Bytes]| {
-            oldest < rank && now - since >= GRACE && keys.iter().any(|key| is_wanted(key, rank))
+        let is_in_the_way = |rank: Rank, since: Time, keys: &[Bytes], is_turn: bool| {
+            oldest < rank
+                && now - since >= GRACE
+                && keys.iter().any(|key| is_wanted(key, rank, is_turn))
         };
         for holder in self.shares.values_mut().filter(|holder| holder.asks == 0) {
-            if is_in_the_way(holder.rank, holder.since, &holder.keys) {
+            if is_in_the_way(holder.rank, holder.since, &holder.keys, false) {
                 probe::hit("cell: a share was in the way of an older commit");
                 (holder.ask_at, self.due) = (now, now);
                 wounded.push(holder.rank);
             }
         }
         let turns =
-            self.turns.iter().filter(|(rank, it)| is_in_the_way(**rank, it.since, &it.keys));
+            self.turns.iter().filter(|(rank, it)| is_in_the_way(**rank, it.since, &it.keys, true));
         for rank in Vec::from_iter(turns.map(|(&rank, _)| rank)) {
             probe::hit("cell: a turn was in the way of an older commit");
             self.end_turn(rank);

@@ -60,7 +60,7 @@ impl Committing {
     pub fn yield_to_queries(&mut self, now: Time, context: &mut Context, has_any_ended: bool) {
         let queries = &mut context.read_holds;
         for rank in
-            self.holders.wound(now, Rank::default(), |key, rank| queries.keeps_from(key, rank))
+            self.holders.wound(now, Rank::default(), |key, rank, _| queries.keeps_from(key, rank))
         {
             queries.note_met(now, rank);
         }

@@ -190,9 +190,11 @@ impl Writing<'_> {
                 Err(error) => return self.context.refuse(requester, refusal_of(error)),
             };
         if let Some((id, terms, patience)) = holding {
+            if ends_turn {
+                committing.holders.shorten_turn(rank, &terms.0);
+            }
             committing.holders.add(now, (id, index), terms, (requester.connection, patience));
-        }
-        if ends_turn {
+        } else if ends_turn {
             committing.holders.end_turn(rank);
         }
         self.context.keys_since_sweep += items.len();

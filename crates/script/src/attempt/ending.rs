@@ -40,6 +40,7 @@ impl Attempt {
                 probe::hit("script: a run wanted more keys");
                 self.is_time_pinned |= has_read_clock;
                 self.keep_only(keys);
+                self.guessing.note_run(self.keys.values().filter(|it| it.seen.is_some()).count());
                 self.fetch()
             }
             Ending::Stopped(stop) => {

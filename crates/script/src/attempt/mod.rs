@@ -1,10 +1,11 @@
 //! The loop that reads records, runs tasks on them, and commits with the versions that it saw.
 //!
 //! It does no I/O: each of its methods says what is to be done [`Next`]. `ending` has the rules for when
-//! a run counts. After a conflict the keys are locked as they are read, for longer each time and always with
-//! the first rank, so every attempt gets its turn.
+//! a run counts. After a conflict the keys are locked as they are read, for longer than a run takes and always
+//! with the first rank, so every attempt gets its turn.
 
 mod ending;
+mod guessing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +19,14 @@ use huddle_wire::commit::{
 use huddle_wire::step::Limit;
 use indexmap::{IndexMap, IndexSet};
 
+use self::guessing::Guessing;
 use crate::work::{Stop, Task, Work};
 
-/// How long the first lock holds. Guessed: a hundred times what a usual script takes.
+/// How long the first lock holds at least. Guessed: a hundred times what a usual script takes.
 const FIRST_HOLD: Duration = Duration::from_millis(50);
+/// It also holds for this many times the longest run so far. Guessed: the records must travel too, and the
+/// machine may get busier. A lock that is too long costs nothing, since the commit ends it.
+const HOLD_FACTOR: u32 = 4;
 
 /// What an attempt is given beside its tasks.
 #[derive(Clone, Debug, Default)]
@@ -74,6 +79,8 @@ pub struct Attempt {
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
     conflicts: u32,
+    longest_run: Duration,
+    guessing: Guessing,
     sent: Sent,
 }
 
@@ -119,6 +126,8 @@ impl Attempt {
             rank,
             locked,
             conflicts,
+            longest_run: Duration::ZERO,
+            guessing: Guessing::default(),
             sent: Sent::Nothing,
         };
         let next = attempt.fetch();
@@ -178,6 +187,11 @@ impl Attempt {
             self.given.time = times.max().unwrap_or(self.given.time);
         }
         self.fetch()
+    }
+
+    /// A run has taken this long, so any later lock must outlast one.
+    pub fn note_run_time(&mut self, took: Duration) {
+        self.longest_run = self.longest_run.max(took);
     }
 
     /// The commit has taken effect.
@@ -243,6 +257,7 @@ impl Attempt {
                 micros,
                 seed,
                 reply_bytes_max,
+                uses_stand_ins: self.guessing.uses_stand_ins,
             });
         }
         if !self.has_conflicted() && !self.given.is_contended {
@@ -252,7 +267,7 @@ impl Attempt {
         Next::Lock(Lock {
             keys,
             rank: self.rank,
-            hold: backoff(FIRST_HOLD, HOLD_MAX, self.conflicts),
+            hold: backoff(FIRST_HOLD.max(self.longest_run * HOLD_FACTOR), HOLD_MAX, self.conflicts),
         })
     }
 

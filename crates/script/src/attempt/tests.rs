@@ -21,7 +21,7 @@ struct Store {
 struct Caller(Attempt, Next);
 
 impl Store {
-    fn set(&mut self, key: &'static str, value: &str) {
+    fn set(&mut self, key: impl Into<Bytes>, value: &str) {
         self.index += 1;
         self.items.insert(
             key.into(),
@@ -286,4 +286,53 @@ fn so_does_a_script() {
     store.millis += 20;
     caller.finish(store);
     assert_eq!(store.expiry("a"), store.expiry("b"));
+}
+
+#[test]
+fn a_loop_that_relies_on_thousands_of_undeclared_keys_takes_few_runs() {
+    const COUNT: i64 = 5000;
+    let store = &mut Store::default();
+    for id in 1..=COUNT {
+        store.set(format!("item:{id}:count"), "2");
+        store.set(format!("item:{id}:json"), &format!(r#"{{"price": 3, "maker": {id}}}"#));
+        store.set(format!("maker:{id}"), "5");
+    }
+    for (each, text) in [
+        (
+            2,
+            "local sum = 0 for id = 1, 5000 do sum = sum + redis.call('get', 'item:' .. id .. ':count') end return sum",
+        ),
+        (
+            6,
+            "local sum = 0 for id = 1, 5000 do
+            local item = cjson.decode(redis.call('get', 'item:' .. id .. ':json'))
+            sum = sum + item.price * redis.call('get', 'item:' .. id .. ':count') end return sum",
+        ),
+        (
+            5,
+            "local sum = 0 for id = 1, 5000 do
+            local item = cjson.decode(redis.call('get', 'item:' .. id .. ':json'))
+            sum = sum + redis.call('get', 'maker:' .. item.maker) end return sum",
+        ),
+    ] {
+        let (mut caller, runs) = (Caller::script(text, &[]), std::cell::Cell::new(0));
+        caller.run_until(store, |next| {
+            runs.update(|count| count + usize::from(matches!(next, Next::Run(_))));
+            assert!(runs.get() <= 12, "{text}");
+            false
+        });
+        assert_eq!(caller.finish(store), Reply::Integer(each * COUNT));
+    }
+}
+
+#[test]
+fn the_first_lock_outlasts_the_run_that_met_a_conflict() {
+    for took in [1, 600, 1300].map(Duration::from_millis) {
+        let store = &mut Store::default();
+        let mut caller = Caller::script("return redis.call('incr', KEYS[1])", &["a"]).pause(store);
+        caller.0.note_run_time(took);
+        store.set("a", "1");
+        caller.run_until(store, |next| matches!(next, Next::Lock(_)));
+        assert!(matches!(&caller.1, Next::Lock(lock) if lock.hold > took), "{:?}", caller.1);
+    }
 }

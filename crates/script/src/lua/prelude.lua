@@ -11,6 +11,9 @@ local function plain(ok, ...)
 end
 function pcall(...) return plain(raw_pcall(...)) end
 
+-- As deep as Lua lets calls through C go.
+local HANDLER_CALLS_MAX = 200
+
 -- No handler sees an error for want of memory. What a handler returns is the script's own, and no error.
 local function watched(body, handler)
   local is_handled = false
@@ -19,10 +22,19 @@ local function watched(body, handler)
     return ok, ...
   end
   return noted(raw_xpcall(body, function(failure)
-    note_error(failure)
-    local result = handler(failure)
+    -- Lua gives a handler its own error until the stack is full, which would look like a limit.
+    local ok
+    for _ = 1, HANDLER_CALLS_MAX do
+      note_error(failure)
+      ok, failure = raw_pcall(handler, failure)
+      if ok then break end
+    end
+    if not ok then
+      note_error(failure)
+      failure = "error in error handling"
+    end
     is_handled = true
-    return result
+    return failure
   end))
 end
 function xpcall(body, handler) return watched(body, function(failure) return handler(as_raised(failure)) end) end

@@ -446,3 +446,22 @@ fn fuzz_what_scripts_decode() {
         matches!(run(&text), Ending::Done { replies, .. } if replies[0] == Reply::Integer(1).encode())
     });
 }
+
+#[test]
+fn a_handler_that_throws_is_no_limit() {
+    for (handler, message) in [
+        ("error", "error in error handling"),
+        ("function(e) error('again: ' .. e) end", "error in error handling"),
+        ("nil", "error in error handling"),
+        ("function(e) if e == 'first' then error('second', 0) end return e end", "second"),
+    ] {
+        let text = format!(
+            "redis.call('set', 'k', 1) return {{xpcall(function() error('first', 0) end, {handler})}}"
+        );
+        assert_eq!(reply(&text), (format!("*2 $-1 ${} {message}", message.len()), true));
+    }
+    for body in ["string.rep('x', 1e8)", "local function f() f() end f()"] {
+        let ending = run(&format!("xpcall(error, function() {body} end)"));
+        assert!(matches!(ending, Ending::Stopped(_)), "{body}: {ending:?}");
+    }
+}

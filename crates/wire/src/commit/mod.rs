@@ -28,8 +28,9 @@ const _: () = assert!(ONE_KEY_BYTES_MAX + (1 << 20) <= FRAME_BYTES_MAX);
 /// The most that the records which one commit writes may take together. They wait in their cells'
 /// memory until it is decided. Guessed: twice the largest commit.
 pub const CHANGED_BYTES_MAX: u64 = 2 * COMMIT_BYTES_MAX as u64;
-/// The longest that a [`Lock`] keeps others waiting. Derived: a script may run for this long.
-pub const HOLD_MAX: Duration = Duration::from_secs(1);
+/// The longest that a [`Lock`] keeps others waiting. Derived: a run that is longer than half of a deadline
+/// has no time to be repeated.
+pub const HOLD_MAX: Duration = shares::SILENCE_MAX;
 /// What an expected version or a watch counts for, beside its key. Derived: more than it encodes to.
 pub const VERSION_BYTES: usize = 16;
 

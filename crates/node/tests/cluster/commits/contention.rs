@@ -181,3 +181,29 @@ fn whoever_waits_for_a_key_in_doubt_keeps_nobody_from_its_other_keys() {
     assert_eq!(replies(shop.commit(on_all("incr", &others, &[]))), vec![Reply::Integer(1); 2]);
     assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
 }
+
+#[test]
+fn an_older_write_that_holds_nothing_waits_for_a_lock() {
+    let mut shop = Shop::open(3, 3);
+    let keys = shop.keys_of(0, 1);
+    let locked = lock(&mut shop, &keys, seconds(2));
+    let rank = Some(Default::default());
+    let rival = shop.begin(Commit { rank, ..on_all("append", &keys, &["rival"]) });
+    shop.run(Duration::from_millis(1300));
+    shop.commit(expecting(&keys, &locked, on_all("set", &keys, &["script,"]))).unwrap();
+    shop.end(rival).unwrap();
+    assert_eq!(shop.values(&keys), ["script,rival"]);
+}
+
+#[test]
+fn a_lock_holds_each_key_until_the_share_that_has_it() {
+    let mut shop = Shop::open(3, 3);
+    let keys = shop.keys_of(0, 2);
+    let locked = lock(&mut shop, &keys, seconds(1));
+    let rival = shop.begin(on_all("incr", &keys[1..], &[]));
+    let large = on_all("set", &keys[..1], &[&"x".repeat(2 << 20)]);
+    let began = shop.now;
+    shop.commit(expecting(&keys, &locked, large)).unwrap();
+    shop.end(rival).unwrap();
+    assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
+}

@@ -1,0 +1,46 @@
+//! What a run that is guessing may take a missing key to hold.
+//!
+//! A loop that relies on each of its keys fails on one that is absent, and so would find one key in each run.
+//! But its keys are mostly alike. So a missing one gets the record of a key that the same command has just
+//! read, and whose name is the most like its own.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use huddle_base::SeededMap;
+
+/// How many of the latest reads are remembered. Guessed: more than one turn of a loop has.
+const RECENT_MAX: usize = 16;
+
+pub(crate) struct StandIns<'a> {
+    records: SeededMap<&'a Bytes, &'a Bytes>,
+    /// Each command's name, key and record, the latest last.
+    recent: VecDeque<(&'static str, &'a Bytes, &'a Bytes)>,
+}
+
+impl<'a> StandIns<'a> {
+    pub fn new(records: &'a [(Bytes, Option<Bytes>)]) -> Self {
+        let existing = records.iter().filter_map(|(key, stored)| Some((key, stored.as_ref()?)));
+        Self { records: existing.collect(), recent: VecDeque::new() }
+    }
+
+    pub fn note(&mut self, command: &'static str, key: &Bytes) {
+        let Some((&key, &record)) = self.records.get_key_value(key) else { return };
+        if self.recent.len() == RECENT_MAX {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((command, key, record));
+    }
+
+    pub fn record_for(&self, command: &str, key: &[u8]) -> Option<Bytes> {
+        let candidates = self.recent.iter().filter(|it| it.0 == command);
+        candidates.max_by_key(|it| likeness(it.1, key)).map(|it| it.2.clone())
+    }
+}
+
+/// How many bytes two names share at their starts and at their ends.
+fn likeness(one: &[u8], other: &[u8]) -> usize {
+    let is_same = |(left, right): &(&u8, &u8)| left == right;
+    one.iter().zip(other).take_while(is_same).count()
+        + one.iter().rev().zip(other.iter().rev()).take_while(is_same).count()
+}
