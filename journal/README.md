@@ -103,6 +103,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | entry | the question |
 |---|---|
 | [commits](commits.md) | How does a write take effect whole and once, on any keys? |
+| [metered entries](metered-entries.md) | How is a log's work bounded, when only running a command shows what it costs? |
 | [overwriters](overwriters.md) | Should overwriters still share their locks? |
 | [one-time-for-a-commit](one-time-for-a-commit.md) | By whose clock do keys expire in a commit across cells? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |

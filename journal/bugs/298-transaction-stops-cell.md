@@ -1,11 +1,13 @@
 # 298. One small transaction stops its cell's writes for 35 s or more
 
-**Open.** A model testing commands at their edges found it.
+**Fixed.** A model testing commands at their edges found it.
 
-**How it shows.** A `MULTI` of 45 KB ran `SRANDMEMBER key -450000` on 1,000 sets. Other writes to that cell failed for 35 to 50 s. Trimming 250 large sorted sets in one `MULTI` did the same for about 10 s.
+**How it showed.** A `MULTI` of 45 KB ran `SRANDMEMBER key -450000` on 1,000 sets. Other writes to that cell failed for 35 to 50 s. Trimming 250 large sorted sets in one `MULTI` did the same for about 10 s.
 
-**Cause,** as the finder read it in the code. `Work::of` weighs such commands by their item, and not by their count or range. So the log takes them all at once, and every replica applies them long after their deadline.
+**Cause.** `Work::of` weighed such commands by their item, and not by their count or range. So the log took them all at once, and every replica applied them long after their deadline.
 
-**What to try.** Charge what was really metered, and drop the parts that still wait when their commit has failed. No fix has been tried.
+**Fix.** Each entry now says how much work it may do, which is eight times its weight. A share that would do more stops and does nothing. Its leader weighs it by what was metered, and it waits outside the log, where it is dropped if its commit fails. [The design's entry](../metered-entries.md) has the options.
 
-**Test.** `edges/transaction_stops_cell` in `checks/finds`, which is expected to fail.
+**Tests.** `nor_does_a_transaction_whose_few_words_ask_for_much_work` and `nor_do_many_trims_at_once_and_each_takes_effect_once`, in `crates/node/tests/cluster/heavy_writes.rs`. In the case `edges/transaction_stops_cell`, no other write fails any more, and the longest waited 0.4 s.
+
+**Cost.** Format 9 has two new kinds of log entry. A write that was weighed at under an eighth of its work takes a second entry, or a few. A transaction that needs more than its deadline still gets `UNAVAILABLE`.

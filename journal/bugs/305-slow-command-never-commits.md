@@ -1,11 +1,17 @@
 # 305. A slow script always fails on a key that is being written
 
-**Open.** A model testing transactions found it.
+**Fixed.** A model testing transactions found it.
 
-**How it shows.** A script of 0.6 s got `UNAVAILABLE` in 8 of 8 calls, while another client wrote its key 20 times a second. So did a large `SUNIONSTORE`.
+**How it showed.** A script of 0.6 s got `UNAVAILABLE` in 8 of 8 calls, while another client wrote its key 20 times a second. So did a large `SUNIONSTORE`.
 
-**Cause,** as the finder read it in the code. After a conflict the keys are locked for 50 ms, and then twice as long each time, whatever the run took. The deadline passes before a lock is long enough.
+**Causes.** The finder saw the first, and reading the code showed two more.
 
-**What to try.** Size the first lock by the failed run, or renew it while the run lasts. No fix has been tried.
+1. After a conflict the keys were locked for 50 ms, and then twice as long each time, whatever the run took.
+2. A large result is several shares. The first to be prepared ended the whole lock, so a waiting writer changed a source before the last share checked it.
+3. Any older write ended the lock after 10 ms, and another gateway's next write is often older.
 
-**Test.** `transactions/slow_command_never_commits` in `checks/finds`, which is expected to fail.
+**Fix.** A lock lasts four times the longest run so far, up to 1.5 s. A prepared share frees only its own keys. A write of one share waits for a lock, since it holds nothing and so can be in no deadlock.
+
+**Tests.** `the_first_lock_outlasts_the_run_that_met_a_conflict`, `a_lock_holds_each_key_until_the_share_that_has_it` and `an_older_write_that_holds_nothing_waits_for_a_lock`. The case is `transactions/slow_command_never_commits`.
+
+**Cost.** Other writers of the keys wait for the second run. Both runs must fit in the deadline.

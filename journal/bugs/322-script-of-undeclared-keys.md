@@ -1,11 +1,15 @@
 # 322. A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE`
 
-**Open.** A model testing the clients found it.
+**Fixed.** A model testing the clients found it.
 
 **How it showed.** A loop that added the `GET` of each of 2,000 undeclared keys ran out of time on an idle cluster. With `or 0` after the call it took 0.04 s.
 
-**Cause.** A run takes a key that it lacks for absent. A script that relies on the key then fails, so each run finds only one more key, and the work grows with the square of their number.
+**Cause.** A run takes a key that it lacks for absent. A script that relies on the key then fails, so each run found only one more key.
 
-**Options.** A runner could ask for each key as it goes. That needs a dialogue with the gateway inside a run, must keep a dead cell from holding every runner, and still costs a round trip for each key. It wasn't built. Declaring the keys avoids the bug.
+**Fix.** From its third run on, a script is given a *stand-in* for a missing key: the record of a key with a like name that the same command has just read (`crates/script/src/stand_ins.rs`). The loop then goes on, and names all its keys. Nothing else of such a run is used. Guessed keys that are too large together no longer fail the script.
 
-**Test.** The case `connectors/script_of_undeclared_keys_never_ends` is expected to fail.
+**What lost.** A runner that asks for each key as it goes costs a round trip for each, and lets a dead cell hold runners. A fixed stand-in such as `1` suits a sum, but not JSON. Using stand-ins in one run at a time failed where each item names another key, since the next run forgot what the last had fetched.
+
+**Test.** `a_loop_that_relies_on_thousands_of_undeclared_keys_takes_few_runs`, and the case `connectors/script_of_undeclared_keys_never_ends`.
+
+**Cost.** A script may read up to 8,192 keys that it doesn't need, in a few of its runs.

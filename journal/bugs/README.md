@@ -367,3 +367,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **open** |
 | [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |
 | [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |
+| [364](364-handler-that-throws.md) | An `xpcall` handler that throws is taken for a limit | fixed |

@@ -137,6 +137,9 @@ impl Cell {
             (Some(Purpose::Commit(asker)), Applied::Commit(outcome), _) => {
                 self.writing().conclude_commit(now, asker, index, outcome);
             }
+            (Some(Purpose::Commit(asker)), Applied::Underweighed(command, bytes), _) => {
+                self.writing().weigh_again(now, (asker, index), *command, bytes);
+            }
             (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {
                 steps.into_iter().for_each(|step| leader.follow_up(now, context, step));
             }

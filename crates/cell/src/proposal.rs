@@ -49,8 +49,8 @@ impl Purpose {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Asker {
     Router(Requester),
-    /// A router, of the share that it prepares.
-    Preparer(Requester, ShareId),
+    /// A router, of the share that it prepares with this patience.
+    Preparer(Requester, ShareId, Duration),
     /// This cell has the share, and wants its verdict.
     Cell(CellId, ShareId),
     /// The share's deciding cell wants to know that it is settled.
@@ -61,7 +61,7 @@ pub(crate) enum Asker {
 impl Asker {
     pub fn requester(self) -> Option<Requester> {
         match self {
-            Self::Router(requester) | Self::Preparer(requester, _) => Some(requester),
+            Self::Router(requester) | Self::Preparer(requester, ..) => Some(requester),
             _ => None,
         }
     }
@@ -72,6 +72,8 @@ impl Asker {
 pub(crate) struct ShareWrite {
     pub role: Role,
     pub share: Share,
+    /// The work that an earlier entry has found it to be at least.
+    pub metered_bytes: usize,
 }
 
 /// What is to be done with a share.

@@ -83,9 +83,12 @@ impl Keys {
     pub fn load(&mut self, key: Bytes, stored: Option<Bytes>) {
         self.drafts.entry(key).or_insert_with(|| {
             // The next command finds out if this was too much.
-            self.context.meter.spent_bytes += stored.as_ref().map_or(0, Bytes::len);
+            let (meter, stored_bytes) =
+                (&mut self.context.meter, stored.as_ref().map_or(0, Bytes::len));
+            meter.spent_bytes += stored_bytes;
             let draft = Draft::new(stored);
-            self.context.meter.allow_for(draft.payload_bytes());
+            meter.allow_for(draft.payload_bytes());
+            meter.allowance.paged_bytes += draft.payload_bytes().saturating_sub(stored_bytes);
             self.loaded_bytes += draft.payload_bytes();
             draft
         });
@@ -99,6 +102,16 @@ impl Keys {
     /// The work so far, in bytes read, made or copied.
     pub fn work_bytes(&self) -> usize {
         self.context.meter.spent_bytes
+    }
+
+    /// Commands stop with [`crate::Limit::Work`] before they do more work than this, counting their pages.
+    pub fn allow_only(&mut self, bytes: Option<usize>) {
+        self.context.meter.allowance.bytes = bytes;
+    }
+
+    /// If that has stopped them, the least that they need.
+    pub fn wanted_bytes(&self) -> Option<usize> {
+        self.context.meter.allowance.wanted_bytes
     }
 
     /// What the replies of steps have taken so far.

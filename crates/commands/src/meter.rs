@@ -10,6 +10,7 @@ use huddle_wire::step::WORD_OVERHEAD_BYTES;
 use crate::error::Limit;
 use crate::limits::{COLLECTION_BYTES_MAX, USUAL_ITEM_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX};
 use crate::reply::Reply;
+use crate::tree::LEAF_BYTES_MAX;
 
 /// What finding an entry of a tree spends, and changing it. Derived: the most with which one command may have all its words.
 pub(crate) const LOOK_UP_BYTES: usize = 64;
@@ -26,6 +27,28 @@ pub(crate) struct Meter {
     pub large_item_bytes: usize,
     /// What look-ups and passing over entries may still spend for free. Short entries cost far more than their bytes.
     pub entry_credit_bytes: usize,
+    pub allowance: Allowance,
+}
+
+/// The work that a cell's leader has made room for in its log. It is no limit: commands that need more go again.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Allowance {
+    pub bytes: Option<usize>,
+    /// What the loaded items have in pages. Each look-up may read one of those.
+    pub paged_bytes: usize,
+    look_ups: usize,
+    /// The least that would have done, once this hasn't.
+    pub wanted_bytes: Option<usize>,
+}
+
+impl Allowance {
+    fn check(&mut self, spent_bytes: usize) -> Result<(), Limit> {
+        let Some(allowed) = self.bytes else { return Ok(()) };
+        let bytes =
+            spent_bytes + self.look_ups.saturating_mul(LEAF_BYTES_MAX).min(self.paged_bytes);
+        self.wanted_bytes = (bytes > allowed).then_some(bytes);
+        if bytes > allowed { Err(Limit::Work) } else { Ok(()) }
+    }
 }
 
 impl Default for Meter {
@@ -37,6 +60,7 @@ impl Default for Meter {
             collection_bytes_max: COLLECTION_BYTES_MAX,
             large_item_bytes: 0,
             entry_credit_bytes: 0,
+            allowance: Allowance::default(),
         }
     }
 }
@@ -46,8 +70,13 @@ impl Meter {
     pub fn spend(&mut self, bytes: usize) -> Result<(), Limit> {
         let total = self.spent_bytes.saturating_add(bytes);
         let bytes_max = self.work_bytes_max + 2 * self.large_item_bytes;
-        self.spent_bytes = total.min(bytes_max);
-        if total <= bytes_max { Ok(()) } else { Err(Limit::Work) }
+        if total > bytes_max {
+            self.spent_bytes = bytes_max;
+            return Err(Limit::Work);
+        }
+        self.allowance.check(total)?;
+        self.spent_bytes = total;
+        Ok(())
     }
 
     /// Commands may now work on an item whose contents take this much.
@@ -67,6 +96,7 @@ impl Meter {
     }
 
     pub fn spend_on_look_ups(&mut self, count: usize) -> Result<(), Limit> {
+        self.allowance.look_ups = self.allowance.look_ups.saturating_add(count);
         let bytes = self.less_credit(count.saturating_mul(LOOK_UP_BYTES));
         self.spend(bytes)
     }

@@ -69,7 +69,9 @@ impl<'a> Overlay<'a> {
                 self.keys.load(key.clone(), record);
             }
         }
-        if let Some(stand_ins) = &mut self.stand_ins {
+        if !self.is_guessing()
+            && let Some(stand_ins) = &mut self.stand_ins
+        {
             command.keys().iter().for_each(|key| stand_ins.note(command.row().name, key));
         }
         self.guessed_commands = self.guessed_commands.map(|count| count + command.keys().len());

@@ -26,6 +26,7 @@ impl<'a> StandIns<'a> {
 
     pub fn note(&mut self, command: &'static str, key: &Bytes) {
         let Some((&key, &record)) = self.records.get_key_value(key) else { return };
+        self.recent.retain(|it| (it.0, it.1) != (command, key));
         if self.recent.len() == RECENT_MAX {
             self.recent.pop_front();
         }

@@ -91,7 +91,7 @@ impl Backlog {
         write: ShareWrite,
     ) -> Option<Weighed> {
         let items = write.items();
-        let work = Work::of(context, &self.growth, &write.share, &items);
+        let work = Work::of(context, &self.growth, &write, &items);
         let (lane, request) = (lane_of(&work), Weighed { requester, write, items, work });
         if self.lanes[lane].waiting.is_empty()
             && long_string(&request).is_none()
@@ -151,7 +151,7 @@ impl Backlog {
         };
         self.note_left(&request);
         // Its items may have grown meanwhile.
-        request.work = Work::of(context, &self.growth, &request.write.share, &request.items);
+        request.work = Work::of(context, &self.growth, &request.write, &request.items);
         Some(request)
     }
 

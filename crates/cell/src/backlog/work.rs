@@ -1,7 +1,10 @@
 //! Guesses what a request will cost to apply, in bytes handled, before it enters the log.
 //!
 //! A step that depends on its item's value costs what that item takes: what is stored, and all that
-//! unapplied entries may add to it. A wrong guess costs time, and never an answer.
+//! unapplied entries may add to it.
+//!
+//! Invariant: a wrong guess holds up nobody else. The entry says how much work it may do, and a share that would do
+//! more stops there and does nothing. It is then weighed by what was metered, and waits for its turn again.
 
 use std::cell::OnceCell;
 
@@ -9,13 +12,13 @@ use huddle_base::SeededMap;
 use huddle_commands::{growth_bytes_max, needs_value, only_reads, page_bytes_max};
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
-use huddle_wire::commit::shares::Share;
 use huddle_wire::limits::{
     REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
 };
 use huddle_wire::step::{Action, Step};
 
 use crate::context::Context;
+use crate::proposal::ShareWrite;
 use crate::state::{Header, ItemKey, State, missing_records};
 
 /// What a request's items count for if only the disk knows their sizes. Guessed: it keeps 32 reads
@@ -23,6 +26,11 @@ use crate::state::{Header, ItemKey, State, missing_records};
 const UNKNOWN_ITEMS_BYTES: usize = 256 << 10;
 /// A value this short that replaces another isn't worth remembering. Guessed.
 const TRIVIAL_VALUE_BYTES: usize = 1 << 10;
+/// An entry may do this many times the work that it was weighed at. Guessed: few writes then need a second entry, and
+/// a log full of wrong guesses is applied within a second.
+const ALLOWANCE_FACTOR: usize = 8;
+/// A share that was stopped is weighed at this many times what it had come to. Guessed: more may follow.
+const METERED_FACTOR: usize = 2;
 
 pub(crate) struct Work {
     /// All of it.
@@ -67,7 +75,7 @@ impl Work {
     pub(super) fn of(
         context: &Context,
         earlier: &Growth,
-        share: &Share,
+        ShareWrite { share, metered_bytes, .. }: &ShareWrite,
         items: &[KeyHash],
     ) -> Self {
         let (table, shares, commit) =
@@ -113,8 +121,14 @@ impl Work {
         }
         let own_bytes = commit.size_bytes() + commit.len() * WRITE_OVERHEAD_BYTES;
         // An entry that has done so much stops there.
-        let bytes = own_bytes + item_bytes.min(RESULTS_BYTES_MAX);
+        let bytes =
+            own_bytes + item_bytes.max(METERED_FACTOR * metered_bytes).min(RESULTS_BYTES_MAX);
         Self { bytes, own_bytes, heaviest_item: heaviest.1, growth }
+    }
+
+    /// The most work that its entry may do. One that fills the log by itself has only a commit's limits.
+    pub fn allowance_bytes(&self) -> usize {
+        if self.bytes < RESULTS_BYTES_MAX { ALLOWANCE_FACTOR * self.bytes } else { usize::MAX }
     }
 }
 

@@ -199,7 +199,7 @@ impl Leader {
                     context.outbox.send(source, MoveMessage::HomesMoved { homes });
                 }
             }
-            Applied::Done | Applied::Commit(_) | Applied::Steps(_) => {}
+            Applied::Done | Applied::Commit(_) | Applied::Underweighed(..) | Applied::Steps(_) => {}
         }
     }
 

@@ -22,9 +22,7 @@ use huddle_wire::{KeyHash, Placement, keyspace};
 
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::state::{
-    Command, CommitCommand, Header, ItemKey, SOUGHT_MILLIS, Setting, State, charge_bytes,
-};
+use crate::state::{Command, CommitCommand, Header, ItemKey, SOUGHT_MILLIS, State, charge_bytes};
 
 /// Guessed: the missing keys of one cell's live sets at the target, in 512 KB.
 const COUNTERS: usize = 1 << 17;
@@ -157,8 +155,7 @@ impl Absences {
         });
         if !keys.is_empty() {
             let room_bytes = room_bytes(capacity_bytes, Some(Reason::Gather));
-            let command =
-                CommitCommand::KeepPlaces { keys, setting: Setting { room_bytes, wall_time } };
+            let command = CommitCommand::KeepPlaces { keys, room_bytes, wall_time };
             // If the log has no room, the keys are named again.
             if let Ok(entry) = context.propose_untracked(&Command::Commit(command)) {
                 context.unapplied_places = (entry.index, unapplied_bytes(context) + new_bytes);

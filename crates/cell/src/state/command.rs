@@ -143,7 +143,10 @@ impl Command {
         // Skipping an entry that other replicas understand would make this one's state diverge from
         // theirs.
         let decode = |bytes: &[u8]| postcard::from_bytes(bytes).expect("a log entry is a command");
-        (!bytes.is_empty()).then(|| huddle_wire::codec::sharing(bytes, decode))
+        (!bytes.is_empty()).then(|| match huddle_wire::codec::sharing(bytes, decode) {
+            Self::Commit(command) => Self::Commit(command.upgraded()),
+            other => other,
+        })
     }
 
     /// The keys whose records applying it will read, as far as the entry itself names them.
@@ -210,6 +213,8 @@ pub(crate) enum Applied {
     Done,
     /// What its router is to be told, if anything.
     Commit(Option<Outcome>),
+    /// Its share has done nothing, since it is at least so much work.
+    Underweighed(Box<CommitCommand>, usize),
     /// What each step of moves in the entry did.
     Steps(Vec<Applied>),
     /// The offer is staged as the move with this number, or else nothing of it fitted.

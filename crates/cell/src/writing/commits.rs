@@ -61,13 +61,13 @@ impl Writing<'_> {
                 self.admit_share(
                     now,
                     requester,
-                    ShareWrite { role: Role::Decide { id, prepared }, share },
+                    ShareWrite { role: Role::Decide { id, prepared }, share, metered_bytes: 0 },
                 )?;
             }
             (_, CommitRequest::Prepare { id, share, patience }) => {
                 let sharing = sharing(id.commit.decider, &share);
                 let role = Role::Prepare { id, sharing, patience };
-                self.admit_share(now, requester, ShareWrite { role, share })?;
+                self.admit_share(now, requester, ShareWrite { role, share, metered_bytes: 0 })?;
             }
             (_, CommitRequest::Settle { id, verdict }) => {
                 committing.settle(context, (id, verdict), asker).map_err(refusal_of)?;
@@ -139,7 +139,8 @@ impl Writing<'_> {
     /// The share has nothing left to wait for but the gate.
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
-        let setting = Setting {
+        let mut setting = Setting {
+            allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
             wall_time: self.context.clock.at(now).earliest,
         };
@@ -148,7 +149,7 @@ impl Writing<'_> {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
         let wish = (requester, Wish::Share(write));
-        let Some(Wish::Share(ShareWrite { role, share })) =
+        let Some(Wish::Share(ShareWrite { role, share, .. })) =
             committing.gate.enter(now, self.context, &committing.holders, wish)
         else {
             return;
@@ -174,10 +175,14 @@ impl Writing<'_> {
                 return self.context.refuse(requester, Refusal::Overloaded);
             }
             Role::Prepare { id, sharing, patience } => {
+                // If it is run again, its keys must stay locked throughout.
+                if committing.holders.has(id) {
+                    setting.allowance_bytes = Some(usize::MAX);
+                }
                 let holding = Some((id, (distinct_keys(&share.commit), rank, sharing), patience));
                 (
                     CommitCommand::Prepare { id, share, sharing, setting },
-                    Asker::Preparer(requester, id),
+                    Asker::Preparer(requester, id, patience),
                     holding,
                 )
             }
@@ -227,6 +232,35 @@ impl Writing<'_> {
         }
     }
 
+    /// The share at `index` was more work than its entry allowed, and so goes the whole way again.
+    pub fn weigh_again(
+        &mut self,
+        now: Time,
+        (asker, index): (Asker, u64),
+        command: CommitCommand,
+        metered_bytes: usize,
+    ) {
+        probe::hit("cell: a share was weighed again");
+        let (requester, role, share) = match (asker, command) {
+            (Asker::Router(requester), CommitCommand::Decide { id, share, prepared, .. }) => {
+                (requester, Role::Decide { id, prepared }, share)
+            }
+            (
+                Asker::Preparer(requester, id, patience),
+                CommitCommand::Prepare { share, sharing, .. },
+            ) => {
+                self.committing.iter_mut().for_each(|it| it.holders.remove_failed(id, index));
+                (requester, Role::Prepare { id, sharing, patience }, share)
+            }
+            _ => unreachable!("only a router's share is weighed"),
+        };
+        let write = ShareWrite { role, share, metered_bytes };
+        if let Err(refusal) = self.admit(now).and_then(|()| self.admit_share(now, requester, write))
+        {
+            self.context.refuse(requester, refusal);
+        }
+    }
+
     /// The entry at `index`, which this replica proposed for `asker`, has been applied.
     pub fn conclude_commit(
         &mut self,
@@ -241,7 +275,9 @@ impl Writing<'_> {
                 committing.gate.note_cancelled();
             }
             match asker {
-                Asker::Preparer(_, id) if !is_done => committing.holders.remove_failed(id, index),
+                Asker::Preparer(_, id, _) if !is_done => {
+                    committing.holders.remove_failed(id, index)
+                }
                 Asker::Router(_) if is_done => self.context.decided_at = now,
                 Asker::Cell(cell, id) => committing.cancel_applied(self.context, cell, id),
                 Asker::Decider(id) => {

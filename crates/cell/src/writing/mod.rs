@@ -4,7 +4,7 @@
 //! room (`backlog`) and until its keys are free (`committing`), and is proposed. Its keys are then
 //! `pending`.
 //!
-//! Invariant: a request is proposed at most once, and a refusal means that it has had no effect.
+//! Invariant: at most one entry runs a request, and a refusal means that it has had no effect.
 
 mod commits;
 

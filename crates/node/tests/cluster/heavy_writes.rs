@@ -4,12 +4,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_commands::Reply;
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::Ticket;
+use huddle_wire::commit::Commit;
 use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::{CellId, ConnectionId, Group, RequestId};
 
+use crate::commits::{on_all, replies, step};
 use crate::shop::Shop;
 
 const LARGE_BYTES: usize = 1_000_000;
@@ -95,6 +98,56 @@ fn nor_do_writes_to_an_item_that_the_entry_before_them_makes_large() {
     let mut shop = Shop::open(3, 3);
     let grow = Operation::SetRange { offset: LARGE_BYTES as u64, bytes: "x".into() };
     burst(&mut shop, [run("new", grow)].into_iter().chain((0..BURST).map(|_| append("new"))));
+}
+
+/// Until the commits have ended, another key's writes must never wait long.
+fn write_beside(shop: &mut Shop, tickets: &[Ticket]) {
+    while !tickets.iter().all(|ticket| shop.finished.contains_key(ticket)) {
+        let began = shop.now;
+        shop.change(vec![Change::set("other", "1")]);
+        assert!(shop.now - began < Duration::from_millis(40), "it took {:?}", shop.now - began);
+    }
+}
+
+#[test]
+fn nor_does_a_transaction_whose_few_words_ask_for_much_work() {
+    let mut shop = Shop::open(3, 3);
+    let keys = shop.keys_of(0, 100);
+    shop.commit(on_all("sadd", &keys, &["a"])).unwrap();
+    let ticket = shop
+        .begin(Commit { reply_bytes_max: 8 << 20, ..on_all("srandmember", &keys, &["-450000"]) });
+    write_beside(&mut shop, &[ticket]);
+    assert!(shop.end(ticket).is_err(), "its replies are too large");
+    let ticket = shop.begin(on_all("del", &keys, &[]));
+    write_beside(&mut shop, &[ticket]);
+}
+
+#[test]
+fn nor_do_many_trims_at_once_and_each_takes_effect_once() {
+    const MEMBERS: i64 = 40_000;
+    for removed in [MEMBERS / 3, 400] {
+        let mut shop = Shop::open(3, 3);
+        let keys = shop.keys_of(0, 70);
+        let words = Vec::from_iter((0..2 * MEMBERS).map(|it| (it / 2).to_string()));
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        let mut made = huddle_commands::Keys::new(Default::default(), 0, usize::MAX);
+        made.load(keys[0].clone(), None);
+        made.run(&step("zadd", &keys[0], &words)).unwrap();
+        let mut put = made.into_steps();
+        for key in &keys {
+            put[0].key = key.clone();
+            shop.commit(Commit::of(put.clone())).unwrap();
+        }
+        let last = (removed - 1).to_string();
+        let trims = keys.chunks(1).map(|key| on_all("zremrangebyrank", key, &["0", &last]));
+        let tickets = Vec::from_iter(trims.map(|commit| shop.begin(commit)));
+        write_beside(&mut shop, &tickets);
+        for ticket in tickets {
+            assert_eq!(replies(shop.end(ticket)), [Reply::Integer(removed)]);
+        }
+        let counts = replies(shop.commit(on_all("zcard", &keys, &[])));
+        assert_eq!(counts, vec![Reply::Integer(MEMBERS - removed); keys.len()]);
+    }
 }
 
 #[test]

@@ -182,6 +182,9 @@ pub enum Outcome {
     /// The keys at these positions are locked for a commit whose deciding cell is silent. Like a refusal,
     /// this says nothing of other copies of the request.
     InDoubt(Vec<u32>),
+    /// It is at least so much work, which is more than its entry allowed. This is neither recorded nor sent: the
+    /// leader weighs the share again.
+    Underweighed { work_bytes: u64 },
 }
 
 impl Outcome {

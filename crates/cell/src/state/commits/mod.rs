@@ -31,19 +31,20 @@ pub(crate) use self::shares::Shares;
 use super::{Applied, Applier};
 
 /// One log entry on behalf of commits.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum CommitCommand {
-    Decide {
+    /// Only logs of format 8 hold this and the next.
+    OldDecide {
         id: CommitId,
         share: Share,
         prepared: Vec<Prepared>,
-        setting: Setting,
+        setting: (u64, UnixMillis),
     },
-    Prepare {
+    OldPrepare {
         id: ShareId,
         share: Share,
         sharing: Sharing,
-        setting: Setting,
+        setting: (u64, UnixMillis),
     },
     Settle {
         id: ShareId,
@@ -66,20 +67,50 @@ pub(crate) enum CommitCommand {
     /// Gives placeholders to those of these keys that don't exist.
     KeepPlaces {
         keys: Vec<Bytes>,
+        room_bytes: u64,
+        wall_time: UnixMillis,
+    },
+    Decide {
+        id: CommitId,
+        share: Share,
+        prepared: Vec<Prepared>,
+        setting: Setting,
+    },
+    Prepare {
+        id: ShareId,
+        share: Share,
+        sharing: Sharing,
         setting: Setting,
     },
 }
 
 /// What the leader knew as it proposed a share, so that every replica runs it alike.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Setting {
     /// The fill up to which its bytes are admitted.
     pub room_bytes: u64,
     /// The entry's date, as of which the share runs.
     pub wall_time: UnixMillis,
+    /// The most work that the log has room for. None only in an entry of format 8.
+    pub allowance_bytes: Option<usize>,
 }
 
 impl CommitCommand {
+    /// What an entry of any format means.
+    pub fn upgraded(self) -> Self {
+        let old =
+            |(room_bytes, wall_time)| Setting { room_bytes, wall_time, allowance_bytes: None };
+        match self {
+            Self::OldDecide { id, share, prepared, setting } => {
+                Self::Decide { id, share, prepared, setting: old(setting) }
+            }
+            Self::OldPrepare { id, share, sharing, setting } => {
+                Self::Prepare { id, share, sharing, setting: old(setting) }
+            }
+            current => current,
+        }
+    }
+
     pub fn share(&self) -> Option<&Share> {
         match self {
             Self::Decide { share, .. } | Self::Prepare { share, .. } => Some(share),
@@ -110,12 +141,12 @@ impl Applier<'_> {
     pub(super) fn commit(&mut self, command: CommitCommand) -> Applied {
         command.date().into_iter().for_each(|date| self.reach(date));
         let outcome = match command {
-            CommitCommand::Decide { id, share, prepared, setting } => {
-                self.decide_commit(id, &share, prepared, setting)
+            CommitCommand::Decide { id, ref share, ref prepared, setting } => {
+                return applied(self.decide_commit(id, share, prepared.clone(), setting), command);
             }
             CommitCommand::Cancel(id) => self.cancel_commit(id),
-            CommitCommand::Prepare { id, share, sharing, setting } => {
-                Some(self.prepare(id, &share, sharing, setting))
+            CommitCommand::Prepare { id, ref share, sharing, setting } => {
+                return applied(Some(self.prepare(id, share, sharing, setting)), command);
             }
             CommitCommand::Settle { id, verdict } => {
                 self.settle_share(id, verdict);
@@ -133,9 +164,12 @@ impl Applier<'_> {
                 self.evict(&items);
                 None
             }
-            CommitCommand::KeepPlaces { keys, setting } => {
-                self.keep_places(&keys, setting);
+            CommitCommand::KeepPlaces { keys, room_bytes, wall_time } => {
+                self.keep_places(&keys, room_bytes, wall_time);
                 None
+            }
+            CommitCommand::OldDecide { .. } | CommitCommand::OldPrepare { .. } => {
+                unreachable!("decoding has upgraded it")
             }
             CommitCommand::Expire { keys, wall_time } => {
                 self.expire_keys(&keys, wall_time);
@@ -143,5 +177,15 @@ impl Applier<'_> {
             }
         };
         Applied::Commit(outcome)
+    }
+}
+
+/// What an entry with a share did.
+fn applied(outcome: Option<Outcome>, command: CommitCommand) -> Applied {
+    match outcome {
+        Some(Outcome::Underweighed { work_bytes }) => {
+            Applied::Underweighed(command.into(), work_bytes as usize)
+        }
+        outcome => Applied::Commit(outcome),
     }
 }

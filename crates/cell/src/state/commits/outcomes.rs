@@ -153,6 +153,7 @@ impl Applier<'_> {
             let (outcome, unsettled) =
                 match self.run_and_store(id, share, !prepared.is_empty(), setting) {
                     Ok(done) => (done, prepared),
+                    Err(again @ Outcome::Underweighed { .. }) => return again,
                     Err(refusal) if self.has_room_for(id, &refusal) => (refusal, Vec::new()),
                     Err(_) => (Outcome::Busy, Vec::new()),
                 };

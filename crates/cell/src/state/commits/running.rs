@@ -142,7 +142,7 @@ impl Applier<'_> {
         id: CommitId,
         share: &'s Share,
         sharing: Sharing,
-        Setting { wall_time, .. }: Setting,
+        Setting { wall_time, allowance_bytes, .. }: Setting,
     ) -> Result<Run<'s>, Outcome> {
         self.spoil_unconfirmed_cut();
         let commit = &share.commit;
@@ -162,7 +162,7 @@ impl Applier<'_> {
         self.note_script_times(commit)?;
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
-            self.run_steps(id, commit, sharing, &mut keys, step_places, from)?;
+            self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
         let first_expiry = first_expiry(commit, &keys, &places);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
@@ -211,13 +211,14 @@ impl Applier<'_> {
         sharing: Sharing,
         keys: &mut [RunKey<'_>],
         places: &[u32],
-        wall_time: UnixMillis,
+        (wall_time, allowance_bytes): (UnixMillis, Option<usize>),
     ) -> Result<(Vec<Bytes>, UnixMillis), Outcome> {
         let steps = || commit.steps.iter().zip(places.iter().map(|&place| place as usize));
         steps().for_each(|(step, place)| keys[place].needs_value |= needs_value(step));
         let seed = (id.lane.0.0.0 ^ id.number).rotate_left(32) ^ self.index;
         let reply_bytes_max = commit.reply_bytes_max.min(LONGEST_REPLY_BYTES);
         let mut overlay = Keys::new(wall_time, seed, reply_bytes_max);
+        overlay.allow_only(allowance_bytes);
         let (mut loaded, mut page_bytes) = (0_usize, 0);
         let mut run = |(position, (step, place)): (u32, (_, usize))| {
             let work_bytes = overlay.work_bytes() + page_bytes;
@@ -239,6 +240,9 @@ impl Applier<'_> {
         };
         let replies: Result<_, _> = (0..).zip(steps()).map(&mut run).collect();
         self.state.work_bytes += overlay.work_bytes() + page_bytes;
+        if let Some(bytes) = overlay.wanted_bytes() {
+            return Err(Outcome::Underweighed { work_bytes: bytes as u64 });
+        }
         let (replies, holds_until) = (replies?, overlay.holds_until());
         for (key, is_relative) in keys.iter_mut().zip(overlay.relative_expiries()) {
             key.is_expiry_relative = is_relative;
@@ -342,8 +346,8 @@ impl Applier<'_> {
     }
 
     /// Gives those of the keys that don't exist a placeholder, or renews it. A watch may rely on its version.
-    pub(super) fn keep_places(&mut self, keys: &[Bytes], setting: Setting) {
-        let value = sought_placeholder(setting.wall_time.plus(SOUGHT_MILLIS));
+    pub(super) fn keep_places(&mut self, keys: &[Bytes], room_bytes: u64, wall_time: UnixMillis) {
+        let value = sought_placeholder(wall_time.plus(SOUGHT_MILLIS));
         for key in keys.iter().map(|key| ItemKey::new(key)) {
             let header = State::header(self.table, key);
             let old = header.and_then(Header::owned);
@@ -352,7 +356,7 @@ impl Applier<'_> {
                 None => self.state.find_unowned_with(header, key, None) == Location::Absent,
             };
             let version = old.filter(|it| it.value_bytes.is_some()).map(|it| it.version);
-            let fits = self.fits(charge_bytes(key.bytes, Some(&value)), setting.room_bytes);
+            let fits = self.fits(charge_bytes(key.bytes, Some(&value)), room_bytes);
             if is_absent && fits && !self.state.shares.locks().has(key.bytes) {
                 probe::hit("cell: a missing key kept its place");
                 self.store(key, old, Some(&value), version);
