@@ -124,6 +124,10 @@ pub trait Storage {
     fn load_new_seats(&self) -> BTreeMap<Group, u64>;
     /// Saves those, and returns once they are synced.
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>);
+    /// How many microseconds its time of day has leapt ahead, while its cell is in doubt over that.
+    fn load_disputed_lead(&self) -> Option<i64>;
+    /// Saves that, and returns once it is synced.
+    fn sync_disputed_lead(&mut self, lead_micros: Option<i64>);
     /// A map from the last one synced to the last one saved; none if it is missing, damaged or of
     /// another generation.
     fn load_map(&mut self) -> Option<Map>;

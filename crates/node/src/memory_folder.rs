@@ -33,6 +33,8 @@ pub struct Folder {
     pub disks: BTreeMap<Group, MemoryDisk>,
     /// The seats that it has gained during an upgrade.
     pub new_seats: BTreeMap<Group, u64>,
+    /// How far its time of day has leapt, while that is disputed.
+    pub disputed_lead_micros: Option<i64>,
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
@@ -125,6 +127,14 @@ impl Storage for SharedFolder {
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
         self.folder.borrow_mut().new_seats = seats.clone();
+    }
+
+    fn load_disputed_lead(&self) -> Option<i64> {
+        self.folder.borrow().disputed_lead_micros
+    }
+
+    fn sync_disputed_lead(&mut self, lead_micros: Option<i64>) {
+        self.folder.borrow_mut().disputed_lead_micros = lead_micros;
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -237,6 +237,14 @@ impl Storage for Disks {
         self.folder.sync_new_seats(seats).unwrap_or_else(|error| stop(error));
     }
 
+    fn load_disputed_lead(&self) -> Option<i64> {
+        self.folder.load_disputed_lead()
+    }
+
+    fn sync_disputed_lead(&mut self, lead_micros: Option<i64>) {
+        self.folder.sync_disputed_lead(lead_micros).unwrap_or_else(|error| stop(error));
+    }
+
     fn load_map(&mut self) -> Option<Map> {
         let map = self.folder.load_map()?;
         self.check_own_limits(&map, false);

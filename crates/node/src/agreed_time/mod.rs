@@ -1,12 +1,15 @@
 //! What a server knows of the time of day, from the three clocks of its cell. Keys expire by it, so
 //! that one wrong clock neither deletes them early nor keeps them late.
 //!
-//! Each server asks its two peers for their time, and `verdict` makes one span of the answers. That is
-//! mostly a point. If it is wider, the time is *in doubt*, and whatever depends on the difference waits.
+//! Each server asks its two peers and a few `outsiders` for their time, and `verdict` makes one span of the
+//! answers. That is mostly a point. If it is wider, the time is *in doubt*, and whatever depends on
+//! the difference waits.
 //!
 //! After a start, or a step of its own clock, a server can't tell whether that is wrong or has just
-//! been set right, as after a freeze. It serves nobody until a peer has answered.
+//! been set right, as after a freeze. It serves nobody until a peer has answered. If no peer
+//! remembers a time, as after a power cut, it gives all the others a moment to answer too.
 
+mod outsiders;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -16,7 +19,8 @@ use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
 use huddle_wire::ServerId;
 use huddle_wire::peer::{PeerMessage, TimeOfDay};
 
-use self::verdict::{Clock, Span, TOLERANCE_MICROS, verdict};
+pub(crate) use self::outsiders::outsiders;
+use self::verdict::{Belief, Clock, Clocks, Span, TOLERANCE_MICROS, verdict};
 
 /// Guessed. A wrong clock is noticed at once, and the interval only bounds how old a reading is.
 const ASK_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,6 +32,12 @@ const ANSWER_DELAY_MAX: Duration = Duration::from_secs(7);
 /// One that was asked for so long before another may be from before a freeze. Derived: that of the
 /// question before is older.
 const ROUND_SPAN: Duration = ASK_INTERVAL.checked_div(2).unwrap();
+/// Outsiders are asked no more often, since an overload can put many cells in doubt at once. Guessed.
+const OUTSIDERS_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a cell that has just started waits for a silent server's clock. Guessed: less than its election takes.
+const FIRST_ANSWERS_WAIT: Duration = Duration::from_millis(300);
+/// A smaller change of a disputed lead isn't saved. Derived: readings jitter by less.
+const SAVED_ERROR_MICROS_MAX: u64 = TOLERANCE_MICROS as u64;
 
 struct Reading {
     asked_at: Time,
@@ -42,17 +52,48 @@ pub(crate) struct AgreedTime {
     agreed: Option<Span>,
     /// The last time that it had reason to believe, and when.
     memory: Option<(i64, Time)>,
+    /// How far `own` is ahead of a memory that most of the cell's clocks have left. It outlasts a restart.
+    disputed_lead: Option<i64>,
+    saved_lead: Option<i64>,
+    /// When its roll call first showed that the rest of the cluster runs.
+    admitted_at: Option<Time>,
     /// Whether a peer has answered since the last step of `own`.
     is_settled: bool,
     /// When the first and the last question since that step were asked. Answers to earlier ones don't count.
     asked_at: Option<(Time, Time)>,
     readings: BTreeMap<ServerId, Reading>,
+    peers: Vec<ServerId>,
+    outsiders: Vec<ServerId>,
+    asks_outsiders_at: Time,
 }
 
 impl AgreedTime {
+    /// Takes what the last process had from [`Self::poll_disputed_lead`].
+    pub fn new(disputed_lead: Option<i64>) -> Self {
+        Self { disputed_lead, saved_lead: disputed_lead, ..Self::default() }
+    }
+
+    /// What to save, if that has changed. A restart would otherwise settle the dispute.
+    pub fn poll_disputed_lead(&mut self) -> Option<Option<i64>> {
+        let is_saved = match (self.saved_lead, self.disputed_lead) {
+            (Some(saved), Some(lead)) => saved.abs_diff(lead) <= SAVED_ERROR_MICROS_MAX,
+            (saved, lead) => saved == lead,
+        };
+        if !is_saved {
+            self.saved_lead = self.disputed_lead;
+        }
+        (!is_saved).then_some(self.saved_lead)
+    }
+
+    pub fn note_pass(&mut self, now: Time) {
+        if self.admitted_at.is_none() {
+            (self.admitted_at, self.asks_outsiders_at) = (Some(now), now);
+        }
+    }
+
     pub fn set_own(&mut self, WallClock { offset_micros }: WallClock) {
         if offset_micros.abs_diff(self.own) > TOLERANCE_MICROS as u64 {
-            (self.is_settled, self.asked_at) = (false, None);
+            (self.is_settled, self.asked_at, self.asks_outsiders_at) = (false, None, Time::ZERO);
         }
         self.own = offset_micros;
     }
@@ -88,13 +129,22 @@ impl AgreedTime {
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
-    /// The question for both peers, if it is time to ask.
-    pub fn poll_question(&mut self, now: Time) -> Option<PeerMessage> {
-        if now < self.poll_timeout() {
-            return None;
-        }
+    /// Whom to ask now, which must be at [`Self::poll_timeout`].
+    pub fn begin_round(
+        &mut self,
+        now: Time,
+        peers: Vec<ServerId>,
+        outsiders: Vec<ServerId>,
+    ) -> Vec<ServerId> {
         self.asked_at.get_or_insert((now, now)).1 = now;
-        Some(PeerMessage::AskTimeOfDay { asked_at: now })
+        // A silent server's last reading stays, since it may be of the only right clock.
+        self.readings.retain(|server, _| peers.contains(server) || outsiders.contains(server));
+        (self.peers, self.outsiders) = (peers, outsiders);
+        if now < self.asks_outsiders_at {
+            return self.peers.clone();
+        }
+        self.asks_outsiders_at = now + OUTSIDERS_INTERVAL;
+        [&self.peers[..], &self.outsiders].concat()
     }
 
     pub fn answer(&self, now: Time, asked_at: Time) -> PeerMessage {
@@ -103,15 +153,15 @@ impl AgreedTime {
         PeerMessage::TimeOfDay(TimeOfDay { asked_at, own_micros: at(self.own), remembered_micros })
     }
 
-    /// Takes an answer from one of the cell's other two `seats`.
-    pub fn handle_answer(&mut self, now: Time, seats: &[ServerId], from: ServerId, it: TimeOfDay) {
+    pub fn handle_answer(&mut self, now: Time, from: ServerId, it: TimeOfDay) {
         let TimeOfDay { asked_at, own_micros, remembered_micros } = it;
         let is_fresh = now - asked_at <= ANSWER_DELAY_MAX;
         let Some((first_asked_at, _)) = self.asked_at else { return };
         let is_ours = (first_asked_at..=now).contains(&asked_at);
         let last = self.readings.get(&from);
         let is_latest = last.is_none_or(|last| last.asked_at < asked_at);
-        if !(is_ours && is_latest && is_fresh && seats.contains(&from)) {
+        let was_asked = self.peers.contains(&from) || self.outsiders.contains(&from);
+        if !(is_ours && is_latest && is_fresh && was_asked) {
             return;
         }
         // The peer looked at some instant between the question and now.
@@ -124,9 +174,11 @@ impl AgreedTime {
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
         let clock = Clock { shown: known.unwrap_or(shown), memory: remembered_micros.map(offsets) };
         self.readings.insert(from, Reading { asked_at, clock });
-        // A silent peer's last reading stays, since it may be of the only right clock.
-        self.readings.retain(|peer, _| seats.contains(peer));
-        self.agree(now, first_asked_at);
+        // The peers' earlier answers may be from before a freeze.
+        let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
+        if peers.any(|it| it.asked_at >= asked_at) {
+            self.agree(now);
+        }
     }
 
     /// What it tells its peers with every message of its replica.
@@ -149,22 +201,45 @@ impl AgreedTime {
 
     fn own_clock(&self, now: Time) -> Clock {
         let memory = self.memory.map(|(offset, since)| Span::point(offset).aged(now - since));
-        Clock { shown: Span::point(self.own), memory }
+        let saved = self.disputed_lead.map(|lead| Span::point(self.own.saturating_sub(lead)));
+        Clock { shown: Span::point(self.own), memory: memory.or(saved) }
     }
 
-    fn agree(&mut self, now: Time, first_asked_at: Time) {
-        let mut readings = Vec::from_iter(self.readings.values());
+    fn clocks(&self, now: Time) -> Option<Clocks> {
+        let (first_asked_at, _) = self.asked_at?;
+        let mut readings = Vec::from_iter(self.peers.iter().filter_map(|it| self.readings.get(it)));
         readings.sort_by_key(|it| it.asked_at);
-        let (Some(newer), older) = (readings.pop(), readings.pop()) else { return };
+        let newer = readings.pop()?;
         let is_current = |it: &Reading| {
             it.asked_at >= first_asked_at && newer.asked_at - it.asked_at < ROUND_SPAN
         };
-        // One from before a step only bridges the wait for the next.
-        let counts =
-            |it: &&Reading| it.asked_at >= first_asked_at || now - first_asked_at < ROUND_SPAN;
-        let third = older.filter(counts).map(|it| (it.clock, is_current(it)));
-        let (agreed, believed) = verdict(self.own_clock(now), newer.clock, third);
-        self.memory = believed.map(|offset| (offset, now)).or(self.memory);
+        Some(Clocks {
+            own: self.own_clock(now),
+            peer: newer.clock,
+            third: readings.pop().map(|it| (it.clock, is_current(it))),
+            outside: self
+                .outsiders
+                .iter()
+                .filter_map(|it| Some(self.readings.get(it)?.clock))
+                .collect(),
+        })
+    }
+
+    /// Whether it knows enough for its first verdict, by which keys may be deleted at once.
+    fn has_heard_enough(&self, now: Time, clocks: &Clocks) -> bool {
+        let has_heard_all = self.readings.len() == self.peers.len() + self.outsiders.len();
+        clocks.peer.memory.is_some()
+            || has_heard_all
+            || self.admitted_at.is_some_and(|at| now - at >= FIRST_ANSWERS_WAIT)
+    }
+
+    fn agree(&mut self, now: Time) {
+        let Some(clocks) = self.clocks(now) else { return };
+        if self.agreed.is_none() && !self.has_heard_enough(now, &clocks) {
+            return;
+        }
+        let (agreed, belief) = verdict(clocks);
+        self.remember(now, belief);
         let is_overruled = agreed.width() == 0 && agreed.least != self.own;
         if is_overruled {
             probe::hit("node: its cell overruled a server's time of day");
@@ -177,5 +252,14 @@ impl AgreedTime {
         };
         self.agreed = self.agreed.filter(|last| is_overruled && is_near(last)).or(Some(agreed));
         self.is_settled = true;
+    }
+
+    fn remember(&mut self, now: Time, belief: Belief) {
+        let (offset, lead) = match belief {
+            Belief::None => return,
+            Belief::Firm(offset) => (offset, None),
+            Belief::Disputed(offset) => (offset, Some(self.own.saturating_sub(offset))),
+        };
+        (self.memory, self.disputed_lead) = (Some((offset, now)), lead);
     }
 }

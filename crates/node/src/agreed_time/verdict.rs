@@ -4,12 +4,15 @@
 //!
 //! Each server also remembers the time that it last believed, and carries that forward on its monotonic
 //! clock. A clock that fits no such memory has *leapt*. One that has leapt alone is wrong. Two that have
-//! leapt may have been set right or wrong, so they don't overrule a third that hasn't.
+//! leapt may have been set right or wrong, so they don't overrule a third that hasn't. If the third is
+//! silent, their own memory stands in for it.
 
 use std::time::Duration;
 
 use huddle_base::stretched;
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
+
+use super::outsiders::rival;
 
 pub(super) const TOLERANCE_MICROS: i64 = CLOCK_TOLERANCE_MILLIS * 1000;
 /// A reading that is any wider confirms no clock. Guessed: the round trip of the widest network.
@@ -51,7 +54,12 @@ impl Span {
     }
 
     fn agrees_with(self, other: Self) -> bool {
-        self.widened(TOLERANCE_MICROS).shared_with(other).is_some()
+        self.distance(other) <= TOLERANCE_MICROS
+    }
+
+    /// Zero if they overlap.
+    pub fn distance(self, other: Self) -> i64 {
+        self.least.max(other.least).saturating_sub(self.most.min(other.most)).max(0)
     }
 
     pub fn middle(self) -> i64 {
@@ -75,13 +83,37 @@ pub(super) struct Clock {
     pub memory: Option<Span>,
 }
 
-/// The possible times, and the one to remember, if any. The `third` clock comes with whether it was
-/// read along with the `peer`'s. If it was read earlier, it can only cast doubt.
-pub(super) fn verdict(
-    own: Clock,
-    peer: Clock,
-    third: Option<(Clock, bool)>,
-) -> (Span, Option<i64>) {
+impl Clock {
+    /// Whether it goes on from its own memory.
+    pub fn is_steady(self) -> bool {
+        self.memory.is_some_and(|it| it.agrees_with(self.shown))
+    }
+
+    pub fn has_leapt(self) -> bool {
+        self.memory.is_some() && !self.is_steady()
+    }
+}
+
+/// All that a server knows of the time.
+pub(super) struct Clocks {
+    pub own: Clock,
+    pub peer: Clock,
+    /// With whether it was read along with the peer's. If it was read earlier, it can only cast doubt.
+    pub third: Option<(Clock, bool)>,
+    pub outside: Vec<Clock>,
+}
+
+/// The time to go on from.
+#[derive(Clone, Copy)]
+pub(super) enum Belief {
+    None,
+    Firm(i64),
+    /// Most of the cell's clocks have left it.
+    Disputed(i64),
+}
+
+/// The possible times, and the one to remember.
+pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Belief) {
     let current_third = third.and_then(|(clock, is_current)| is_current.then_some(clock));
     let memories = [own.memory, peer.memory, current_third.and_then(|it| it.memory)];
     let goes_on = |span: Span| memories.iter().flatten().any(|it| it.agrees_with(span));
@@ -102,13 +134,27 @@ pub(super) fn verdict(
         None => own.shown.or(peer.shown),
     }
     .sharpened(own.shown);
-    let mut all = [own, peer].into_iter().chain(third.map(|it| it.0)).map(|it| it.shown);
-    match all.find(|&shown| goes_on(shown) && !goes_on(voted) && !shown.agrees_with(voted)) {
-        Some(steady) => (voted.or(steady), Some(steady.middle())),
-        None => {
-            let is_believed = voted.width() == 0 && (goes_on(voted) || current_third.is_some());
-            (voted, is_believed.then_some(voted.least))
+    let inside = Vec::from_iter([own, peer].into_iter().chain(third.map(|it| it.0)));
+    // Two that were frozen have leapt too, and then outsiders bear them out.
+    let is_outdated = |memory: Span| {
+        outside
+            .iter()
+            .any(|it| it.is_steady() && it.shown.distance(voted) < it.shown.distance(memory))
+    };
+    let stand_in =
+        own.memory.or(peer.memory).filter(|&it| current_third.is_none() && !is_outdated(it));
+    let current = [own, peer].into_iter().chain(current_third);
+    let mut steady = current.map(|it| it.shown).filter(|&it| goes_on(it)).chain(stand_in);
+    let dissent = steady.find(|it| !goes_on(voted) && !it.agrees_with(voted));
+    match dissent.or_else(|| rival(voted, &inside, &outside).map(|it| it.shown)) {
+        Some(other) if dissent.is_some() || goes_on(other) && !goes_on(voted) => {
+            (voted.or(other), Belief::Disputed(other.middle()))
         }
+        Some(other) => (voted.or(other), Belief::None),
+        None if voted.width() == 0 && (goes_on(voted) || current_third.is_some()) => {
+            (voted, Belief::Firm(voted.least))
+        }
+        None => (voted, Belief::None),
     }
 }
 

@@ -33,7 +33,7 @@ use rand::{Rng, SeedableRng};
 use self::forwarding::Forwarding;
 use self::generations::Generations;
 use crate::admission::Admission;
-use crate::agreed_time::AgreedTime;
+use crate::agreed_time::{AgreedTime, outsiders};
 use crate::duplicates::Duplicates;
 use crate::gateways::Gateways;
 use crate::identity::Identity;
@@ -101,6 +101,7 @@ impl Node {
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let duplicates = Duplicates::default();
+        let time_of_day = AgreedTime::new(storage.load_disputed_lead());
         let mut replicas = Replicas::new(config, storage);
         replicas.halted = halted;
         replicas.follow_map(now, &membership);
@@ -124,7 +125,7 @@ impl Node {
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
-            time_of_day: AgreedTime::default(),
+            time_of_day,
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         };
@@ -143,6 +144,22 @@ impl Node {
         // A replica would save any stand-in, as the time at which its disk was complete.
         let Some(agreed) = self.time_of_day.clock() else { return };
         self.cell_mut().into_iter().for_each(|cell| cell.set_clock(agreed));
+    }
+
+    fn compare_clocks(&mut self, now: Time) {
+        if self.has_pass() {
+            self.time_of_day.note_pass(now);
+        }
+        let Some(cell) = self.cell().filter(|_| now >= self.time_of_day.poll_timeout()) else {
+            return;
+        };
+        let outsiders = self.map().map(|map| outsiders(map, cell.id())).unwrap_or_default();
+        for server in self.time_of_day.begin_round(now, self.cell_peers(), outsiders) {
+            self.send(server, PeerMessage::AskTimeOfDay { asked_at: now });
+        }
+        if let Some(lead) = self.time_of_day.poll_disputed_lead() {
+            self.replicas.storage.sync_disputed_lead(lead);
+        }
     }
 
     /// The other two servers of its cell.
@@ -356,11 +373,7 @@ impl Node {
         if self.stopping.is_none() {
             self.replicas.reclaim_seat(now);
         }
-        if self.cell().is_some()
-            && let Some(question) = self.time_of_day.poll_question(now)
-        {
-            self.cell_peers().into_iter().for_each(|peer| self.send(peer, question.clone()));
-        }
+        self.compare_clocks(now);
         self.tell_time_of_day();
         if let Some(cell) = self.cell_mut() {
             cell.advance(now);

@@ -205,7 +205,7 @@ impl Node {
                 self.send(from, self.time_of_day.answer(now, asked_at))
             }
             PeerMessage::TimeOfDay(answer) => {
-                self.time_of_day.handle_answer(now, &self.cell_peers(), from, answer);
+                self.time_of_day.handle_answer(now, from, answer);
                 self.tell_time_of_day();
             }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),

@@ -154,7 +154,8 @@ fn an_expired_key_stays_gone_when_every_clock_is_set_back_and_the_leader_dies() 
     shop.kill(leader);
     assert_eq!(count_present(&mut shop, CARTS), 0);
 
-    // The hour that never was hasn't spoilt later expiries.
+    // The hour that never was hasn't spoilt later expiries, once the third clock bears the other two out.
+    shop.start(leader);
     shop.wait_until("there is a leader", |cluster| {
         cluster.nodes().any(|(_, node)| node.cell().is_some_and(|cell| cell.replica().leads()))
     });

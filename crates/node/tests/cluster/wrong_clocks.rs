@@ -280,14 +280,120 @@ fn nor_does_it_cut_a_new_life_short() {
     assert_eq!(shop.values(&keys), ["cart"], "it was cut short");
 }
 
-/// What is left of bug 258.
+/// Gives a key of the first cell an hour to live, and expects it back once all clocks are right again.
+fn outlives(servers: u32, seated: u32, trouble: impl FnOnce(&mut Shop, [u32; 3])) {
+    let mut shop = Shop::open(servers, seated);
+    let keys = shop.keys_of(0, 1);
+    shop.commit(on_all("set", &keys, &["cart", "ex", "3600"])).unwrap();
+    let seats = shop.map().cell(CellId(0)).unwrap().seats.servers.map(|it| it.0);
+    trouble(&mut shop, seats);
+    shop.run(seconds(10));
+    shop.write(0..10);
+    for server in seats {
+        if shop.servers[server as usize].node.is_none() {
+            shop.start(server);
+        }
+    }
+    set_clocks(&mut shop, seats, 0);
+    assert_eq!(shop.values(&keys), ["cart"], "it went early");
+}
+
+fn restart_fast(shop: &mut Shop, servers: &[u32]) {
+    servers.iter().for_each(|&server| shop.kill(server));
+    servers.iter().for_each(|&server| shop.start(server));
+    set_clocks(shop, servers.iter().copied(), 2 * HOUR_MILLIS);
+}
+
+#[test]
+fn two_leapt_clocks_dont_win_by_stepping_again_while_the_third_is_silent() {
+    outlives(3, 3, |shop, [right, wrong @ ..]| {
+        set_clocks(shop, wrong, 2 * HOUR_MILLIS);
+        shop.run(seconds(3));
+        shop.kill(right);
+        shop.run(seconds(2));
+        set_clocks(shop, wrong, 2 * HOUR_MILLIS + 100);
+    });
+}
+
+#[test]
+fn nor_by_a_restart_of_their_cell() {
+    outlives(3, 3, |shop, seats @ [right, wrong @ ..]| {
+        set_clocks(shop, wrong, 2 * HOUR_MILLIS);
+        shop.run(seconds(3));
+        restart_fast(shop, &seats);
+        set_clocks(shop, [right], 0);
+    });
+}
+
+#[test]
+fn nor_by_leaping_long_after_the_third_has_died() {
+    outlives(3, 3, |shop, [right, wrong @ ..]| {
+        shop.kill(right);
+        shop.run(seconds(20));
+        set_clocks(shop, wrong, 2 * HOUR_MILLIS);
+    });
+}
+
+#[test]
+fn but_they_do_if_another_cells_clocks_leap_with_them() {
+    let mut shop = Shop::open(6, 6);
+    let (dead, keys) = (leader(&shop), shop.spread_keys());
+    shop.kill(dead);
+    set_clocks(&mut shop, (0..6).filter(|&it| it != dead), HOUR_MILLIS);
+    shop.run(seconds(5));
+    shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+}
+
+#[test]
+fn clocks_that_were_fast_from_the_start_dont_overrule_another_cells_or_the_spares() {
+    for (servers, seated, fast) in [(6, 6, 2), (6, 6, 3), (5, 3, 2)] {
+        outlives(servers, seated, |shop, seats| {
+            restart_fast(shop, &seats);
+            set_clocks(shop, seats[fast..].iter().copied(), 0);
+        });
+    }
+}
+
+#[test]
+fn nor_do_they_by_booting_first() {
+    outlives(6, 6, |shop, seats| {
+        let others = shop.kill_cell(1);
+        restart_fast(shop, &seats);
+        shop.run(seconds(10));
+        others.into_iter().for_each(|server| shop.start(server));
+    });
+}
+
+#[test]
+fn a_cell_whose_clocks_all_leap_deletes_nothing_and_troubles_no_other() {
+    outlives(6, 6, |shop, seats| {
+        set_clocks(shop, seats, 2 * HOUR_MILLIS);
+        shop.run(seconds(5));
+        let keys = shop.keys_of(1, 1);
+        shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+    });
+}
+
+#[test]
+fn two_clocks_that_drift_together_dont_overrule_another_cells() {
+    let mut shop = Shop::open(6, 6);
+    let (keys, start) = (shop.keys_of(0, 1), shop.now);
+    let [_, wrong @ ..] = shop.map().cell(CellId(0)).unwrap().seats.servers.map(|it| it.0);
+    shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+    while shop.values(&keys) != ["-"] {
+        shop.run(seconds(1) / 5);
+        let ahead_millis = (shop.now - start).as_millis() as i64 / 100;
+        set_clocks(&mut shop, wrong, ahead_millis);
+    }
+    assert!(shop.now - start >= seconds(60), "it went early");
+}
+
+/// What is left of bug 258: all is just as if two hours had passed, and the third clock were slow.
 #[test]
 #[should_panic(expected = "it went early")]
-fn two_clocks_that_were_fast_from_the_start_delete_nothing_early() {
-    let mut shop = Shop::open(3, 3);
-    hold_lock(&mut shop, HOUR_MILLIS);
-    shop.kill_cell(0).into_iter().for_each(|server| shop.start(server));
-    set_clocks(&mut shop, 1..3, 2 * HOUR_MILLIS);
-    shop.run(seconds(5));
-    assert_ne!(shop.values(&["lock".into()]), ["-"], "it went early");
+fn nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start() {
+    outlives(3, 3, |shop, seats| {
+        restart_fast(shop, &seats);
+        set_clocks(shop, [seats[0]], 0);
+    });
 }

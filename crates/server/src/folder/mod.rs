@@ -4,6 +4,7 @@
 //! identity       its format, its server, and its cluster's name, id and generation
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
+//! clock-leap     how far its time of day has leapt, while its cell is in doubt over that
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! recovery       what `huddle recover` has done to this server: a lock, or the charter that it took
 //! cell-N/        a replica's disk, as the store lays it out
@@ -46,6 +47,7 @@ const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
 /// Folders of format 7 may have it. Nothing reads it.
 const MILESTONES_FILE: &str = "milestones";
+const CLOCK_LEAP_FILE: &str = "clock-leap";
 const NEW_SEATS_FILE: &str = "new-seats";
 /// A folder that this process has locked, and found to be its own.
 pub struct Folder {
@@ -168,6 +170,16 @@ impl Folder {
         write_and_sync(&self.path, NEW_SEATS_FILE, &self.encode(seats))
     }
 
+    /// How many microseconds its time of day has leapt ahead, while its cell is in doubt over that.
+    pub fn load_disputed_lead(&self) -> Option<i64> {
+        self.load(CLOCK_LEAP_FILE).flatten()
+    }
+
+    /// Saves that, with a sync.
+    pub fn sync_disputed_lead(&self, lead_micros: Option<i64>) -> io::Result<()> {
+        write_and_sync(&self.path, CLOCK_LEAP_FILE, &self.encode(&lead_micros))
+    }
+
     /// None if the file is missing, damaged, another cluster's or of another version.
     fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         decode_stored(&self.read_marked(name)?).ok()
@@ -193,6 +205,6 @@ fn disk_name(group: Group) -> String {
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
     [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
-        || [MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE].contains(&stem)
+        || [CLOCK_LEAP_FILE, MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }

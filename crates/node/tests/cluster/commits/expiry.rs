@@ -110,6 +110,17 @@ fn set_ahead(shop: &mut Shop, cell: u16, millis: i64) {
     shop.run(seconds(10));
 }
 
+/// No two clocks of the cluster agree, so that nobody can tell that this cell's are wrong.
+fn set_far_ahead(shop: &mut Shop, cell: u16, millis: i64) {
+    for (cell, millis) in [(cell, millis), (1 - cell, 0)] {
+        let servers = shop.map().cell(CellId(cell)).unwrap().seats.servers;
+        for (server, error) in servers.into_iter().zip([0, 200, -200]) {
+            set_clocks(shop, [server.0], millis + error);
+        }
+    }
+    shop.run(seconds(10));
+}
+
 #[test]
 fn commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_millisecond() {
     for (fast_cell, ahead_millis) in [(0, 0), (0, 200), (1, 200)] {
@@ -250,7 +261,7 @@ fn a_query_counts_all_times_to_live_from_the_latest_time_of_its_cells() {
 fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
-    set_ahead(&mut shop, 1, 3_600_000);
+    set_far_ahead(&mut shop, 1, 3_600_000);
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
     let ticket = ask_lives(&mut shop, "ttl", &keys);
     // The absent key might be its twin.
@@ -264,7 +275,7 @@ fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
 fn a_cell_whose_clocks_are_far_ahead_ends_no_life_in_another() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
-    set_ahead(&mut shop, 1, 3_600_000);
+    set_far_ahead(&mut shop, 1, 3_600_000);
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
     let ended = shop.commit(on_all("incr", &keys, &[]));
     assert!(matches!(ended, Err(Uncommitted::Unreachable { .. })), "{ended:?}");
@@ -277,7 +288,7 @@ fn a_query_waits_for_a_cell_that_is_seconds_behind_or_fails() {
     for (ahead_millis, found) in [(2500, "-"), (60_000, "?")] {
         let mut shop = Shop::open(6, 6);
         let keys = shop.spread_keys();
-        set_ahead(&mut shop, 1, ahead_millis);
+        set_far_ahead(&mut shop, 1, ahead_millis);
         shop.commit(on_all("set", &keys, &["1", "px", "100"])).unwrap();
         shop.run(seconds(1) / 5);
         assert_eq!(shop.values(&keys)[0], found);
@@ -290,7 +301,7 @@ fn a_cell_that_is_far_ahead_doesnt_make_anothers_write_expire_at_once() {
     for fast_cell in [0, 1] {
         let mut shop = Shop::open(6, 6);
         let keys = shop.spread_keys();
-        set_ahead(&mut shop, fast_cell as u16, 3_600_000);
+        set_far_ahead(&mut shop, fast_cell as u16, 3_600_000);
         let end = ((shop.now + seconds(60)).micros / 1000).to_string();
         let lasting = step("set", &keys[1 - fast_cell], &["1", "pxat", &end]);
         let ended = shop.commit(Commit::of(vec![lasting, step("incr", &keys[fast_cell], &[])]));
@@ -302,7 +313,7 @@ fn a_cell_that_is_far_ahead_doesnt_make_anothers_write_expire_at_once() {
 fn a_restart_doesnt_make_a_cell_forget_an_expiry() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
-    set_ahead(&mut shop, 1, 4000);
+    set_far_ahead(&mut shop, 1, 4000);
     shop.commit(on_all("set", &keys, &["1", "px", "100"])).unwrap();
     shop.run(seconds(1) / 5);
     // They come back with right clocks.
@@ -418,14 +429,23 @@ fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
     assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
 }
 
+#[test]
+fn no_query_is_torn_after_a_cells_clocks_were_set_far_back() {
+    set_back_after(set_ahead);
+}
+
 /// What is left of bug 211.
 #[test]
 #[should_panic(expected = "it saw one key without the other")]
-fn no_query_is_torn_after_a_cells_clocks_were_set_far_back() {
+fn nor_if_most_clocks_of_the_cluster_were_wrong() {
+    set_back_after(set_far_ahead);
+}
+
+fn set_back_after(set_wrong: fn(&mut Shop, u16, i64)) {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     shop.commit(on_all("set", &keys, &["1", "ex", "600"])).unwrap();
-    set_ahead(&mut shop, 1, 3_600_000);
+    set_wrong(&mut shop, 1, 3_600_000);
     set_ahead(&mut shop, 1, 0);
     assert_whole(&mut shop, &keys);
 }
