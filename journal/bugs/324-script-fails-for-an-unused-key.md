@@ -7,7 +7,7 @@
 **Cause.** A run takes a key that it lacks for absent, and goes on to find more keys. All of those then had to be read.
 
 **Fix.** Only the first is sure to be needed. The others get a third of the time that is left, and the script runs again without those that didn't come (`read_guesses` in `crates/script/src/driving.rs`).
-After a conflict the keys are locked and not only read, and a lock still needs them all.
+After a conflict the keys are locked and not only read, which was [bug 371](371-lock-needs-a-guessed-key.md).
 
 **Test.** `a_script_does_not_fail_for_a_key_that_it_only_guessed_at`, in `huddle/tests/cluster/scripts.rs`.
 

@@ -368,3 +368,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |
 | [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |
 | [364](364-handler-that-throws.md) | An `xpcall` handler that throws is taken for a limit | fixed |
+| [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | **open** |
+| [371](371-lock-needs-a-guessed-key.md) | After a conflict, a script fails for a dead cell's key that it never uses | fixed |
+| [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
+| [373](373-caught-unpack-stops-a-script.md) | A script can't catch an error of `unpack` | fixed |

@@ -6,6 +6,13 @@
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::planted::{self, Bug};
+
+/// Only the program contains panics. A test, a fuzzer or the simulation must see every one that it didn't plant.
+static IS_PROGRAM: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
@@ -13,6 +20,7 @@ thread_local! {
 
 /// From now on, a panic on any thread aborts the process before anything unwinds, unless it is contained.
 pub fn abort_unless_contained() {
+    IS_PROGRAM.store(true, Relaxed);
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -26,8 +34,9 @@ pub fn abort_unless_contained() {
 #[inline]
 pub fn contain<T>(work: impl FnOnce() -> T) -> Option<T> {
     let outer = IS_CONTAINED.replace(true);
+    let may_contain = || IS_PROGRAM.load(Relaxed) || planted::is_on(Bug::PanicInCommand);
     let result = match panic::catch_unwind(AssertUnwindSafe(work)) {
-        Err(panic) if !IS_CONTAINED.get() => panic::resume_unwind(panic),
+        Err(panic) if !(IS_CONTAINED.get() && may_contain()) => panic::resume_unwind(panic),
         result => result.ok(),
     };
     IS_CONTAINED.set(outer);
@@ -52,6 +61,8 @@ mod tests {
 
     #[test]
     fn only_the_innermost_scope_counts() {
+        assert!(panic::catch_unwind::<_, Option<()>>(|| contain(|| panic!())).is_err());
+        planted::plant(Some(Bug::PanicInCommand));
         assert_eq!(contain(|| (contain(|| panic!()), uncontained(|| 1))), Some((None::<()>, 1)));
         assert_eq!(contain(|| assert_eq!(uncontained(|| 1), 2)), None);
         let nested = || contain(|| contain(|| uncontained(|| panic!())));

@@ -105,7 +105,11 @@ impl Keys {
     }
 
     /// Commands stop with [`crate::Limit::Work`] before they do more work than this, counting their pages.
+    /// None is for a log entry of format 8, whose collections were smaller too.
     pub fn allow_only(&mut self, bytes: Option<usize>) {
+        if bytes.is_none() {
+            self.context.meter.collection_bytes_max = crate::limits::VALUE_BYTES_MAX;
+        }
         self.context.meter.allowance.bytes = bytes;
     }
 

@@ -18,7 +18,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::stored::{Layout, Stored};
 use crate::tree::{Entries, Pages, Tree, put_string, take_string};
 
-/// Derived: 15 bits count the largest collection in these.
+/// Derived: 15 bits count 16 MiB in these. The little that a collection may take beyond that is padding.
 const UNIT_BYTES: usize = 512;
 /// The bit above that count. It says that an entry has been as long as [`PAGED_BYTES_MIN`].
 const HAS_LONG_PAGE: u16 = 1 << 15;
@@ -130,13 +130,11 @@ impl Trees {
             });
         }
         let lacking_bytes = whole_bytes.saturating_sub(head.len());
+        let units = (lacking_bytes / UNIT_BYTES).min((!HAS_LONG_PAGE).into());
         let mut counts = &mut head[..COUNTS_BYTES];
-        counts.put_u16_le(
-            (lacking_bytes / UNIT_BYTES) as u16
-                | if self.has_long_page { HAS_LONG_PAGE } else { 0 },
-        );
+        counts.put_u16_le(units as u16 | if self.has_long_page { HAS_LONG_PAGE } else { 0 });
         counts.put_u64_le(self.last_page);
-        head.put_bytes(0, lacking_bytes % UNIT_BYTES);
+        head.put_bytes(0, lacking_bytes - units * UNIT_BYTES);
         (head, changes)
     }
 }

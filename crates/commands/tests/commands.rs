@@ -360,6 +360,7 @@ fn a_whole_item_is_stored_as_it_always_was() {
 #[should_panic(expected = "a damaged page")]
 fn a_panic_in_reading_a_page_is_not_contained() {
     use huddle_commands::{Command, Keys, find, trees};
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::PanicInCommand));
     let step = |name: &str, words: Vec<bytes::Bytes>| {
         let command = Command::new(find(name.as_bytes()).unwrap(), Default::default(), words);
         command.unwrap().into_steps().0.remove(0)

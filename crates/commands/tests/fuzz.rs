@@ -139,3 +139,17 @@ fn fuzz_every_commands_arguments() {
         (0..BATCH_INPUTS).filter(accepts).count() as u64
     });
 }
+
+#[test]
+fn a_payload_that_repeats_a_member_is_not_restored() {
+    let twice = vec![Bytes::from("a"); 2];
+    for (contents, is_restored) in
+        [(Contents::List(twice.clone()), true), (Contents::Set(twice), false)]
+    {
+        let mut keys = Keys::new(UnixMillis(0), 0, usize::MAX);
+        keys.load("k".into(), None);
+        let words = vec!["k".into(), "0".into(), rdb::payload_of(&contents).into()];
+        let command = Command::new(find(b"restore").unwrap(), Default::default(), words).unwrap();
+        assert_eq!(keys.execute(&command) == Ok(Reply::OK), is_restored);
+    }
+}

@@ -49,7 +49,7 @@ pub struct QueryRequest {
     /// Whether its caller takes values as [`Found::Framed`].
     pub keeps_framing: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
-    /// limit. With `usize::MAX` only the whole of that limit holds.
+    /// limit. From the size of the largest commit on, only the whole of that limit holds.
     pub value_bytes_max: usize,
     /// It ends by then, if that is sooner than the router's deadline.
     pub ends_by: Time,

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted};
 use huddle_commands::{Error, Reply};
-use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Seen};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Lock, Seen};
 use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -155,6 +155,18 @@ impl Driver {
                     clock.note(Instant::now(), &seen, attempt.reads_all_keys());
                     attempt.seen(seen, None)
                 }
+                Next::Lock(lock) if has_guessed && lock.keys.len() > 1 => {
+                    match for_guesses(client, *deadline).lock(lock.clone()).await {
+                        Ok(locked) => {
+                            clock.note(Instant::now(), &locked.seen, attempt.reads_all_keys());
+                            attempt.seen(locked.seen, Some(locked.rank))
+                        }
+                        Err(_) => {
+                            attempt.forgo(&lock.keys[1..].iter().collect());
+                            Next::Lock(Lock { keys: lock.keys[..1].to_vec(), ..lock })
+                        }
+                    }
+                }
                 Next::Lock(lock) => {
                     let locked = client.lock(lock).await.map_err(|error| match error {
                         ClientError::Unreachable { .. } => unreachable(attempt.keys()),
@@ -287,11 +299,14 @@ async fn read_guesses(
     last_task: usize,
     deadline: Instant,
 ) -> Result<Vec<Option<Seen>>, Unrun> {
-    let client = client.clone().within(deadline.duration_since(Instant::now()) / GUESS_DIVISOR);
-    match records(&client, keys, last_task).await {
+    match records(&for_guesses(client, deadline), keys, last_task).await {
         Err(Unrun::Stopped { .. }) => Ok(vec![None; keys.len()]),
         seen => seen,
     }
+}
+
+fn for_guesses(client: &Client, deadline: Instant) -> Client {
+    client.clone().within(deadline.duration_since(Instant::now()) / GUESS_DIVISOR).hasty(true)
 }
 
 async fn records(

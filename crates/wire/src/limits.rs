@@ -9,8 +9,9 @@ pub const KEY_BYTES_MAX: usize = 480;
 pub const QUALIFIED_KEY_BYTES_MAX: usize = KEY_BYTES_MAX + crate::keyspace::PREFIX_BYTES;
 /// The longest string.
 pub const VALUE_BYTES_MAX: usize = 16 << 20;
-/// The most that a collection may take when it is stored whole. Derived: it travels in one frame, as a string does.
-pub const COLLECTION_BYTES_MAX: usize = VALUE_BYTES_MAX;
+/// The most that a collection may take when it is stored whole. Derived: its elements may take as much as a
+/// string, and the nodes of its trees add up to 4%.
+pub const COLLECTION_BYTES_MAX: usize = VALUE_BYTES_MAX + (768 << 10);
 /// The most fields, members or elements of one collection. Guessed: it bounds the memory of one that is decoded.
 pub const ELEMENTS_MAX: usize = 1 << 20;
 /// Limits on work and replies make room for one item that is larger than this. Guessed.

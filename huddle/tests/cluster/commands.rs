@@ -303,3 +303,26 @@ fn a_limit_fails_a_whole_transaction_that_only_reads() {
         ",
     );
 }
+
+#[test]
+fn a_full_list_of_long_elements_is_moved_renamed_backed_up_and_restored() {
+    let cluster = TestCluster::start_with(6, |options, _| {
+        options.gateway_args.push("--deadline-ms=60000".into());
+    });
+    let (redis, mut talk) = (&mut cluster.redis(), Talk::open(cluster.address()));
+    let pages = Vec::from_iter((0..9280).map(|it| format!("{it:01800}")));
+    redis::cmd("RPUSH").arg("first").arg(&pages[1..]).exec(redis).unwrap();
+    redis::cmd("LPUSH").arg("first").arg(&pages[0]).exec(redis).unwrap();
+    assert_eq!(talk.ask("RENAME first pages"), "+OK");
+    let target = u8::from(talk.ask("HUDDLE.LOCATE pages") == "*1 :0");
+    crate::support::wait_until("it has moved", || {
+        talk.ask(&format!("HUDDLE.MOVE {target} pages"));
+        talk.ask("HUDDLE.LOCATE pages") == format!("*1 :{target}")
+    });
+    let path = cluster.scratch.path().join("backup");
+    crate::support::succeeds(cluster.command(&format!("backup --to {}", path.display())));
+    assert_eq!(talk.ask("DEL pages"), ":1");
+    crate::support::succeeds(cluster.command(&format!("restore --from {}", path.display())));
+    let read: Vec<String> = redis::cmd("LRANGE").arg(&["pages", "0", "-1"]).query(redis).unwrap();
+    assert!(read == pages);
+}

@@ -368,6 +368,37 @@ fn a_script_does_not_fail_for_a_key_that_it_only_guessed_at() {
     let either = "EVAL \"return redis.call('GET', ARGV[1]) or redis.call('GET', ARGV[2])\" 0";
     wait_until("it needs no other key", || talk.ask(&format!("{either} {up} {down}")) == "$1 v");
     assert!(talk.ask(&format!("{either} {down} {up}")).starts_with("-UNAVAILABLE"));
+
+    let mut names = (0..).map(|it| format!("counter{it}"));
+    let counter = names.find(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")) == "*1 :0").unwrap();
+    // Its first run is slow, and so meets a conflict. Only the next one, which locks its keys, gets to guess.
+    let script = "EVAL \"if redis.call('INCR', KEYS[1]) == 1 then for i = 1, 2e7 do end return 0 end \
+        return redis.call('GET', ARGV[1]) or redis.call('GET', ARGV[2])\" 1";
+    let mut rival = Talk::open(cluster.address());
+    wait_until("it needs no other key after a conflict", || {
+        rival.ask(&format!("DEL {counter}"));
+        talk.send(format!("{script} {counter} {up} {down}\r\n"));
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        rival.ask(&format!("SET {counter} 1"));
+        talk.reply() == "$1 v"
+    });
+}
+
+#[test]
+fn a_scripts_items_may_take_64_mib_on_any_number_of_threads() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args = vec!["--deadline-ms=60000".into(), "--threads=4".into()];
+    });
+    let (mut talk, names) = (Talk::open(cluster.address()), keys("long", 70));
+    for key in &names {
+        assert_eq!(talk.ask(&format!("SETRANGE {key} 999999 x")), ":1000000");
+    }
+    let mut exists = |count: usize| {
+        let script = "EVAL \"return redis.call('EXISTS', unpack(KEYS))\"";
+        talk.ask(&format!("{script} {count} {}", names[..count].join(" ")))
+    };
+    assert_eq!(exists(66), ":66");
+    assert_eq!(exists(70), "-ERR the commands would read more than 64 MiB");
 }
 
 #[test]

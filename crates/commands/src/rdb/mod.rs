@@ -245,7 +245,20 @@ pub(crate) fn restore(keys: &mut Keys, names: &[Bytes], words: &[Bytes]) -> Repl
         millis => Some(Deadline::AfterMillis(millis)),
     };
     let item = Item { contents: contents_of(&words[2])?, expires_at: None };
+    if has_repeats(&item.contents) {
+        return Err(Malformed.into());
+    }
     key.put(&dump::stored_of(&item).into())?;
     key.set_expiry(deadline);
     Ok(Reply::OK)
+}
+
+fn has_repeats(contents: &Contents) -> bool {
+    let mut names = huddle_base::SeededSet::default();
+    match contents {
+        Contents::String(_) | Contents::List(_) => false,
+        Contents::Set(members) => members.iter().any(|it| !names.insert(it)),
+        Contents::Hash(pairs) => pairs.iter().any(|it| !names.insert(&it.0)),
+        Contents::SortedSet(members) => members.iter().any(|it| !names.insert(&it.0)),
+    }
 }

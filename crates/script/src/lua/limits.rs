@@ -24,6 +24,11 @@ pub enum Passed {
     Memory,
     #[error("ERR a call in a script may have at most about 7,900 arguments")]
     Arguments,
+    /// Redis has the same one, and scripts find it by trying. So it counts only if nothing catches it.
+    #[error(
+        "ERR too many results to unpack: a call in a script may have at most about 7,900 arguments"
+    )]
+    Unpacking,
     /// Our own frames count too, and near this limit an error can't be looked at, so it might have been another's.
     #[error("ERR a script's calls are nested too deeply")]
     Depth,
@@ -78,7 +83,7 @@ impl Passed {
     fn of_interpreter(message: &[u8]) -> Option<Self> {
         let endings = [
             ("not enough memory", Self::Memory),
-            ("too many results to unpack", Self::Arguments),
+            ("too many results to unpack", Self::Unpacking),
             ("stack overflow", Self::Depth),
             ("error in error handling", Self::Depth),
         ];

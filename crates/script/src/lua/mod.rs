@@ -90,8 +90,10 @@ pub(crate) fn run(
             calls.note_lacking_name(&name);
             Ok(())
         })?;
-        let note_error = scope.create_function(|lua, error: Value| {
-            if let Some(limit) = Passed::by(lua, &error)? {
+        let note_error = scope.create_function(|lua, (error, is_uncaught): (Value, bool)| {
+            if let Some(limit) = Passed::by(lua, &error)?
+                && (is_uncaught || !matches!(limit, Passed::Unpacking))
+            {
                 calls.stop(limit.to_string());
             }
             Ok(())

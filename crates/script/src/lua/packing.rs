@@ -5,7 +5,6 @@ use mlua::{Lua, MultiValue, Table, Value};
 use super::arguments::{Arguments, library};
 use super::errors::failure;
 use super::limits::check_length;
-use super::replies::number_of;
 
 const INTEGER_BYTES_MAX: usize = 32;
 
@@ -126,7 +125,7 @@ fn unpack(arguments: &Arguments<'_>) -> mlua::Result<MultiValue> {
             let end = rest.iter().position(|&byte| byte == 0);
             field.bytes = end.ok_or_else(|| failure(lua, "unfinished string in data"))? + 1;
         } else if (field.letter, field.bytes) == (b'c', 0) {
-            let length = values.pop_back().and_then(|it| number_of(&it));
+            let length = lua.coerce_number(values.pop_back().unwrap_or_default())?;
             field.bytes = length.ok_or_else(|| failure(lua, "format 'c0' needs a previous size"))?
                 as i64 as usize;
         }

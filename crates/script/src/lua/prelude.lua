@@ -15,7 +15,7 @@ function pcall(...) return plain(raw_pcall(...)) end
 local HANDLER_CALLS_MAX = 200
 
 -- No handler sees an error for want of memory. What a handler returns is the script's own, and no error.
-local function watched(body, handler)
+local function watched(body, handler, is_uncaught)
   local is_handled = false
   local function noted(ok, ...)
     if not (ok or is_handled) then note_error((...)) end
@@ -25,7 +25,7 @@ local function watched(body, handler)
     -- Lua gives a handler its own error until the stack is full, which would look like a limit.
     local ok
     for _ = 1, HANDLER_CALLS_MAX do
-      note_error(failure)
+      note_error(failure, is_uncaught)
       ok, failure = raw_pcall(handler, failure)
       if ok then break end
     end
@@ -41,14 +41,15 @@ function xpcall(body, handler) return watched(body, function(failure) return han
 
 -- Lua 5.1 counts the results in a signed integer, and writes beyond its stack if that overflows.
 local raw_unpack, tonumber, type = unpack, tonumber, type
-function unpack(list, first, last)
+function unpack(...)
+  local list, first, last = ...
   if type(list) == "table" then
     local from, to = tonumber(first) or 1, tonumber(last) or #list
     if not (-2^29 < from and from < 2^29 and -2^29 < to and to < 2^29) then
       error("too many results to unpack", 2)
     end
   end
-  return raw_unpack(list, first, last)
+  return raw_unpack(...)
 end
 
 -- A coroutine catches errors too.
@@ -104,4 +105,4 @@ setmetatable(_G, {
   __newindex = function() error("Attempt to modify a readonly table", 2) end,
 })
 
-return function(script) return watched(script, describe) end
+return function(script) return watched(script, describe, true) end

@@ -1,7 +1,7 @@
 //! A command's reply as a Lua value, and a script's value as its reply.
 
 use bytes::Bytes;
-use huddle_commands::limits::{REPLY_DEPTH_MAX, USUAL_ITEM_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_commands::limits::{COLLECTION_BYTES_MAX, REPLY_DEPTH_MAX, USUAL_ITEM_BYTES_MAX};
 use huddle_commands::{Error as CommandError, Reply};
 use mlua::{Error, IntoLua, Lua, Table, Value};
 
@@ -143,7 +143,7 @@ impl Converter {
 
     fn copy(&mut self, text: &mlua::LuaString) -> mlua::Result<Bytes> {
         let text = text.as_bytes();
-        let is_long = (USUAL_ITEM_BYTES_MAX + 1..=VALUE_BYTES_MAX).contains(&text.len());
+        let is_long = (USUAL_ITEM_BYTES_MAX + 1..=COLLECTION_BYTES_MAX).contains(&text.len());
         self.count(if is_long && !self.has_long_string { 0 } else { text.len() })?;
         self.has_long_string |= is_long;
         Ok(Bytes::copy_from_slice(&text))

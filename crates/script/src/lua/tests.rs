@@ -116,7 +116,6 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "cjson.decode('[1e999]')",
         "pcall(cjson.decode, '0x1F')",
         "redis.call('RPUSH', 'k', unpack({}, 1, 9000))",
-        "pcall(function() redis.call('RPUSH', 'k', unpack({}, 1, 9000)) end)",
         "pcall(error, 'not enough memory') pcall(string.rep, 'x', 1e8)",
         r#"pcall(cjson.decode, '[' .. string.rep('{"":0},', 1e6) .. '0]')"#,
         "local v = string.rep('x', 1e6) pcall(cjson.encode, {v, v, v, v, v, v, v, v, v, v})",
@@ -464,4 +463,30 @@ fn a_handler_that_throws_is_no_limit() {
         let ending = run(&format!("xpcall(error, function() {body} end)"));
         assert!(matches!(ending, Ending::Stopped(_)), "{body}: {ending:?}");
     }
+}
+
+#[test]
+fn a_script_may_catch_the_limit_on_unpack_that_redis_has_too() {
+    let text = "redis.call('SET', 'k', 1) local all = {}
+        while pcall(function() return #{unpack(all)} end) do
+            for _ = 1, #all < 7900 and 100 or 1 do all[#all + 1] = 1 end
+        end
+        return #all";
+    assert_eq!(reply(text), (":8000".into(), true));
+}
+
+#[test]
+fn a_length_in_a_packed_string_may_be_text() {
+    assert_eq!(reply("return {struct.unpack('c1c0', '2abc')}").0, "*2 $2 ab :4");
+}
+
+#[test]
+fn fuzz_the_text_of_scripts() {
+    let examples = [
+        "#!lua flags=no-writes,allow-stale\nreturn 1",
+        "return [[a [[b]] .. [==[c]]]==] -- [[ d\n .. '[[\\'' --[[ [[ ]] .. \"]]\"",
+    ];
+    huddle_fuzz::fuzz("the text of scripts", &examples, |text| {
+        super::compile(text) == Ok(Reply::OK)
+    });
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use huddle_base::{Time, TokenBucket, UnixMillis, probe};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
-use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::{COLLECTION_BYTES_MAX, FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage};
@@ -191,7 +191,7 @@ fn is_well_formed(payload: &Payload) -> bool {
     let fits = |offered: &OfferedItem| {
         let value_bytes = offered.value.as_ref().map_or(0, Bytes::len);
         offered.key.len() <= QUALIFIED_KEY_BYTES_MAX
-            && value_bytes <= HEAD_BYTES_MAX + VALUE_BYTES_MAX
+            && value_bytes <= HEAD_BYTES_MAX + COLLECTION_BYTES_MAX
             && offered.epoch <= EPOCH_MAX
     };
     match payload {

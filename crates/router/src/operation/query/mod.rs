@@ -174,9 +174,9 @@ impl Query {
             .any(|key_search| matches!(key_search.stage, Stage::Sent(_) | Stage::AtHolder))
     }
 
-    /// Whether it has a limit of its own, and so can be asked again in parts.
+    /// Whether it has a low limit of its own, and so can be asked again in parts.
     fn can_be_cut(&self) -> bool {
-        self.value_bytes_max < usize::MAX
+        self.value_bytes_max < huddle_wire::commit::COMMIT_BYTES_MAX
     }
 
     pub fn is_too_large(&self) -> bool {
