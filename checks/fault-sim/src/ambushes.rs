@@ -6,7 +6,7 @@
 use huddle_base::probe;
 use huddle_router::Reads;
 use huddle_wire::control::Notice;
-use huddle_wire::copies::{Fence, FenceMessage, GrantorSays, ToHolder};
+use huddle_wire::copies::{Ending, FenceMessage, GrantorSays, ToHolder};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::panels::PANEL_CELLS;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
@@ -24,8 +24,8 @@ pub(crate) struct Ambushes {
     next_at: Micros,
     /// When no follower hears what has been applied.
     hush: std::ops::Range<Micros>,
-    /// No cell hears from a herald of this fence, which would soon put it everywhere.
-    unheralded: Option<Fence>,
+    /// Only this owner hears from a herald of this fence, which would soon be in every cell.
+    unheralded: Option<(CellId, Ending)>,
 }
 
 impl Ambushes {
@@ -86,7 +86,7 @@ impl World {
                 } else {
                     // Other cells then have no time to fence it.
                     until = now + 250 * MILLISECOND;
-                    unheralded = Some(message.session.fence());
+                    unheralded = Some((message.cell, message.session.ending()));
                     self.freeze(holder, until);
                     self.hide_fence(holder, message, until + SECOND / 2);
                 }
@@ -125,10 +125,11 @@ impl World {
     pub fn waylay(&mut self, message: &PeerMessage) -> Option<Micros> {
         let Some(Ambushes { hush, unheralded, .. }) = &self.ambushes else { return Some(0) };
         let is_hushed = hush.contains(&self.now);
-        let unheard = unheralded.map(|fence| MoveMessage::Fence(FenceMessage::GivenUp(fence)));
+        let news = |ending| MoveMessage::Fence(FenceMessage::Everywhere(ending));
         match message {
-            PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. }
-                if unheard.is_some_and(|it| messages.contains(&it)) =>
+            PeerMessage::Cell { cell, message: CellMessage::Move { messages, .. } }
+                if unheralded
+                    .is_some_and(|(owner, it)| owner != *cell && messages.contains(&news(it))) =>
             {
                 None
             }

@@ -38,9 +38,9 @@ impl Cell {
                         (MoveMessage::Fence(message), _) => {
                             let (grantor, fences) =
                                 (&mut self.copies.grantor, &context.state.roster.fences);
-                            grantor.iter_mut().for_each(|it| {
-                                it.handle_fence(now, (cell, message), &context.map, fences)
-                            });
+                            grantor
+                                .iter_mut()
+                                .for_each(|it| it.handle_fence(now, (cell, message), fences));
                         }
                         (message, _) => leader.handle_move(now, context, cell, message),
                     }

@@ -41,6 +41,11 @@ impl Session {
         let counter = KeyHash::of(&self.holder.0.to_le_bytes()).0 % FENCE_COUNTERS as u64;
         Fence { counter: counter as u16, number: self.number }
     }
+
+    /// What it takes to end it.
+    pub fn ending(self) -> Ending {
+        Ending { fence: self.fence(), panels: self.panels }
+    }
 }
 
 impl Fence {
@@ -176,8 +181,33 @@ pub enum FenceMessage {
     Save(Fence),
     /// It has applied the fence.
     Saved(Fence),
-    /// The sender has given up on a session, and asks it to tell every cell.
-    Spread(Fence),
-    /// Some leader has given up on the session, so no other need wait for it.
-    GivenUp(Fence),
+    /// The sender has given up on a session, and asks it to be the herald.
+    Spread(Ending, Silence),
+    /// The fence has been applied in each of those panels.
+    Everywhere(Ending),
+}
+
+/// A fence, with the panels that it must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ending {
+    /// The fence.
+    pub fence: Fence,
+    /// Those below this number.
+    pub panels: u16,
+}
+
+impl Ending {
+    /// Whether it ends all that `other` does, in all of that one's panels.
+    pub fn covers(self, other: Self) -> bool {
+        self.fence.covers(other.fence) && self.panels >= other.panels
+    }
+}
+
+/// How long a holder has owed an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Silence {
+    /// It may only be slow.
+    Short,
+    /// It is most likely gone.
+    Long,
 }

@@ -72,6 +72,8 @@ pub(super) struct Outbox {
     pub cell: CellId,
     pub last: Place,
     pub actions: VecDeque<Action>,
+    /// A cell may be the owner, the herald and a panel's member at once.
+    pub to_itself: Vec<FenceMessage>,
 }
 
 impl Outbox {
@@ -81,7 +83,10 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: CellId, misses: u32, message: FenceMessage) {
-        self.actions.push_back(Action::Send { to, misses, message });
+        match to == self.cell {
+            true => self.to_itself.push(message),
+            false => self.actions.push_back(Action::Send { to, misses, message }),
+        }
     }
 
     pub fn tell(&mut self, to: Option<Address>, session: Session, place: Place, body: GrantorSays) {

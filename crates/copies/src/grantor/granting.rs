@@ -33,6 +33,14 @@ impl Grantor {
         askers.into_iter().for_each(|asker| self.wishes.add(item, &key, asker));
     }
 
+    /// How many more servers may hold the item.
+    fn places_for_servers(&self, item: KeyHash) -> usize {
+        self.breadth.holders_max(item).map_or(usize::MAX, |most| {
+            let holders = self.records.holders(item);
+            most.saturating_sub(holders.filter_map(|holder| self.links[&holder].server()).count())
+        })
+    }
+
     /// Answers a wish with the item's value, age and expiry, if it has them. Says how many routers got a copy.
     pub fn grant(
         &mut self,
@@ -41,6 +49,7 @@ impl Grantor {
         found: Option<(Bytes, Age, UnixMillis)>,
     ) -> usize {
         let (Wish { item, key, askers }, mut routers) = (wish, 0);
+        let mut places = self.places_for_servers(item);
         for (session, occasion) in askers {
             let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
             else {
@@ -53,8 +62,9 @@ impl Grantor {
                 }
                 Stage::Joining | Stage::Member => {
                     self.records.count(link.tag) < COPIES_PER_SESSION_MAX
+                        && (places > 0 || link.server().is_none())
                 }
-                Stage::Leaving | Stage::Ending { .. } => false,
+                Stage::Leaving | Stage::Ending => false,
             };
             let copy = found.clone().filter(|_| has_room).map(|(value, age, expires_at)| {
                 let (event, bug) = match occasion {
@@ -69,6 +79,7 @@ impl Grantor {
                 Granted { value: (!is_unchanged).then_some(value), age, expires_at }
             });
             routers += usize::from(copy.is_some() && link.server().is_none());
+            places -= usize::from(copy.is_some() && link.server().is_some());
             let body = match (occasion, copy) {
                 (Occasion::Asked(_), copy) => GrantorSays::Grant(key.clone(), copy),
                 (Occasion::Bought(terms), Some(copy)) => {

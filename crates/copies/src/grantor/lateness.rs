@@ -23,7 +23,10 @@ const MEMORY: Duration = Duration::from_secs(20);
 
 /// Only holders that were on the roster are listed, and only for [`MEMORY`].
 #[derive(Debug, Default)]
-pub(super) struct Lateness(BTreeMap<RouterId, Pauses>);
+pub(super) struct Lateness {
+    pauses: BTreeMap<RouterId, Pauses>,
+    are_most_late: bool,
+}
 
 #[derive(Debug)]
 struct Pauses {
@@ -37,18 +40,24 @@ impl Lateness {
         if waited < LATE_AFTER {
             return;
         }
-        self.0.retain(|_, pauses| now - pauses.last_at < MEMORY);
-        let pauses = self.0.entry(router).or_insert(Pauses { count: 1, last_at: now });
-        if now - pauses.last_at >= ONE_PAUSE {
+        let pauses = self.pauses.entry(router).or_insert(Pauses { count: 1, last_at: now });
+        if now - pauses.last_at >= MEMORY {
+            *pauses = Pauses { count: 1, last_at: now };
+        } else if now - pauses.last_at >= ONE_PAUSE {
             *pauses = Pauses { count: pauses.count + 1, last_at: now };
         }
     }
 
-    pub fn is_barred(&self, now: Time, router: RouterId, holders: usize) -> bool {
-        let has_paused = |it: &Pauses, count| it.count >= count && now - it.last_at < MEMORY;
-        let often_late = self.0.values().filter(|it| has_paused(it, PAUSES_MAX - 1));
-        self.0.get(&router).is_some_and(|it| has_paused(it, PAUSES_MAX))
-            && often_late.count() <= FEW_HOLDERS.max(holders / 2)
+    /// Call it at each tick, with the length of the roster.
+    pub fn review(&mut self, now: Time, holders: usize) {
+        self.pauses.retain(|_, pauses| now - pauses.last_at < MEMORY);
+        let often_late = self.pauses.values().filter(|it| it.count >= PAUSES_MAX - 1);
+        self.are_most_late = often_late.count() > FEW_HOLDERS.max(holders / 2);
+    }
+
+    pub fn is_barred(&self, now: Time, router: RouterId) -> bool {
+        let is_often_late = |it: &Pauses| it.count >= PAUSES_MAX && now - it.last_at < MEMORY;
+        !self.are_most_late && self.pauses.get(&router).is_some_and(is_often_late)
     }
 }
 
@@ -62,7 +71,8 @@ mod tests {
         for pause in 1..=PAUSES_MAX {
             (0..late_routers).for_each(|id| lateness.note(at(pause), RouterId(id), LATE_AFTER));
         }
-        lateness.is_barred(at(PAUSES_MAX), RouterId(0), 20)
+        lateness.review(at(PAUSES_MAX), 20);
+        lateness.is_barred(at(PAUSES_MAX), RouterId(0))
     }
 
     #[test]

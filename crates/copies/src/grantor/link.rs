@@ -23,13 +23,8 @@ pub(super) enum Stage {
     Member,
     /// It holds nothing, and is granted nothing.
     Leaving,
-    /// It is being fenced.
-    Ending {
-        /// The panels that may lack the fence.
-        panels: Vec<u16>,
-        /// Since they were first asked.
-        ticks: u32,
-    },
+    /// Its panels have its fence, which this cell is to log.
+    Ending,
 }
 
 #[derive(Debug)]

@@ -2,20 +2,26 @@
 //!
 //! The roster and the fences are in the cell's log. All else is here, and lasts for one term. `link` has
 //! one session, `roster` its way onto the roster and off it, and `fencing` the end of a silent one. `records` has
-//! who holds what, and `pushes` the copies that servers get unasked.
+//! who holds what, `pushes` the copies that servers get unasked, and `breadth` the limit on an item's holders.
 //!
 //! The cell must keep two rules. It logs a change only once it has called [`Grantor::revoke`], and the items
 //! aren't [being revoked](Grantor::is_revoking). From that call until the change is applied, it grants none of them.
 
 mod actions;
+mod breadth;
 mod counts;
 mod fencing;
 mod granting;
+mod herald;
 mod lateness;
 mod link;
+mod patience;
 mod pushes;
 mod records;
+mod reports;
 mod roster;
+#[cfg(test)]
+mod tests;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,12 +35,16 @@ use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
 
 use self::actions::Outbox;
 pub use self::actions::{Action, Address, Member, RosterChange};
+use self::breadth::Breadth;
 pub use self::counts::Counts;
-use self::fencing::Saving;
+use self::fencing::{Everywhere, Saving};
+use self::herald::Herald;
 use self::lateness::Lateness;
 use self::link::Link;
+use self::patience::Patience;
 use self::pushes::Invitation;
 use self::records::Records;
+use self::reports::Reports;
 pub use self::wishes::Wish;
 use self::wishes::{Occasion, Wishes};
 use crate::Fences;
@@ -69,8 +79,11 @@ pub struct Grantor {
     wishes: Wishes,
     /// The fences that other cells have asked for.
     saving: BTreeMap<Fence, Saving>,
-    /// The sessions that this leader, or another, has given up on.
-    given_up: Fences,
+    patience: Patience,
+    reports: Reports,
+    herald: Herald,
+    everywhere: Everywhere,
+    breadth: Breadth,
     lateness: Lateness,
     /// The map's setting. While it is off, no session with panels joins, and those that remain are ended.
     uses_panels: bool,
@@ -90,7 +103,8 @@ impl Grantor {
         roster: impl Iterator<Item = Member>,
     ) -> Self {
         let (links, busy, unlisted, servers, invitations, records) = Default::default();
-        let (revoking, wishes, saving, given_up, lateness, actions) = Default::default();
+        let (revoking, wishes, saving, lateness, actions, to_itself) = Default::default();
+        let (patience, reports, herald, everywhere, breadth) = Default::default();
         let mut grantor = Self {
             history,
             links,
@@ -102,13 +116,17 @@ impl Grantor {
             revoking,
             wishes,
             saving,
-            given_up,
+            patience,
+            reports,
+            herald,
+            everywhere,
+            breadth,
             lateness,
             uses_panels: true,
             has_changes: true,
             tick_at: now + TICK,
             review_at: now,
-            outbox: Outbox { cell, last: Place { term, position: 0 }, actions },
+            outbox: Outbox { cell, last: Place { term, position: 0 }, actions, to_itself },
         };
         roster.for_each(|member| grantor.inherit(now, member));
         grantor
@@ -189,15 +207,18 @@ impl Grantor {
             }
             self.records.remove(item);
         }
+        let mut servers = 0;
         for (holder, mut items) in held {
             probe::hit("cell: a copy was revoked");
             items.dedup();
             let link = self.links.get_mut(&holder).expect("a link's records end with it");
             link.revoke(now, items, &mut self.revoking, &mut self.outbox);
             count(link.address);
+            servers += usize::from(link.server().is_some() && link.listed.is_some());
             self.busy.insert(holder);
             self.tick_soon(now);
         }
+        self.breadth.count(now, items, servers);
     }
 
     /// Whether a revocation of any of the items is unanswered.
@@ -261,6 +282,7 @@ impl Grantor {
     /// When it next has work.
     pub fn poll_timeout(&self, wall_clock: WallClock) -> Time {
         let expiry_at = wall_clock.when(self.first_expiry().plus(1 - EXPIRES_SOON_MILLIS));
-        if self.revoking.has_shrunk { Time::ZERO } else { self.tick_at.min(expiry_at) }
+        let is_due = self.revoking.has_shrunk || !self.outbox.to_itself.is_empty();
+        if is_due { Time::ZERO } else { self.tick_at.min(expiry_at) }
     }
 }

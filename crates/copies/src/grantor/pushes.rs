@@ -44,7 +44,7 @@ impl Grantor {
             Some((session, Stage::Joining | Stage::Member)) => {
                 self.wishes.add(KeyHash::of(key), key, (session, Occasion::Bought(terms)))
             }
-            Some((_, Stage::Ending { .. })) => {}
+            Some((_, Stage::Ending)) => {}
             Some((_, Stage::Leaving)) | None => {
                 let invitation = self.invitations.entry(server).or_insert_with(|| {
                     invite(server, &mut self.outbox);

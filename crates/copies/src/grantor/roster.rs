@@ -13,7 +13,7 @@ use super::actions::{Address, Member, RosterChange};
 use super::link::{Link, Stage};
 
 /// The most sessions on a roster. Guessed: more than any cluster has holders.
-const SESSIONS_MAX: usize = 4096;
+pub(super) const SESSIONS_MAX: usize = 4096;
 
 impl Grantor {
     /// An earlier leader may have granted anything to this session.
@@ -61,7 +61,7 @@ impl Grantor {
                 return;
             }
             None if !wants_copies || holders >= SESSIONS_MAX => return,
-            None if self.lateness.is_barred(now, session.holder, holders) => {
+            None if self.lateness.is_barred(now, session.holder) => {
                 return probe::hit("cell: a holder that is often late got no copies");
             }
             None => {}
@@ -103,12 +103,12 @@ impl Grantor {
                     RosterChange::Join(Member { session, server, history: self.history })
                 }
                 Stage::Leaving => RosterChange::Leave(session),
-                Stage::Ending { .. } if planted::is_on(Bug::DismissWithoutFence) => {
+                Stage::Ending if planted::is_on(Bug::DismissWithoutFence) => {
                     link.stage = Stage::Leaving;
                     RosterChange::Leave(session)
                 }
-                Stage::Ending { panels, .. } if panels.is_empty() => RosterChange::Expel(session),
-                Stage::Ending { .. } | Stage::Member => continue,
+                Stage::Ending => RosterChange::Expel(session),
+                Stage::Member => continue,
             });
         }
         for (&fence, saving) in self.saving.iter_mut().filter(|it| !it.1.is_proposed) {

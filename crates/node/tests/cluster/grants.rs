@@ -91,9 +91,8 @@ fn writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off() {
     assert!(shop.now - began < Duration::from_millis(60), "it waited {:?}", shop.now - began);
 }
 
-// Expected to fail: bug 213. If every answer is equally late, it is the leader that is behind.
+// If every answer is equally late, it is the leader that is behind.
 #[test]
-#[should_panic(expected = "holders were fenced")]
 fn a_leader_that_hears_all_its_holders_late_does_not_fence_them_all() {
     let mut shop = with_many_holders();
     let leader = shop.leader_of(CellId(0)).unwrap();

@@ -1,5 +1,6 @@
 //! Holders of copies that a test plays by hand, on the operator's connection.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use huddle_wire::control::{Control, Notice};
@@ -37,4 +38,27 @@ pub fn revoked(notice: &Notice) -> Option<&[KeyHash]> {
         Notice::Copies(ToHolder { body: GrantorSays::Revoke(items), .. }) => Some(items),
         _ => None,
     }
+}
+
+/// Answers every revocation that has come.
+pub fn confirm_revocations(shop: &mut Shop) {
+    for notice in shop.notices.clone() {
+        if let Notice::Copies(ToHolder { cell, session, place, body: GrantorSays::Revoke(_) }) =
+            notice
+        {
+            let leader = shop.leader_of(cell).unwrap();
+            say(shop, leader, session, HolderSays::Dropped(place));
+        }
+    }
+}
+
+/// Those that have been told of a fence.
+pub fn fenced(shop: &Shop) -> BTreeSet<RouterId> {
+    let ended = |notice: &Notice| match notice {
+        Notice::Copies(ToHolder { session, body: GrantorSays::Ended(_), .. }) => {
+            Some(session.holder)
+        }
+        _ => None,
+    };
+    shop.notices.iter().filter_map(ended).collect()
 }

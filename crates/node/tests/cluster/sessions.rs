@@ -18,6 +18,7 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{CellId, CellStage, KeyHash, RequestId, ServerId};
 
+use crate::fence_storms::fence_frame;
 use crate::harness::{FrozenRouter, Packet};
 use crate::shop::{Shop, key};
 use crate::write_offs::confine_router;
@@ -294,7 +295,9 @@ fn a_panel_whose_cell_was_drained_speaks_for_nobody() {
         assert!((0..300).any(|_| shop.query_keys(set.clone(), Want::Values).fanout == 0));
         let router = shop.freeze_router();
         shop.loses = Box::new(move |packet| {
-            matches!(packet, Packet::Peer { to, message: PeerMessage::Map(map), .. }
+            // Heralds would tell the panel's other cells of the fence, though no rule needs that.
+            fence_frame(packet).is_some_and(|(_, to)| to.0 / 12 == u32::from(drained.0 / 4))
+                || matches!(packet, Packet::Peer { to, message: PeerMessage::Map(map), .. }
                 if to.0 / 3 == drained.0.into() && map.cell(drained).unwrap().stage == CellStage::Removed)
         });
         let host = shop.coordinator_leader().unwrap();
