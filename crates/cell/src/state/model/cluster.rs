@@ -37,6 +37,8 @@ pub(super) struct Cluster {
     /// Where the share was first prepared, and by which entry.
     pub prepared: Option<(CellId, u64)>,
     is_decided: bool,
+    /// Whether the share was committed while the key was absent.
+    is_created_by_share: bool,
 }
 
 impl Cluster {
@@ -97,6 +99,7 @@ impl Cluster {
     pub fn decide(&mut self, is_committed: bool) -> Option<()> {
         let (cell, prepared_at) = self.prepared.filter(|_| !self.is_decided)?;
         self.is_decided = true;
+        self.is_created_by_share = is_committed && self.latest.is_none();
         self.latest = if is_committed { Some(SHARED_VALUE) } else { self.latest };
         let verdict = if is_committed {
             Verdict::Commit { prepared_at, decided_at: 1, time: SETTING.wall_time }
@@ -231,10 +234,16 @@ impl Cluster {
         let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();
-        // An absent key has no record where its directory is, also before the last part has come.
-        let awaits_share = |cell| self.state(cell).0.keeps_directory(key) && self.is_locked(cell);
-        owners == 1
-            || (owners == 0 && (self.latest.is_none() || CELLS.into_iter().any(awaits_share)))
+        // A committed share stands for the key that it creates, until it is settled.
+        let is_in_share = self.is_created_by_share
+            && self.prepared.is_some_and(|(cell, index)| {
+                let state = self.state(cell).0;
+                !holds(cell) && state.shares.prepared().values().any(|it| it.index == index)
+            });
+        match owners + usize::from(is_in_share) {
+            0 => self.latest.is_none(),
+            owners => owners == 1,
+        }
     }
 
     pub fn is_found_from_home(&self) -> bool {
