@@ -1,7 +1,7 @@
 //! A data folder in memory, for tests and the fault simulation. Only its disks tell synced writes
 //! from others: everything else is durable at once.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ pub struct Folder {
     pub synced_map: Option<Arc<Map>>,
     /// How often the server has waited for a map to be synced.
     pub map_syncs_awaited: u64,
+    /// After so many more changes of its files, the next one unwinds the server instead, as a crash would.
+    pub writes_until_crash: Option<u32>,
 }
 
 impl Folder {
@@ -63,6 +65,15 @@ impl SharedFolder {
     pub fn empty() -> Self {
         Self { folder: Rc::default(), new_disk: MemoryDisk::instant }
     }
+
+    fn change(&self) -> RefMut<'_, Folder> {
+        let mut folder = self.folder.borrow_mut();
+        match folder.writes_until_crash.take() {
+            Some(0) => std::panic::resume_unwind(Box::new("a crash between two files")),
+            left => folder.writes_until_crash = left.map(|it| it - 1),
+        }
+        folder
+    }
 }
 
 impl Storage for SharedFolder {
@@ -71,7 +82,7 @@ impl Storage for SharedFolder {
     }
 
     fn save_generation(&mut self, generation: Generation) {
-        self.folder.borrow_mut().generation = generation;
+        self.change().generation = generation;
     }
 
     fn load_enrolment(&self) -> Enrolment {
@@ -79,7 +90,7 @@ impl Storage for SharedFolder {
     }
 
     fn sync_enrolment(&mut self, enrolment: &Enrolment) {
-        self.folder.borrow_mut().enrolment = enrolment.clone();
+        self.change().enrolment = enrolment.clone();
     }
 
     fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk)) {
@@ -89,7 +100,7 @@ impl Storage for SharedFolder {
     }
 
     fn set_aside(&mut self, cell: CellId, _: Generation) {
-        let folder = &mut *self.folder.borrow_mut();
+        let folder = &mut *self.change();
         folder.set_aside.extend(folder.disks.remove(&Group::Cell(cell)).map(|disk| (cell, disk)));
     }
 
@@ -98,7 +109,7 @@ impl Storage for SharedFolder {
     }
 
     fn save_affiliation(&mut self, affiliation: Affiliation) {
-        self.folder.borrow_mut().affiliation = affiliation;
+        self.change().affiliation = affiliation;
     }
 
     fn format_version(&self) -> Option<FormatVersion> {
@@ -106,7 +117,7 @@ impl Storage for SharedFolder {
     }
 
     fn save_format_version(&mut self, version: FormatVersion) {
-        self.folder.borrow_mut().format_version = Some(version);
+        self.change().format_version = Some(version);
     }
 
     fn groups(&self) -> Vec<Group> {
@@ -118,7 +129,7 @@ impl Storage for SharedFolder {
     }
 
     fn discard(&mut self, group: Group) {
-        self.folder.borrow_mut().disks.remove(&group);
+        self.change().disks.remove(&group);
     }
 
     fn load_new_seats(&self) -> BTreeMap<Group, u64> {
@@ -126,7 +137,7 @@ impl Storage for SharedFolder {
     }
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
-        self.folder.borrow_mut().new_seats = seats.clone();
+        self.change().new_seats = seats.clone();
     }
 
     fn load_disputed_lead(&self) -> Option<i64> {
@@ -157,6 +168,6 @@ impl Storage for SharedFolder {
 
     fn sync_map_soon(&mut self, map: &Arc<Map>) {
         self.save_map(map);
-        self.folder.borrow_mut().synced_map = Some(map.clone());
+        self.change().synced_map = Some(map.clone());
     }
 }

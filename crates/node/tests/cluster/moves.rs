@@ -10,6 +10,7 @@ use huddle_wire::{CellId, CellStage, RequestId, ServerId};
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
+use crate::tool::{recover, wait_until_mended};
 
 const HOME: CellId = CellId(0);
 const SOURCE: CellId = CellId(1);
@@ -136,4 +137,39 @@ fn an_order_waits_until_its_leaders_map_shows_that_the_target_has_started() {
 
     shop.loses = Box::new(|_| false);
     assert_eq!(shop.gather(item..item + 1, TARGET), 1);
+}
+
+#[test]
+fn a_recovery_that_meets_a_move_at_any_step_leaves_the_item_one_owner() {
+    for (number, step) in STEPS.into_iter().enumerate() {
+        for (struck, is_lost) in
+            [HOME, SOURCE, TARGET].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            println!("step {number}, cell {struck}, lost: {is_lost}");
+            let (mut shop, item) = move_until(step);
+            let servers = shop.kill_cell(struck.0);
+            if is_lost {
+                recover(&mut shop, &[], &[struck.0]);
+            } else {
+                servers[..2].iter().for_each(|&server| shop.start(server));
+                recover(&mut shop, &[struck.0], &[]);
+            }
+            shop.loses = Box::new(|_| false);
+            wait_until_mended(&mut shop);
+            // While the third message travels, the item needs both cells.
+            if is_lost && (struck == SOURCE && number <= 2 || struck == TARGET && number >= 2) {
+                shop.forget(item..item + 1);
+            }
+            shop.restart_router(huddle_router::Options { hint_bytes_max: 0, ..Default::default() });
+            shop.read(item..item + 1);
+            shop.write(item..item + 1);
+            shop.run(seconds(10));
+            let leaders =
+                shop.nodes().filter_map(|it| it.1.cell()).filter(|it| it.replica().leads());
+            let views = Vec::from_iter(leaders.map(|cell| cell.inspect(&key(item))));
+            assert_eq!(views.iter().filter(|it| it.owned.is_some()).count(), 1);
+            assert!(views.iter().all(|it| it.staged_by.is_empty() && it.released_by.is_empty()));
+            shop.read(item..item + 1);
+        }
+    }
 }
