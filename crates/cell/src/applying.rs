@@ -36,6 +36,8 @@ impl Cell {
     /// sent. A follower's acknowledgement of an entry promises that it will not answer for the
     /// entry's keys until it has applied it.
     pub(crate) fn advance_replica(&mut self, now: Time) {
+        let shares = &self.context.state.shares;
+        self.context.replica.note_unsettled(|index| shares.has_any_through(index));
         self.context.replica.advance(now);
         while let Some(event) = self.context.replica.poll_event() {
             match event {

@@ -272,7 +272,7 @@ impl Replica {
         if let Some(until) = self.may_read_until().filter(|_| self.leads()) {
             self.completeness.note_lease(until);
         }
-        self.completeness.advance(now, self.config.timing.lease);
+        self.completeness.advance(now, self.config.timing.lease, self.applied(), self.last_index());
         self.advance_succession();
         self.advance_farewells();
         self.parcels.forget_old(now);

@@ -55,6 +55,12 @@ impl Replica {
         DiskSurvey { has_joined, complete_at: self.completeness.latest(), ..survey }
     }
 
+    /// Says, before each advance, whether an entry up to some index has left a write that a later one must
+    /// settle. Only its [survey](Replica::survey) depends on that.
+    pub fn note_unsettled(&mut self, has_any_through: impl FnOnce(u64) -> bool) {
+        self.completeness.note_unsettled(has_any_through);
+    }
+
     /// Leaves every quorum. It hears and sends nothing until it is resumed, and only finishes its writes.
     pub fn halt(&mut self, now: Time) {
         self.now = now;

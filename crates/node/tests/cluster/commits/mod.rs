@@ -6,6 +6,7 @@ mod expiry;
 mod limits;
 mod once;
 mod panics;
+mod recoveries;
 mod script_times;
 mod silence;
 mod snapshots;
