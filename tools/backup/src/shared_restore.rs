@@ -22,11 +22,14 @@ const KEY: &str = "huddle:restore-in-shards";
 /// Guessed: longer than anybody leaves a restore half done.
 const LIFE_SECONDS: u64 = 7 * 24 * 3600;
 const BACKUP_FIELD: &str = "backup";
+const RESTORED: &str = "restored";
 
 /// One machine's part.
 pub struct SharedRestore {
     backup: String,
     shard: Shard,
+    /// Whether this run has made the note.
+    is_first: bool,
 }
 
 impl SharedRestore {
@@ -37,21 +40,26 @@ impl SharedRestore {
         let backup = format!(
             "backup {id} of cluster {cluster_id}, of time {started_unix_millis}, in {count} shards"
         );
-        let this = Self { backup, shard };
-        this.claim(link).map(|()| this)
+        let this = Self { backup, shard, is_first: false };
+        let is_first = this.claim(link)?;
+        link.read::<()>(cmd("HSETNX").arg(KEY).arg(shard.to_string()).arg("begun"))?;
+        Ok(Self { is_first, ..this })
     }
 
     /// Notes that its shard is restored, and names those that are not yet.
     pub fn finish(self, link: &mut Link, totals: &Totals) -> anyhow::Result<Vec<Shard>> {
         self.claim(link)?;
         // A shard that was all there already begins no new restore.
-        if totals.written == 0 && totals.kept > 0 && link.read::<u64>(cmd("HLEN").arg(KEY))? <= 1 {
+        let is_repeat = self.is_first && totals.written == 0 && totals.kept > 0;
+        if is_repeat && link.read::<u64>(cmd("HLEN").arg(KEY))? <= 2 {
             return forget(link).map(|()| Vec::new());
         }
-        link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg("restored"))?;
+        link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg(RESTORED))?;
         let noted: HashMap<String, String> = link.read(cmd("HGETALL").arg(KEY))?;
         // Another machine may just have found them all there, and deleted it.
-        let is_left = |it: &Shard| !noted.is_empty() && !noted.contains_key(&it.to_string());
+        let is_left = |it: &Shard| {
+            !noted.is_empty() && noted.get(&it.to_string()).is_none_or(|it| it != RESTORED)
+        };
         let left = Vec::from_iter(self.shard.all().filter(is_left));
         if left.is_empty() {
             forget(link)?;
@@ -59,8 +67,9 @@ impl SharedRestore {
         Ok(left)
     }
 
-    fn claim(&self, link: &mut Link) -> anyhow::Result<()> {
-        link.read::<()>(cmd("HSETNX").arg(KEY).arg(BACKUP_FIELD).arg(&self.backup))?;
+    /// Says whether the note is new.
+    fn claim(&self, link: &mut Link) -> anyhow::Result<bool> {
+        let is_new = link.read(cmd("HSETNX").arg(KEY).arg(BACKUP_FIELD).arg(&self.backup))?;
         let noted: Option<String> = link.read(cmd("HGET").arg(KEY).arg(BACKUP_FIELD))?;
         let (own, noted) = (&self.backup, noted.unwrap_or_else(|| self.backup.clone()));
         ensure!(
@@ -69,7 +78,7 @@ impl SharedRestore {
              begun. Shards that a later backup has replaced are kept as *.kept-TIME. Run FLUSHALL, \
              or DEL {KEY} and give --replace, and restore all the shards of one backup"
         );
-        link.read(cmd("EXPIRE").arg(KEY).arg(LIFE_SECONDS))
+        link.read(cmd("EXPIRE").arg(KEY).arg(LIFE_SECONDS)).map(|()| is_new)
     }
 }
 
