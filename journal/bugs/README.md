@@ -238,7 +238,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [231](231-too-many-arguments.md) | A script that passes the limit on a call's arguments keeps its writes | fixed |
 | [232](232-script-undone-by-its-error-text.md) | A script's own error is taken for a limit | fixed |
 | [233](233-limit-inside-a-reading-transaction.md) | A limit is an element of the reply of a transaction that only reads | fixed |
-| [234](234-long-list-cannot-be-read.md) | Commands within the documented limits are refused | **fixed in part** |
+| [234](234-long-list-cannot-be-read.md) | Commands within the documented limits are refused | fixed |
 | [235](235-store-limit.md) | `SUNIONSTORE` of 5 MB is refused | fixed |
 | [236](236-rotating-a-full-list.md) | A nearly full list can't be rotated | fixed |
 | [237](237-lists-in-braces.md) | `simulate` silently misreads lists in braces | fixed |
@@ -302,18 +302,18 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [295](295-repeated-recovery-strands-a-zone.md) | A repeated recovery leaves a zone out for good | fixed |
 | [296](296-recover-waits-for-a-hung-server.md) | `huddle recover` waits minutes for a hung server, and exits with 0 | fixed |
 | [297](297-placeholders-pass-their-share.md) | Placeholders take more than 2% of the capacity | fixed |
-| [298](298-transaction-stops-cell.md) | One small transaction stops its cell's writes for 35 s or more | **open** |
+| [298](298-transaction-stops-cell.md) | One small transaction stops its cell's writes for 35 s or more | fixed |
 | [299](299-readers-starve-a-write.md) | Readers keep a shared key from being written | fixed |
-| [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | **open** |
+| [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | fixed |
 | [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | **open** |
 | [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
 | [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
 | [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **open** |
-| [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | **open** |
+| [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | fixed |
 | [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
 | [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | **open** |
 | [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | **open** |
-| [309](309-panic-while-applying.md) | A panic in a command would stop its cell at every start | **open** |
+| [309](309-panic-while-applying.md) | A panic in a command would stop its cell at every start | fixed |
 | [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | **open** |
 | [311](311-write-each-drops-changes.md) | `write_each` doesn't take any number of changes | **open** |
 | [312](312-write-each-fails-sound-keys.md) | `write_each` fails sound keys beside one that moved to a dead cell | **open** |
@@ -326,7 +326,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
 | [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | **open** |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
-| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | **open** |
+| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | fixed |
 | [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | **open** |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
@@ -336,7 +336,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [329](329-restore-never-ends-with-large-items.md) | A restore of large items gets nowhere over links of 200 Mbit | fixed |
 | [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | **open** |
 | [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
-| [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | **open** |
+| [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | **open** |
 | [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **open** |
 | [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
@@ -356,8 +356,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [349](349-follow-repeats-a-write-in-doubt.md) | After a lost reply, `--follow` undoes a client's delete | fixed |
 | [350](350-new-certificates-fail-requests.md) | Replacing certificates fails a few `PUBLISH`es, and closes subscribers | **open** |
 | [351](351-commits-of-several-shares-evict-in-vain.md) | A commit of several shares evicts keys, though it fails or adds nothing | **open** |
-| [352](352-follow-revives-a-renewed-key.md) | After a lost reply, `--follow` undoes a client's write to a renewed key | **open** |
-| [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | **open** |
+| [352](352-follow-revives-a-renewed-key.md) | After a lost reply, `--follow` undoes a client's write to a renewed key | fixed |
+| [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | fixed |
 | [354](354-witnesses-starve-checks.md) | On a full network, a router that uses witnesses starves one that asks for checks | fixed |
 | [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | **open** |
 | [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **open** |
@@ -368,7 +368,12 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |
 | [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |
 | [364](364-handler-that-throws.md) | An `xpcall` handler that throws is taken for a limit | fixed |
+| [366](366-salvage-loses-an-unsettled-commit.md) | A salvage loses a transaction that was confirmed before the plan's time | fixed |
+| [367](367-returning-disk-is-hidden.md) | A server that missed a recovery hides its sound disk, and a later plan loses the cell | fixed |
+| [368](368-repeated-shard-ends-the-restore.md) | A repeated shard ends a restore in shards, so that two backups can be mixed | fixed |
+| [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **open** |
 | [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | **open** |
 | [371](371-lock-needs-a-guessed-key.md) | After a conflict, a script fails for a dead cell's key that it never uses | fixed |
 | [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
 | [373](373-caught-unpack-stops-a-script.md) | A script can't catch an error of `unpack` | fixed |
+| [374](374-upgrade-wedges-a-recovery.md) | A recovery that 0.6 left half committed can't be finished after the upgrade | fixed |

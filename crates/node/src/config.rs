@@ -118,6 +118,10 @@ pub trait Storage {
     /// Keeps a cell's disk, which is closed, where nothing uses or deletes it. `by` is the generation
     /// that does without it.
     fn set_aside(&mut self, cell: CellId, by: Generation);
+    /// If the folder's generation has set a disk of `cell` aside: the map that the folder had until then.
+    fn map_before(&self, cell: CellId) -> Option<Map>;
+    /// Makes that disk the one that is opened next. The cell has no other.
+    fn bring_back(&mut self, cell: CellId);
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
     /// The seats that were last saved as new, each with its generation.

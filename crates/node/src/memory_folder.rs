@@ -26,7 +26,7 @@ pub struct Folder {
     /// What recoveries have done to it.
     pub enrolment: Enrolment,
     /// The disks that recoveries have set aside.
-    pub set_aside: Vec<(CellId, MemoryDisk)>,
+    pub set_aside: Vec<SetAside>,
     /// The newest format that anything in it may have.
     pub format_version: Option<FormatVersion>,
     /// The disk of each replica.
@@ -45,7 +45,20 @@ pub struct Folder {
     pub writes_until_crash: Option<u32>,
 }
 
+/// A disk that a recovery has done without.
+pub struct SetAside {
+    cell: CellId,
+    by: Generation,
+    disk: MemoryDisk,
+    map_before: Option<Map>,
+}
+
 impl Folder {
+    /// Where the disk of `cell` is that the folder's generation has set aside.
+    fn place_aside(&self, cell: CellId) -> Option<usize> {
+        self.set_aside.iter().position(|it| (it.cell, it.by) == (cell, self.generation))
+    }
+
     /// Forgets the maps that weren't synced, as a power loss may.
     pub fn lose_unsynced_map(&mut self) {
         self.map = self.synced_map.clone();
@@ -96,12 +109,31 @@ impl Storage for SharedFolder {
     fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk)) {
         if source == Source::Current && self.groups().contains(&Group::Cell(cell)) {
             look(&mut self.open(Group::Cell(cell)));
+        } else if source == Source::SetAside {
+            let folder = self.folder.borrow();
+            folder
+                .place_aside(cell)
+                .into_iter()
+                .for_each(|it| look(&mut folder.set_aside[it].disk.open()));
         }
     }
 
-    fn set_aside(&mut self, cell: CellId, _: Generation) {
+    fn set_aside(&mut self, cell: CellId, by: Generation) {
+        let map_before = self.load_map();
         let folder = &mut *self.change();
-        folder.set_aside.extend(folder.disks.remove(&Group::Cell(cell)).map(|disk| (cell, disk)));
+        let disk = folder.disks.remove(&Group::Cell(cell));
+        folder.set_aside.extend(disk.map(|disk| SetAside { cell, by, disk, map_before }));
+    }
+
+    fn map_before(&self, cell: CellId) -> Option<Map> {
+        let folder = self.folder.borrow();
+        folder.set_aside[folder.place_aside(cell)?].map_before.clone()
+    }
+
+    fn bring_back(&mut self, cell: CellId) {
+        let folder = &mut *self.change();
+        let aside = folder.set_aside.remove(folder.place_aside(cell).expect("it has one"));
+        folder.disks.insert(Group::Cell(cell), aside.disk);
     }
 
     fn affiliation(&self) -> Affiliation {

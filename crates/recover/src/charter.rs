@@ -11,7 +11,7 @@ use huddle_wire::seeding::{DiskSurvey, SEED_TERM_GAP, Seed};
 use huddle_wire::version::WIRE_VERSION;
 use huddle_wire::{CellEntry, CellStage, Group, Map, Seats};
 
-use crate::history::maps_of;
+use crate::history::{maps_of, with_disks_set_aside};
 use crate::plan::Drawn;
 use crate::verdicts::{Judged, Verdict};
 
@@ -21,7 +21,7 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
     let interrupted = interrupted(drawn, surveys, attempt);
     let highest = versions.max().unwrap_or(0);
     let version = (0..=interrupted.len()).fold(highest, |version, _| first_version_above(version));
-    let seeds = seeds(drawn, surveys, version);
+    let seeds = seeds(drawn, &with_disks_set_aside(surveys), version);
 
     let mut map = Map {
         version,

@@ -89,6 +89,20 @@ impl History {
     }
 }
 
+/// The surveys, and what those with a disk that was set aside would have said before that.
+pub(crate) fn with_disks_set_aside(surveys: &[Survey]) -> Vec<Survey> {
+    let before = surveys.iter().filter_map(|survey| {
+        let (disk, map) = survey.set_aside.clone()?;
+        Some(Survey {
+            generation: map.generation(),
+            map: Some(map),
+            disks: vec![disk],
+            ..survey.clone()
+        })
+    });
+    surveys.iter().cloned().chain(before).collect()
+}
+
 /// A server's own map, and that of the generation which has left it behind.
 pub(crate) fn maps_of(survey: &Survey) -> impl Iterator<Item = &Arc<Map>> {
     let later = match &survey.enrolment {

@@ -13,7 +13,7 @@ use huddle_wire::own_limits::Conflict;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::history::History;
+use crate::history::{History, with_disks_set_aside};
 use crate::obstacle::Obstacle;
 use crate::seating::{Seating, seat_groups};
 use crate::verdicts::{Judged, Verdict, judge_cells};
@@ -81,7 +81,8 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
     let history = History::choose(surveys, keep)?;
     surveys.iter().try_for_each(|it| check_own_limits(it, &history.map))?;
     let (own, others): (Vec<_>, Vec<_>) = surveys.iter().partition(|it| history.includes(it));
-    let cells = judge_cells(&history.map, &own, &history.earlier(surveys), keep)?;
+    let cells =
+        judge_cells(&history.map, &own, &history.earlier(&with_disks_set_aside(surveys)), keep)?;
     let History { map, met } = history;
     let can_inherit = |it: &Judged| {
         let is_draining = map.cell(it.cell).is_some_and(|it| it.stage == CellStage::Draining);
@@ -192,9 +193,8 @@ fn hash(
     keep: &[ServerId],
 ) -> PlanHash {
     let processes = Vec::from_iter(surveys.iter().map(|it| (it.server.id, it.incarnation)));
-    let is_damaged = |it: &Judged| it.kept.values().any(|&it| it == Source::Damaged);
-    let verdicts =
-        Vec::from_iter(cells.iter().map(|it| (it.cell, it.verdict.word(), is_damaged(it))));
+    let source = |it: &Judged| it.kept.values().max().copied();
+    let verdicts = Vec::from_iter(cells.iter().map(|it| (it.cell, it.verdict.word(), source(it))));
     let seats = Vec::from_iter(groups.values().map(|it| (it.servers, it.absent)));
     let keep = BTreeSet::from_iter(keep);
     let decided = (

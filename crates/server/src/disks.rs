@@ -152,7 +152,25 @@ impl Storage for Disks {
             Source::Damaged => self.inspect_damaged(group, look).unwrap_or_else(|error| {
                 tracing::warn!(?group, %error, "a recovery can't use the disk that was given up");
             }),
+            Source::SetAside => {
+                let folder = self.folder.aside_path(cell, self.generation());
+                match huddle_store::open(Options { folder, ..self.options(group) }) {
+                    Ok(mut disk) => look(&mut disk),
+                    Err(error) => {
+                        tracing::warn!(?group, %error, "a recovery can't use the disk that was set aside");
+                    }
+                }
+            }
         }
+    }
+
+    fn map_before(&self, cell: CellId) -> Option<Map> {
+        self.folder.map_before(cell)
+    }
+
+    fn bring_back(&mut self, cell: CellId) {
+        tracing::warn!(%cell, "going on from the disk that was set aside");
+        self.folder.bring_back(cell).unwrap_or_else(|error| stop(error));
     }
 
     fn salvage(&mut self, cell: CellId) {

@@ -20,6 +20,7 @@ use huddle_wire::control::survey::{Attempt, Charter, Enrolment, RecoverRequest, 
 use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::seeding::Condition;
 use huddle_wire::{ConnectionId, Group, Map, ServerId};
 
 use super::Node;
@@ -99,6 +100,10 @@ impl Node {
             None => (self.affiliation().cluster_id(), self.map().cloned()),
         };
         let reports = self.coordinator().and_then(|it| it.overview(now)).map(|it| it.reports);
+        let disks = self.replicas.survey(map.as_deref());
+        // Opening a disk takes seconds, in which a server would answer no client.
+        let has_sound_disk = (disks.iter().map(|it| it.log))
+            .any(|it| it.condition == Condition::Sound && it.last.index > 0);
         Survey {
             server: self.membership.me().clone(),
             incarnation: self.membership.incarnation(),
@@ -106,7 +111,9 @@ impl Node {
             generation: map.as_ref().map_or(self.generation(), |it| it.generation()),
             own_limits: self.replicas.storage.unchecked_limits(),
             enrolment: self.replicas.enrolment.clone(),
-            disks: self.replicas.survey(map.as_deref()),
+            set_aside: (map.as_deref().filter(|_| !has_sound_disk))
+                .and_then(|map| self.replicas.survey_set_aside(map)),
+            disks,
             serves: self.status(now).cell.filter(|_| self.is_ready(now)).map(|it| it.id),
             heard: self.duplicates.heard_lately(now).collect(),
             newcomers: self.membership.newcomers(),

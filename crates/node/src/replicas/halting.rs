@@ -1,5 +1,7 @@
 //! The replicas' part in a recovery: telling what the disks hold, halting, and starting from seeds.
 
+use std::sync::Arc;
+
 use huddle_base::{Time, probe};
 use huddle_cell::survey_table;
 use huddle_coordinator::write_rebuilt_state;
@@ -67,6 +69,15 @@ impl Replicas {
             }
         }
         all
+    }
+
+    /// A disk of one of the cells of `map` that it set aside as it entered that generation, and its map before.
+    pub fn survey_set_aside(&mut self, map: &Map) -> Option<(CellDisk, Arc<Map>)> {
+        map.live_cells().find_map(|(cell, _)| {
+            let before = self.storage.map_before(cell)?;
+            let disk = self.survey_closed(cell, Source::SetAside, before.generation())?;
+            (disk.log.last.index > 0).then(|| (disk, Arc::new(before)))
+        })
     }
 
     fn open_replica(&self, cell: CellId) -> Option<&Replica> {
@@ -146,15 +157,18 @@ pub(crate) fn change_generation(
     keeps: Option<(CellId, Source)>,
 ) {
     probe::hit("node: entered a generation");
+    let returning =
+        keeps.filter(|it| it.1 == Source::SetAside && storage.map_before(it.0).is_some());
     for group in storage.groups() {
         match (group, keeps) {
             (Group::Coordinator, _) => storage.discard(group),
             (Group::Cell(cell), Some((kept, Source::Damaged))) if cell == kept => {
                 storage.salvage(cell)
             }
-            (Group::Cell(cell), Some((kept, Source::Current))) if cell == kept => {}
+            (Group::Cell(cell), Some((kept, _))) if cell == kept && returning.is_none() => {}
             (Group::Cell(cell), _) => storage.set_aside(cell, map.generation()),
         }
     }
+    returning.into_iter().for_each(|(cell, _)| storage.bring_back(cell));
     storage.save_generation(map.generation());
 }

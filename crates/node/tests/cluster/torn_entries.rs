@@ -1,33 +1,49 @@
-//! A server enters a generation by changing several files. It may crash between any two.
+//! Servers are stopped while they enter a generation: between two of their files, or for an upgrade.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
-use huddle_recover::{Outcome, Step};
+use huddle_recover::{Outcome, Plan, Step};
 use huddle_wire::control::Control;
-use huddle_wire::control::survey::RecoverRequest;
+use huddle_wire::control::survey::{Charter, RecoverRequest};
+use huddle_wire::version::FormatVersion;
 
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::tool::{self, ask, cells, confirming, try_plan, wait_until_mended};
 
+/// Applies the plan up to its commit, and returns the charter that the tool would send.
+fn lock_all(shop: &mut Shop, plan: &Plan) -> Charter {
+    let (mut run, mut answers) = (tool::begin(shop, confirming(plan, &[])), Vec::new());
+    loop {
+        let Step::Ask(questions) = run.step(answers) else { panic!("it ended without a commit") };
+        if let (_, Control::Recover(RecoverRequest::Commit { charter, .. })) = &questions[0] {
+            return Charter::clone(charter);
+        }
+        answers = ask(shop, questions);
+    }
+}
+
+fn commit_of(charter: Charter) -> Control {
+    Control::Recover(RecoverRequest::Commit { charter: charter.into(), has_entered: false })
+}
+
 /// Salvages cell 1 from server 3, while `victim` crashes after so many writes. Says whether it had more.
-fn crash_in_the_commit(victim: u32, writes: u32) -> bool {
+fn crash_in_the_commit(victim: u32, writes: u32, is_set_aside: bool) -> bool {
     let mut shop = Shop::open(6, 6);
     shop.run(seconds(3));
     shop.kill(3);
+    if is_set_aside {
+        // Server 3 misses a recovery, and so sets its disk aside when it returns.
+        tool::recover(&mut shop, &[], &[]);
+        wait_until_mended(&mut shop);
+    }
     (4..6).for_each(|server| shop.wipe(server));
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(3));
     let plan = try_plan(&mut shop, &[]).unwrap();
     assert_eq!(cells(&plan, "salvaged"), [1]);
-    let (mut run, mut answers) = (tool::begin(&shop, confirming(&plan, &[])), Vec::new());
-    let commit = loop {
-        let Step::Ask(questions) = run.step(answers) else { panic!("it ended without a commit") };
-        if let (_, commit @ Control::Recover(RecoverRequest::Commit { .. })) = &questions[0] {
-            break commit.clone();
-        }
-        answers = ask(&mut shop, questions);
-    };
+    let commit = commit_of(lock_all(&mut shop, &plan));
 
     (0..6).filter(|&it| it != victim).for_each(|server| shop.tell(server, commit.clone()));
     let folder = shop.servers[victim as usize].folder.clone();
@@ -55,9 +71,22 @@ fn crash_in_the_commit(victim: u32, writes: u32) -> bool {
 
 #[test]
 fn a_crash_between_any_two_files_loses_nothing() {
-    // They have a whole cell's disk, the salvaged one, and an empty one.
-    for victim in [0, 3, 4] {
-        let crashes = (0..).take_while(|&writes| crash_in_the_commit(victim, writes)).count();
+    // They have a whole cell's disk, an empty one, and the salvaged one.
+    for (victim, is_set_aside) in [(0, false), (4, false), (3, false), (3, true)] {
+        let crashes = (0..).take_while(|&it| crash_in_the_commit(victim, it, is_set_aside)).count();
         assert!(crashes >= 4, "server {victim} changed only {crashes} files");
     }
+}
+
+#[test]
+fn a_commit_that_an_earlier_release_began_is_finished() {
+    let mut shop = Shop::open(6, 6);
+    let plan = try_plan(&mut shop, &[]).unwrap();
+    let mut charter = lock_all(&mut shop, &plan);
+    Arc::make_mut(&mut charter.map).format_version = FormatVersion(8);
+    let commit = commit_of(charter);
+    (0..6).for_each(|server| shop.tell(server, commit.clone()));
+    assert!(shop.nodes().all(|(_, node)| node.generation().count == 1));
+    wait_until_mended(&mut shop);
+    shop.read(ITEMS);
 }

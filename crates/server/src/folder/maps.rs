@@ -4,7 +4,7 @@ use std::io;
 
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::version::decode_reshaped;
-use huddle_wire::{EarlierMap, Map};
+use huddle_wire::{CellId, EarlierMap, Map};
 
 use super::{Folder, MAP_FILE, SYNCED_MAP_FILE, files};
 
@@ -36,6 +36,12 @@ impl Folder {
             .filter_map(load)
             .filter(|map| map.generation() == self.generation())
             .max_by_key(|map| map.version)
+    }
+
+    /// The map that was saved with a disk of `cell`, as the folder's generation set that aside.
+    pub fn map_before(&self, cell: CellId) -> Option<Map> {
+        let contents = files::read(&self.aside_path(cell, self.generation()), MAP_FILE).ok()??;
+        decode_reshaped::<EarlierMap, Map>(contents.strip_suffix(&self.cluster_mark())?).ok()
     }
 
     /// Saves the map, without waiting for a sync.

@@ -96,13 +96,29 @@ impl Folder {
     /// Renames a cell's disk so that nothing uses or deletes it, and returns its new path.
     pub fn set_aside(&self, cell: CellId, by: Generation) -> io::Result<PathBuf> {
         let path = self.disk_path(Group::Cell(cell));
-        let mut aside = path.with_extension(format!("before-{}", by.count));
+        let mut aside = self.aside_path(cell, by);
+        if let Some(map) = self.load_map() {
+            files::write_and_sync(&path, MAP_FILE, &self.encode(&map))?;
+        }
         // A disk from before that generation may have been put back, and be set aside again.
         while aside.try_exists()? {
             aside.as_mut_os_string().push("+");
         }
         fs::rename(&path, &aside)?;
         self.lock.sync_all().map(|()| aside)
+    }
+
+    /// Where the generation `by` sets a disk of `cell` aside.
+    pub fn aside_path(&self, cell: CellId, by: Generation) -> PathBuf {
+        self.disk_path(Group::Cell(cell)).with_extension(format!("before-{}", by.count))
+    }
+
+    /// Undoes [`set_aside`](Self::set_aside) by the folder's own generation.
+    pub fn bring_back(&self, cell: CellId) -> io::Result<()> {
+        let path = self.disk_path(Group::Cell(cell));
+        fs::rename(self.aside_path(cell, self.generation()), &path)?;
+        self.lock.sync_all()?;
+        fs::remove_file(path.join(MAP_FILE))
     }
 
     /// Saves that, with a sync. Maps from before the folder lost its identity are then removed.

@@ -65,6 +65,8 @@ pub struct Survey {
     pub enrolment: Enrolment,
     /// Its disks of cells, whether or not it has a seat in them.
     pub disks: Vec<CellDisk>,
+    /// If none of those is sound: one that it set aside as it entered its generation, and its map before that.
+    pub set_aside: Option<(CellDisk, Arc<Map>)>,
     /// The cell in which it is ready to answer clients.
     pub serves: Option<CellId>,
     /// The servers of its generation that it has heard from in the last seconds.
@@ -143,6 +145,8 @@ pub enum Source {
     Current,
     /// What can still be read of the one that it gave up as damaged.
     Damaged,
+    /// The one that it set aside as it entered its generation.
+    SetAside,
 }
 
 /// What a cell's table says of the cell, as of the last entry that it has applied.

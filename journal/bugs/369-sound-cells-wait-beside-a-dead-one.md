@@ -1,0 +1,12 @@
+# 369. Beside a dead cell, sound cells wait if two servers of each were away at once
+
+**Open.** A model checking a record of requests against the promises found it. Bug 29's fix caused it, and no system can have both.
+
+**How it shows.** Two servers of one cell are dead. Two of every other cell are paused for 10 s, while the third runs on. No cell serves again until a dead server returns, or a recovery runs. That breaks the promise that other queries go on beside a dead cell.
+
+**Cause.** [A pass](../roll-calls.md) lapses when its cell stops working, and a new one takes two servers of every cell.
+
+**Why it stays.** There is a twin history. While those servers were away, the silent cell and some spares were recovered without them, and the third servers were cut off. The servers that run see just the same, and would confirm writes that are lost.
+Only the operator's `--others-are-off` was false there, for one machine of each cell. Trusting a lone third server would end this wait, and `write_offs::nor_do_they_if_one_of_them_was_only_cut_off` would then lose writes. We prefer the wait.
+
+**Test.** `salvages/sound_cells_stay_down_beside_a_dead_one` in `checks/finds`, which is expected to fail.
