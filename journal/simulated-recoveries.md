@@ -56,3 +56,17 @@ It now gives such permits back. The new coordinator counts the whole budget as s
 - Workloads other than strings: the checkers of hashes, scripts and transactions know no rollback.
 - `--keep`, two halves that are recovered apart, and a plan from a map that lacks a cell. The operator refuses those plans, and `crates/node/tests/cluster/generations.rs` has them.
 - Real folders. A crash falls between two of a server's steps, and never between two files.
+
+## Scripts for what it leaves out
+
+These are in `crates/node/tests/cluster`. We planted each bug by hand, saw the test fail, and took it out again.
+
+| test | what the recovery meets | the planted bug |
+|---|---|---|
+| `moves::a_recovery_that_meets_a_move_…` | each of a move's six messages, with its home, source or target salvaged or lost | A home drops one key of each announcement. |
+| `commits::recoveries::items_of_every_type_…` | a small and a large item of each type, with expiries | The same. |
+| `commits::recoveries::a_commit_between_whole_cells_…` | a share that awaits its verdict | The mend aborts every prepared share. |
+| `torn_entries::a_crash_between_any_two_files_…` | a crash before each change of a file, on three kinds of server | A repeated entry sets aside the disk that it had brought back. |
+
+One planted bug failed no test of moves: the mend's first entry skipped its write-offs. We didn't find out what else ends those moves.
+Writing these tests showed [that a plan could promise too late a time](bugs/366-salvage-loses-an-unsettled-commit.md). The model's rule of one owner is strict again: a committed share stands for a key only if it creates that key, and then counts as its one owner.

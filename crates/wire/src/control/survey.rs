@@ -191,7 +191,7 @@ impl Charter {
                     && seed.term.max(seed.floor.index) < NUMBER_MAX
             })
         };
-        self.map.format_version == WIRE_VERSION && cells.chain([Group::Coordinator]).all(is_seeded)
+        self.map.format_version <= WIRE_VERSION && cells.chain([Group::Coordinator]).all(is_seeded)
     }
 }
 
