@@ -200,6 +200,11 @@ class AgainstRedis(ClusterTest):
     password = None
     part = 0
 
+    @classmethod
+    def options(cls):
+        """Without tags, the keys of one command span cells."""
+        return ["--server-arg=--ignore-tags"] if redis_suite.PARTS[cls.part] in redis_suite.ADAPTED else []
+
     def test_its_own_suite(self):
         redis_suite.check(self.port, self.scratch, self.part)
 

@@ -13,10 +13,18 @@ import tarfile
 import unittest
 from pathlib import Path
 
+from redis_adapter import RUNS_ALL, adapt
+
 # Each part is a case of its own. Its tests write one key at a time, so most of their time is waiting.
 PARTS = [["unit/type/string", "unit/type/incr"], ["unit/type/hash", "unit/expire", "unit/keyspace"], ["unit/scan"],
          ["unit/type/set"]]
-OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
+# These need redis_adapter.py. The tests of users come last in their parts, since their users stay.
+ADAPTED = [["unit/type/list", "unit/type/list-2", "unit/type/list-3"], ["unit/type/zset"],
+           ["unit/bitops", "unit/bitfield", "unit/hyperloglog"],
+           ["unit/dump", "unit/multi", "unit/scripting", "unit/acl-v2"],
+           ["unit/pubsub", "unit/pubsubshard", "unit/auth", "unit/acl"]]
+PARTS += ADAPTED
+OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest"]
 GUIDE = Path(__file__).with_name("README.md")
 CACHE = Path("target/stock/redis-source").resolve()
 
@@ -53,10 +61,13 @@ def check(port, scratch, part):
         raise unittest.SkipTest(f"NOT RUN: can't get Debian's source package of Redis: {error}") from error
     with tarfile.open(source) as archive:
         archive.extractall(scratch, filter="data")
+    root = next(scratch.glob("redis-*"))
+    choice = adapt(root / "tests") if PARTS[part] in ADAPTED else ["--tags", "-needs:debug -needs:repl"]
     # Its port is below those that clusters pick, since it binds that only some time after finding it free.
     units = [word for unit in PARTS[part] for word in ("--single", unit)] + ["--baseport", str(5111 + 100 * part)]
-    command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *units]
-    output = subprocess.run(command, cwd=next(scratch.glob("redis-*")), env={"PATH": "/usr/bin:/bin"}, timeout=1200,
+    command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *choice, *units]
+    output = subprocess.run(command, cwd=root, env={"PATH": "/usr/bin:/bin"},
+                            timeout=None if RUNS_ALL else 1200,
                             capture_output=True, text=True, errors="replace", check=False).stdout
     (CACHE / f"output{part}.txt").write_text(output)
     results = output.split("The End")[0]
