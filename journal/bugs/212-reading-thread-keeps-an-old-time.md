@@ -14,5 +14,13 @@ The test is `a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_
 If the time of day stood still too, the server learned that only from its next question to its peers, within 2 s. Now every message between a cell's replicas carries the sender's time, and one that is ahead puts the receiver's in doubt.
 A witness gives its time too, and doesn't bear out an answer that had expired by then. The test is `a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key`.
 
-**What is left.** A leader that was frozen so, for less than an election takes, dates the writes that it takes before it hears a peer. Their lives are short by the length of the freeze.
-`nor_does_it_cut_a_new_life_short` is expected to fail.
+That left writes. A leader that was frozen for less than an election dated those that it took before it heard a peer. Their lives were short by the freeze, and they could renew a key that had expired.
+Now a write that may set an expiry, or rely on one, waits for a read check before it is dated (`cell/src/writing/dating.rs`). A witness also refutes a `TTL` or a script's time from before the query began.
+The tests are `nor_does_it_cut_a_new_life_short` and `nor_does_it_renew_one`.
+
+| cheaper option | why not |
+|---|---|
+| The router says what time it expects | It may be frozen with the leader, and a new router has only the thawed leader's word. |
+| Mend the expiry once the entry's acknowledgement shows the time | The leader may die in between, and the recorded outcome then confirms the short life. |
+
+**Cost.** One round trip inside the cell for such a write, shared by all that wait. A write of keys without an expiry pays none, unless its cell has expiring keys and the record isn't in memory.

@@ -11,3 +11,9 @@
 **Test.** `just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for`, in `crates/node/tests/cluster/wrong_clocks.rs`.
 
 **Cost.** After a step back of up to 5 s, such writes wait or fail for that long.
+
+## The rest
+
+A model checking the promises showed it again, in 14 of 14 tries, if the leader's clock was set back first. The other two overruled it, and it was sure of their old time until its next question, 2 s later.
+Now a server's messages show its step back at once, and that puts a peer in doubt whose own clock is behind too.
+The test is `so_it_does_if_the_leaders_clock_was_set_back_first`, and the case `record/confirmed_set_is_absent_after_a_step_back`.

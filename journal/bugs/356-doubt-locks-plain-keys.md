@@ -1,11 +1,13 @@
 # 356. A doubt of the time fails commands on a busy key without an expiry
 
-**Open.** A model testing [a cell's time](../a-cells-time.md), which caused it, found it.
+**Fixed.** A model testing [a cell's time](../a-cells-time.md), which caused it, found it.
 
-**How it shows.** A cell's time was in doubt by 0.6 s. Twenty clients each set a session with a time to live and raised one counter, in one transaction. 113 of 123 of those failed, and so did 3 of 18 plain `INCR`s of the counter.
+**How it showed.** A cell's time was in doubt by 0.6 s. Twenty clients each set a session with a time to live and raised one counter, in one transaction. 113 of 123 of those failed, and so did 3 of 18 plain `INCR`s of the counter.
 
-**Cause.** A commit waits out a doubt of up to a second with all its keys locked, so such commits go one at a time.
+**Cause.** A commit waited out a doubt of up to a second with all its keys locked, so such commits went one at a time.
 
-**What we would try.** Decide at once, counting from the span's late end, and only confirm once that has come. We kept the change that caused this, since keys were lost without it.
+**Fix.** In a doubt of up to a second, a time to live runs from its late end. The commit is decided at once, and its router confirms it once that time has surely come. In the same case, none of 458 transactions failed, and a plain `INCR` took 7 ms.
 
-**Test.** The case `record/doubt_locks_plain_keys` in `checks/finds`.
+**Test.** `in_a_short_doubt_times_to_live_are_set_side_by_side_and_confirmed_once_they_have_begun`, in `crates/node/tests/cluster/wrong_clocks.rs`, and the case `record/doubt_locks_plain_keys`.
+
+**Cost.** None without a doubt.

@@ -110,7 +110,7 @@ impl Cell {
                 self.context.refuse(requester, Refusal::WrongCell)
             }
             RequestBody::Read(read) => self.reading().read(now, requester, read),
-            RequestBody::Commit(request) => self.writing().commit(now, requester, *request),
+            RequestBody::Commit(request) => self.writing().receive(now, requester, *request),
             // A follower may not have applied the entry that created a key.
             RequestBody::List(_) if !self.context.replica.leads() => {
                 self.context.refuse(requester, Refusal::NotLeader)
@@ -228,6 +228,7 @@ impl Cell {
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         self.copies.handle_closed(now, connection);
         self.feed.unsubscribe(connection);
+        self.backlog.undated.handle_closed(connection);
         if let Some(committing) = &mut self.committing {
             committing.holders.handle_closed(connection);
         }

@@ -116,7 +116,6 @@ mod proposal;
 mod reachability;
 mod read_holds;
 mod reading;
-mod reliances;
 mod round;
 mod signs;
 mod space;

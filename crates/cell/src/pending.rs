@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use huddle_base::{SeededMap, SeededSet};
+use huddle_commands::may_set_expiry;
 use huddle_replica::{Position, Replica};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
@@ -16,8 +17,7 @@ use huddle_wire::copies::Fence;
 use huddle_wire::word::Word;
 
 use crate::last_changes::ChangeLog;
-use crate::reliances::Reliances;
-use crate::state::{Command, State, Touched};
+use crate::state::{Command, Touched};
 
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
 const SHARED_ITEMS_MAX: usize = 4096;
@@ -30,13 +30,14 @@ pub(crate) type PendingItems = Arc<SeededSet<KeyHash>>;
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     changes: ChangeLog,
-    pub reliances: Reliances,
     /// The commands of some unapplied entries, so that applying them needn't decode them again.
     decoded: VecDeque<(Position, Command)>,
     /// The last unapplied entry that touches each item.
     last_index: SeededMap<KeyHash, u64>,
     /// The same, in the order of the log, for forgetting.
     in_order: VecDeque<(u64, KeyHash)>,
+    /// The last of them that may set its expiry.
+    last_expiry_index: SeededMap<KeyHash, u64>,
     /// The last unapplied entry that gives slots away.
     slots_index: Option<u64>,
     /// The last unapplied entry that sets the capacity, and the least that any of them sets.
@@ -50,23 +51,22 @@ pub(crate) struct Pending {
 
 impl Pending {
     /// Takes note of the log's new entries, and shows each to `inspect`.
-    pub fn track(
-        &mut self,
-        replica: &Replica,
-        state: &State,
-        mut inspect: impl FnMut(u64, &Command),
-    ) {
+    pub fn track(&mut self, replica: &Replica, mut inspect: impl FnMut(u64, &Command)) {
         for entry in replica.unapplied(self.tracked_through()) {
             self.changes.begin_entry(position(entry));
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
-            self.reliances.track(state, replica.table(), entry.index, &command);
             match &command {
                 Command::SetCapacity(capacity) => {
                     self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
                 }
                 Command::Roster(change) => {
                     self.fences.extend(change.fence().map(|it| (entry.index, it)))
+                }
+                Command::Commit(command) => {
+                    let steps = command.share().into_iter().flat_map(|it| &it.commit.steps);
+                    let keys = steps.filter(|it| may_set_expiry(it)).map(|it| KeyHash::of(&it.key));
+                    self.last_expiry_index.extend(keys.map(|it| (it, entry.index)));
                 }
                 Command::Seal => self.seal_index = Some(entry.index),
                 _ => {}
@@ -108,8 +108,10 @@ impl Pending {
     }
 
     pub fn applied(&mut self, index: u64) {
-        self.reliances.applied(index);
         while let Some((at, hash)) = self.in_order.pop_front_if(|(at, _)| *at <= index) {
+            if self.last_expiry_index.get(&hash) == Some(&at) {
+                self.last_expiry_index.remove(&hash);
+            }
             if self.last_index.get(&hash) == Some(&at) {
                 self.last_index.remove(&hash);
                 self.shared = None;
@@ -123,6 +125,10 @@ impl Pending {
 
     pub fn fences(&self) -> impl Iterator<Item = Fence> {
         self.fences.iter().map(|&(_, fence)| fence)
+    }
+
+    pub fn may_set_expiry(&self, item: KeyHash) -> bool {
+        self.last_expiry_index.contains_key(&item)
     }
 
     pub fn has_seal(&self) -> bool {

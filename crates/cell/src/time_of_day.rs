@@ -33,12 +33,17 @@ impl Context {
         }
     }
 
-    /// Follows clocks that were set far back. Only a leader may call it.
+    /// Follows clocks that were set far back, or whose doubt has ended. Only a leader may call it.
     pub fn follow_clocks_back(&mut self, now: Time) {
         let latest = self.clock.at(now).latest;
         if self.time_in_log().is_some_and(|it| it.reached.since(latest) > STEP_BACK_MAX) {
             probe::hit("cell: its time was set back");
             let _it_is_tried_again = self.change_time(TimeCommand::SetBack(latest));
+        }
+        // Readers take the log's doubt to hold for the entries to come.
+        if self.clock.doubt_millis == 0 && self.time_in_log().is_some_and(|it| it.doubt_millis > 0)
+        {
+            let _it_is_tried_again = self.log_doubt();
         }
     }
 

@@ -25,6 +25,10 @@ pub(crate) struct Draft {
     /// Whether somebody has learned how long it is from now until an expiry that was a time of day,
     /// or the reverse.
     pub has_shown_time: bool,
+    /// The expiry that it would get, if what was shown of that were written back.
+    pub shown_expiry: Option<UnixMillis>,
+    /// Whether a script that was shown the time has since given it another time to live.
+    pub is_renewed: bool,
     pub is_changed: bool,
 }
 

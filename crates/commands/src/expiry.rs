@@ -11,10 +11,10 @@ use crate::words::{echoed, integer, is};
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
-    write(200, "expire", -3, |key, words| expire(key, words, Unit::Seconds, "expire")).narrow(),
-    write(201, "pexpire", -3, |key, words| expire(key, words, Unit::Millis, "pexpire")).narrow(),
-    write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")).narrow(),
-    write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")).narrow(),
+    write(200, "expire", -3, |key, words| expire(key, words, Unit::Seconds, "expire")).narrow().expiring(),
+    write(201, "pexpire", -3, |key, words| expire(key, words, Unit::Millis, "pexpire")).narrow().expiring(),
+    write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")).narrow().expiring(),
+    write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")).narrow().expiring(),
     write(204, "persist", 2, persist).narrow(),
     // Keys expire by their leader's clock.
     Row { needs_leader: true, ..read(205, "ttl", 2, |key, _| show(key, Unit::Seconds)).on_head() },
@@ -138,8 +138,9 @@ pub(crate) fn expire_if(key: &mut Key<'_>, deadline: Deadline, only_if: ExpireIf
         && (!only_if.is_earlier || old.is_none_or(|old| new < old));
     if holds {
         // An expiry that was found to be earlier must not be put off afterwards.
-        key.item.has_shown_time |=
-            only_if.is_earlier && old.is_some() && !key.item.is_expiry_relative;
+        if only_if.is_earlier && old.is_some() && !key.item.is_expiry_relative {
+            (key.item.has_shown_time, key.item.shown_expiry) = (true, Some(new));
+        }
         key.set_expiry(Some(deadline));
     }
     Reply::flag(holds)
@@ -160,6 +161,8 @@ fn show(key: &mut Key<'_>, unit: Unit) -> Replied {
     key.item.has_shown_time |= !(unit.is_relative() && key.item.is_expiry_relative);
     let start = if unit.is_relative() { key.context.time.0 } else { 0 };
     let (count, spare_millis) = unit.count_between(start, expires_at.0);
+    key.item.shown_expiry = Some(UnixMillis(start).plus(count.saturating_mul(unit.millis())));
+    key.item.is_renewed = false;
     match (unit.is_relative(), key.item.is_expiry_relative) {
         (true, false) => key.context.hold_only_for(spare_millis),
         (false, true) => key.context.hold_only_for(unit.millis() as u64 - 1 - spare_millis),

@@ -126,6 +126,7 @@ impl Key<'_> {
     pub fn set_expiry(&mut self, deadline: Option<Deadline>) {
         let expires_at = deadline.map(|deadline| self.context.time_of(deadline));
         self.item.is_expiry_relative = matches!(deadline, Some(Deadline::AfterMillis(_)));
+        self.item.is_renewed = false;
         self.context.has_compared_time |= matches!(deadline, Some(Deadline::At(_)));
         if expires_at.is_some_and(|at| at <= self.context.time) {
             self.item.delete();

@@ -32,7 +32,7 @@ pub struct Keys {
     /// Whether the script that is running has read the time.
     has_shown_clock: bool,
     has_run_script: bool,
-    /// The expiries that were given as a time from now, and yet don't run from the commit.
+    /// The expiries that were given as a time from now, and yet can't run from the commit.
     fixed_expiries: BTreeSet<UnixMillis>,
     /// That of the scripts which have ended.
     time_use: TimeUse,
@@ -186,17 +186,22 @@ impl Keys {
             if (has_shown_time || has_shown_clock && draft.expires_at > short_life_end)
                 && std::mem::take(&mut draft.is_expiry_relative)
             {
-                self.fixed_expiries.extend(draft.expires_at);
+                draft.is_renewed = has_shown_time && draft.expires_at != draft.shown_expiry;
+                self.fixed_expiries.extend(draft.expires_at.filter(|_| !draft.is_renewed));
             }
         }
     }
 
-    /// Commands count all their times to live from one instant. Beside scripts, at least equal ones are.
+    /// Commands count all their times to live from one instant. Beside scripts, at least equal ones are: a
+    /// renewal follows a new life to the commit, and both follow an expiry that was written back.
     fn fix_other_expiries(&mut self) {
-        let fixes_all = !self.has_run_script && !self.fixed_expiries.is_empty();
-        for draft in self.drafts.values_mut() {
-            let has_twin = draft.expires_at.is_some_and(|it| self.fixed_expiries.contains(&it));
-            draft.is_expiry_relative &= !(fixes_all || has_twin);
+        let fixes_all = !self.has_run_script
+            && (!self.fixed_expiries.is_empty() || self.drafts.values().any(|it| it.is_renewed));
+        let relative = self.drafts.values().filter(|it| it.is_expiry_relative);
+        let new_lives = BTreeSet::from_iter(relative.filter_map(|it| it.expires_at));
+        let may_move = |at| new_lives.contains(&at) && !self.fixed_expiries.contains(&at);
+        for draft in self.drafts.values_mut().filter(|it| it.is_expiry_relative || it.is_renewed) {
+            draft.is_expiry_relative = !fixes_all && draft.expires_at.is_some_and(may_move);
         }
     }
 

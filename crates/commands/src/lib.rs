@@ -77,7 +77,9 @@ pub use keyspace::{type_name, type_named};
 pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignores_other_types};
 pub use reply::Reply;
 pub use row::{KeyPlaces, Row};
-pub use running::{growth_bytes_max, is_blind, needs_value, only_reads, page_bytes_max};
+pub use running::{
+    growth_bytes_max, is_blind, may_set_expiry, needs_value, only_reads, page_bytes_max,
+};
 pub use shown_time::ShownTime;
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_sought_placeholder,

@@ -37,6 +37,8 @@ pub struct Row {
     pub(crate) needs_leader: bool,
     /// Whether, with these words, its reply and its item don't depend on what the key held at all.
     pub(crate) is_blind: fn(&[Bytes]) -> bool,
+    /// Whether, with these words, it may give its item an expiry.
+    pub(crate) sets_expiry: fn(&[Bytes]) -> bool,
     /// About the most that it adds to a string beside these words.
     pub(crate) padding_bytes: fn(&[Bytes]) -> usize,
     pub(crate) is_plain_read: bool,
@@ -173,6 +175,7 @@ impl Row {
             is_random,
             target,
             check: None,
+            sets_expiry: |_| false,
             padding_bytes: |_| 0,
             is_narrow: false,
         }
@@ -197,6 +200,11 @@ impl Row {
 
     pub(crate) const fn narrow(self) -> Self {
         Self { is_narrow: true, ..self }
+    }
+
+    /// It gives its item an expiry.
+    pub(crate) const fn expiring(self) -> Self {
+        Self { sets_expiry: |_| true, ..self }
     }
 
     /// It overwrites its item without a look.

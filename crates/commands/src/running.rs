@@ -120,6 +120,15 @@ pub fn is_blind(step: &Step) -> bool {
     }
 }
 
+/// Whether it may give its item an expiry that it works out from the time of day, or compares with that.
+pub fn may_set_expiry(step: &Step) -> bool {
+    match &step.action {
+        Action::Call(call) => judge(call, |row| row.sets_expiry).unwrap_or(false),
+        Action::Put { lifetime_millis, .. } => lifetime_millis.is_some(),
+        Action::Delete => false,
+    }
+}
+
 /// About the most that a step adds to its item.
 pub fn growth_bytes_max(step: &Step) -> usize {
     let padding = |call: &Call| judge(call, |row| row.padding_bytes);

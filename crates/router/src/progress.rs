@@ -10,9 +10,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, RwLock};
 
+use huddle_base::UnixMillis;
 use huddle_wire::CellId;
 use huddle_wire::commit::Times;
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{CLOCK_WAIT_MAX, Entry};
 use smallvec::SmallVec;
 
 const POISONED: &str = "nothing panics under it";
@@ -33,9 +34,23 @@ pub struct Dating {
     /// By cell, the last entry that changed any of them.
     changes: SmallVec<[u64; 8]>,
     pub(crate) times: Times,
+    /// What its replies' [expiries](huddle_wire::snapshot::Dates::expiries) have in common.
+    pub(crate) expiries: Times,
+    pub(crate) has_copies: bool,
+}
+
+/// The last of those for a copy, at a query's `time`. No commit on its item is on its way, but its owner's clock
+/// may be behind.
+pub(crate) fn copies_close(time: UnixMillis) -> UnixMillis {
+    time.plus(-(CLOCK_WAIT_MAX.as_millis() as i64)).max(UnixMillis(0))
 }
 
 impl Dating {
+    /// Whether an answer may lack a commit from before an expiry that another shows.
+    pub(crate) fn may_lack_commits(&self, time: UnixMillis) -> bool {
+        self.expiries.is_empty() || self.has_copies && copies_close(time) < self.expiries.from
+    }
+
     #[inline]
     pub(crate) fn note_change(&mut self, Entry { cell, index }: Entry) {
         let cell = usize::from(cell.0);
@@ -56,9 +71,13 @@ impl Dating {
         for query in queries.clone() {
             query.changes().for_each(|change| all.note_change(change));
             all.times = all.times.and(query.times);
+            all.expiries = all.expiries.and(query.expiries);
+            all.has_copies |= query.has_copies;
         }
         let mut heard = queries.flat_map(|query| &query.heard);
-        !all.times.is_empty() && heard.all(|heard| all.changes().all(|it| heard.includes(it)))
+        !all.times.is_empty()
+            && !all.may_lack_commits(all.times.from)
+            && heard.all(|heard| all.changes().all(|it| heard.includes(it)))
     }
 }
 

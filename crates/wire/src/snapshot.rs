@@ -6,6 +6,9 @@
 //!
 //! Keys also expire between two answers. So a query has one time of day, as a commit has: the latest of
 //! its answers'. One that shows an item which had expired by then is asked for again, as of that time.
+//!
+//! A commit that found a key alive may still be on its way when that key expires. So a query that shows a key as
+//! expired takes other answers only from tables whose cell's time has passed the expiry.
 
 use std::time::Duration;
 
@@ -86,6 +89,9 @@ pub struct Dates {
     pub times: Times,
     /// How far the cell's clock may still be from the first of them.
     pub behind_millis: i64,
+    /// The first is the latest expiry for which one of their keys may be absent. No commit that they lack
+    /// relies on an item that expires by the last.
+    pub expiries: Times,
 }
 
 /// The terms of a read whose query has been answered once already.
@@ -96,6 +102,8 @@ pub struct Repeat {
     pub since: Option<u64>,
     /// The query's time of day. No item need expire for it that lives until then.
     pub time: Option<UnixMillis>,
+    /// The latest expiry that the query shows. A leader makes its cell's time pass that, if its clock has.
+    pub expired: UnixMillis,
     /// For a query that writes have overtaken again and again.
     pub hold: Option<Hold>,
 }

@@ -29,6 +29,7 @@ use self::work::Growth;
 pub(crate) use self::work::Work;
 use crate::context::Context;
 use crate::proposal::{Requester, ShareWrite};
+use crate::writing::Undated;
 
 /// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much
 /// of the widest sets takes about 0.2 s.
@@ -68,6 +69,8 @@ struct Lane {
 
 #[derive(Default)]
 pub(crate) struct Backlog {
+    /// Those that haven't been admitted yet.
+    pub undated: Undated,
     lanes: [Lane; 2],
     /// This leader's unapplied writes, by index.
     logged: VecDeque<(u64, Work)>,
@@ -196,7 +199,8 @@ impl Backlog {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        if self.has_waiting_writes() { self.retry_at } else { Time::NEVER }
+        let own = if self.has_waiting_writes() { self.retry_at } else { Time::NEVER };
+        own.min(self.undated.poll_timeout())
     }
 
     fn has_room(&self, context: &Context, work: &Work) -> bool {

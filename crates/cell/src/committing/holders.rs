@@ -205,7 +205,7 @@ impl Holders {
         }
     }
 
-    pub(super) fn has_turn(&self, rank: Rank) -> bool {
+    pub fn has_turn(&self, rank: Rank) -> bool {
         self.turns.contains_key(&rank)
     }
 

@@ -8,7 +8,7 @@ use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
-use huddle_wire::commit::{Seen, Version};
+use huddle_wire::commit::{Seen, Times, Version};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, Dates};
@@ -16,10 +16,9 @@ use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use super::read_time::{ReadTime, Reliance};
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
-use crate::reliances::ReliedExpiries;
 use crate::state::{
-    Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, lend_all,
-    missing_records,
+    Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, expiry_behind,
+    lend_all, missing_records,
 };
 
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
@@ -92,12 +91,11 @@ pub(super) struct Holdings<'a> {
     /// The item that a move has staged here under a key.
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
-    pub relied: &'a ReliedExpiries,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -108,6 +106,7 @@ pub(super) fn look_up(
     let (records, framed) = get_records(table, &keys, read, since, time);
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
+    let mut expiries = Times { from: UnixMillis(0), until: time.of_cell.closed_through() };
     let mut recent = Vec::with_capacity(keys.len());
     let mut note_date = |item, changed: u64| {
         shows_table |= time.held_for != Some(changed);
@@ -154,8 +153,12 @@ pub(super) fn look_up(
             Ok(stored) => stored,
             Err(answer) => return answer,
         };
-        if stored.take_if(|it| commands::is_placeholder(it)).is_some() && read.wants_values {
-            served.push(key.hash);
+        if let Some(placeholder) = stored.take_if(|it| commands::is_placeholder(it)) {
+            served.extend(read.wants_values.then_some(key.hash));
+            // Its item may have expired in another cell. A later time is from before clocks were set back.
+            let expiry = expiry_behind(&placeholder)
+                .filter(|&it| it < time.of_table && is_left_by_expiry(&placeholder));
+            expiries.from = expiries.from.max(expiry.unwrap_or_default());
         }
         let seen_at = time.of(stored.as_deref().and_then(|it| Stored::parse(it).expires_at));
         let is_due = stored.take_if(|it| Stored::parse(it).is_due(seen_at.earliest)).is_some();
@@ -164,12 +167,17 @@ pub(super) fn look_up(
             return Answer::AskLeader;
         }
         if let Some(expires_at) = stored.as_deref().and_then(|it| Stored::parse(it).expires_at) {
-            // The leader may know the time better.
-            if !leads && expires_at < seen_at.latest {
+            let asks_life =
+                asks.iter().any(|it| matches!(it, Ask::Call { needs_leader: true, .. }));
+            // The leader may know the time better. If not, this key alone is asked for until the deadline.
+            if !leads && expires_at < seen_at.latest
+                || time.is_too_unsure(read, expires_at, asks_life)
+            {
                 return Answer::AskLeader;
             }
-            until = until.min(expires_at);
-            tells_life |= asks.iter().any(|it| matches!(it, Ask::Call { needs_leader: true, .. }));
+            (until, tells_life) = (until.min(expires_at), tells_life || asks_life);
+        } else if stored.is_none() {
+            expiries.from = expiries.from.max(remembered.expiry_of(key.hash, time.of_cell.expired));
         }
         let date = date();
         if is_unchanged(Some(date), since) {
@@ -202,17 +210,17 @@ pub(super) fn look_up(
     });
     let answers = answers.collect();
     age.joint = age.joint.max(remembered.joint.latest_date_of(recent));
-    let until = keys.iter().map(|key| relied.limit_for(key.hash)).fold(until, UnixMillis::min);
     let first_expiry =
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
     let times = time.times(Reliance { shows_table, tells_life, first_expiry });
+    expiries.from = expiries.from.min(times.from.plus(-1)).max(UnixMillis(0));
     let behind_millis = times.from.0.saturating_sub(time.span.earliest.0);
     ReadResults {
         answers,
         framed,
         served,
         due,
-        dates: Dates { applied, age, times, behind_millis },
+        dates: Dates { applied, age, times, behind_millis, expiries },
         lent: None,
         lent_items: Vec::new(),
         may_await: false,
@@ -235,6 +243,11 @@ fn get_records(
         Some(since) => lend_changed(table, keys, lent_bytes_max(read), since),
     };
     (records.into_iter().map(Got::Record).collect(), Bytes::new())
+}
+
+/// Watches and misses leave placeholders of other kinds.
+fn is_left_by_expiry(placeholder: &[u8]) -> bool {
+    !commands::is_watched_placeholder(placeholder) && !commands::is_sought_placeholder(placeholder)
 }
 
 fn is_served(answer: &Answer) -> bool {

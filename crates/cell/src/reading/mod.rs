@@ -283,7 +283,7 @@ impl Reading<'_> {
         for position in self.positions_in_doubt(read) {
             results.answers[position] = Answer::InDoubt;
         }
-        let is_held = !results.due.is_empty()
+        let is_held = (!results.due.is_empty() || time.needs_entry(read))
             && self.leader.as_ref().is_some_and(|leader| {
                 let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
@@ -308,7 +308,7 @@ impl Reading<'_> {
     }
 
     fn read_time(&self, now: Time) -> ReadTime {
-        ReadTime::new(self.context.clock.at(now), self.context.state.time_reached())
+        ReadTime::new(self.context.clock.at(now), self.context.state.time.unwrap_or_default())
     }
 
     /// Answers a read that was held, as if it had only just come.
@@ -350,7 +350,6 @@ impl Reading<'_> {
             slots: &state.slots,
             staged,
             changes: &state.changes,
-            relied: &self.pending.reliances.expiries,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
         lending::look_up(now, self.bundles.held(), read, own)

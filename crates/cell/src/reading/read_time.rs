@@ -5,6 +5,8 @@ use huddle_wire::commit::Times;
 use huddle_wire::data::Read;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 
+use crate::state::CellTime;
+
 #[derive(Clone, Copy)]
 pub(super) struct ReadTime {
     /// Only items that had expired by then are due, so that a read is held at most once.
@@ -15,6 +17,8 @@ pub(super) struct ReadTime {
     pub of_table: UnixMillis,
     /// The entry that has deleted its due items, if it was held. That has the date `arrived`.
     pub held_for: Option<u64>,
+    /// As the table has it.
+    pub of_cell: CellTime,
 }
 
 /// What a reply's answers have to do with the time.
@@ -28,15 +32,33 @@ pub(super) struct Reliance {
 
 impl ReadTime {
     /// By a replica's clock, and its cell's time.
-    pub fn new(clock: TimeSpan, reached: UnixMillis) -> Self {
+    pub fn new(clock: TimeSpan, of_cell: CellTime) -> Self {
+        let reached = of_cell.reached;
         let (span, of_table) = (clock.through(reached), clock.earliest.max(reached));
-        Self { arrived: clock.earliest, span, of_table, held_for: None }
+        Self { arrived: clock.earliest, span, of_table, held_for: None, of_cell }
     }
 
     /// A later round goes by its query's time, or a query might never catch up with keys that keep expiring.
     pub fn for_query_of(self, read: &Read) -> Self {
         let time = read.repeat.as_ref().and_then(|repeat| repeat.time);
         Self { arrived: time.map_or(self.arrived, |it| it.min(self.arrived)), ..self }
+    }
+
+    /// Whether its query shows an expiry that the table's time hasn't passed, and that an entry's would.
+    pub fn needs_entry(self, read: &Read) -> bool {
+        let next = self.of_cell.reaching(self.for_query_of(read).arrived);
+        let newly_closed = |at| self.of_cell.closed_through() < at && at <= next.closed_through();
+        read.repeat.as_ref().is_some_and(|it| newly_closed(it.expired))
+    }
+
+    /// Whether its query would have to wait too long for an answer about an item with this expiry.
+    pub fn is_too_unsure(self, read: &Read, expires_at: UnixMillis, tells_life: bool) -> bool {
+        let asked = read.repeat.as_ref().and_then(|repeat| repeat.time);
+        let from = asked.map_or(self.span.latest, |it| it.max(self.span.latest));
+        let times = Times { from, until: self.holds_until(expires_at, tells_life) };
+        let TimeSpan { earliest, latest } = self.span;
+        times.is_empty()
+            && times.wait_for(from, earliest).max(latest.since(earliest)) > CLOCK_WAIT_MAX
     }
 
     /// An item that expired while the read was held is seen in its last millisecond. Any other is seen
@@ -46,16 +68,20 @@ impl ReadTime {
         last.map_or(self.span, TimeSpan::exactly)
     }
 
-    /// If the answers depend on which of the possible times it is, they are dated by the latest, for which
-    /// they don't hold. The router then asks again as of that time, until it has surely come.
-    pub fn times(self, Reliance { shows_table, tells_life, first_expiry }: Reliance) -> Times {
+    fn holds_until(self, first_expiry: UnixMillis, tells_life: bool) -> UnixMillis {
         // A life is counted from the query's time, which must not be far ahead of this cell's.
         let lead_millis_max = match self.span.doubt_millis() > CLOCK_TOLERANCE_MILLIS {
             _ if !tells_life => i64::MAX,
             true => 0,
             false => CLOCK_WAIT_MAX.as_millis() as i64,
         };
-        let until = first_expiry.min(self.span.earliest.plus(lead_millis_max));
+        first_expiry.min(self.span.earliest.plus(lead_millis_max))
+    }
+
+    /// If the answers depend on which of the possible times it is, they are dated by the latest, for which
+    /// they don't hold. The router then asks again as of that time, until it has surely come.
+    pub fn times(self, Reliance { shows_table, tells_life, first_expiry }: Reliance) -> Times {
+        let until = self.holds_until(first_expiry, tells_life);
         let from = match shows_table {
             true if until < self.span.latest => self.span.latest,
             true => self.of_table,

@@ -1,4 +1,4 @@
-//! Dates two kinds of change that a record's version doesn't show, for queries' snapshots.
+//! Dates three kinds of change that a record's version doesn't show, for queries' snapshots.
 //!
 //! It is kept in memory only, so replicas may differ. It remembers the latest of each kind, and one
 //! *floor* stands for all the rest.
@@ -9,8 +9,8 @@
 use std::collections::BinaryHeap;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use huddle_base::SeededMap;
 use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, UnixMillis};
 use huddle_wire::KeyHash;
 
 /// It remembers at least so many, and at most twice that. Guessed: a third of a second of a full
@@ -28,6 +28,8 @@ pub(crate) struct Kinds {
     /// Those of a write that changes other keys too. It still counts once the key has been written
     /// alone, since that may have built on it. An item that is staged may have had one in another cell.
     pub joint: Remembered,
+    /// Expiries. These are dated by their time of day, and not by their entry.
+    expired: Remembered,
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +40,8 @@ pub(crate) struct Remembered {
     older: SeededMap<KeyHash, u64>,
     /// No change in `older` is later than this.
     older_through: u64,
+    /// Nor any at all than this.
+    through: u64,
 }
 
 impl Changes {
@@ -72,10 +76,39 @@ impl Changes {
         joint.note(index, item);
     }
 
+    /// `earlier` is the latest of all that it hasn't been told of, should this be the first.
+    pub(super) fn note_expired(&self, at: UnixMillis, item: KeyHash, earlier: UnixMillis) {
+        let expired = &mut self.write().expired;
+        expired.floor.get_or_insert(date(earlier));
+        expired.note(date(at), item);
+    }
+
+    /// Any key may have expired by then.
+    pub(super) fn note_all_expired(&self, at: UnixMillis) {
+        self.write().expired.floor.iter_mut().for_each(|it| *it = date(at).max(*it));
+    }
+
+    pub(super) fn forget_expiries(&self) {
+        self.write().expired = Remembered::default();
+    }
+
     /// Any key may have changed, as when slots arrive whose keys another cell has just deleted.
     pub(super) fn note_all(&self, index: u64) {
         let Kinds { unrecorded, joint, .. } = &mut *self.write();
         (unrecorded.floor, joint.floor) = (Some(index), Some(index));
+    }
+}
+
+fn date(time: UnixMillis) -> u64 {
+    time.0.try_into().unwrap_or(0)
+}
+
+impl Kinds {
+    /// No earlier than any expiry for which the key is absent. `latest` is its cell's, by the reader's table.
+    pub fn expiry_of(&self, item: KeyHash, latest: UnixMillis) -> UnixMillis {
+        self.expired
+            .floor
+            .map_or(latest, |_| UnixMillis(self.expired.date_of(item, u64::MAX) as i64))
     }
 }
 
@@ -84,8 +117,10 @@ impl Remembered {
         if self.newer.len() >= REMEMBERED_MIN {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
-            self.floor = self.floor.max(Some(std::mem::replace(&mut self.older_through, index)));
+            self.floor =
+                self.floor.max(Some(std::mem::replace(&mut self.older_through, self.through)));
         }
+        self.through = self.through.max(index);
         self.newer.insert(item, index);
     }
 

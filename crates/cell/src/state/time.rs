@@ -7,6 +7,8 @@
 //! Invariant: only [`TimeCommand::SetBack`] lowers it.
 
 use huddle_base::{TimeSpan, UnixMillis};
+use huddle_wire::KeyHash;
+use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Section};
@@ -22,6 +24,8 @@ pub(crate) struct CellTime {
     pub shown: UnixMillis,
     /// The latest expiry for which one of its keys is absent.
     pub expired: UnixMillis,
+    /// The latest of a commit in which it had a share. Another cell's clock may have given that.
+    pub committed: UnixMillis,
 }
 
 /// One log entry about the time.
@@ -44,12 +48,18 @@ impl CellTime {
                 reached,
                 shown: self.shown.min(reached),
                 expired: self.expired.min(reached),
+                committed: self.committed.min(reached),
                 ..self
             },
             TimeCommand::Expired(at) => {
                 Self { expired: self.expired.max(at), ..self.reaching(at.plus(1)) }
             }
         }
+    }
+
+    /// No later entry relies on an item that expires by then.
+    pub fn closed_through(self) -> UnixMillis {
+        self.reached.plus(self.doubt_millis - 1).max(UnixMillis(0))
     }
 
     #[must_use]
@@ -67,6 +77,11 @@ impl State {
 
 impl Applier<'_> {
     pub(super) fn change_time(&mut self, command: TimeCommand) {
+        match command {
+            TimeCommand::Doubt { .. } => {}
+            TimeCommand::SetBack(_) => self.state.changes.forget_expiries(),
+            TimeCommand::Expired(at) => self.state.changes.note_all_expired(at),
+        }
         self.set_time(self.state.time.unwrap_or_default().after(command));
     }
 
@@ -78,9 +93,18 @@ impl Applier<'_> {
     }
 
     /// An item with this expiry has been deleted.
-    pub(super) fn pass_expiry(&mut self, expires_at: Option<UnixMillis>) {
+    pub(super) fn pass_expiry(&mut self, item: KeyHash, expires_at: Option<UnixMillis>) {
         if let Some((time, at)) = self.state.time.zip(expires_at) {
+            self.state.changes.note_expired(at, item, time.expired);
             self.set_time(time.after(TimeCommand::Expired(at)));
+        }
+    }
+
+    /// A commit with this time has taken effect. A cell that is far ahead gets no further say here.
+    pub(super) fn note_commit_time(&mut self, at: UnixMillis) {
+        if let Some(time) = self.state.time {
+            let near = at.min(time.reached.plus(CLOCK_WAIT_MAX.as_millis() as i64));
+            self.set_time(CellTime { committed: time.committed.max(near), ..time });
         }
     }
 

@@ -2,16 +2,18 @@
 //!
 //! A share of a commit is admitted, waits until its copies are given up (`copies`), until the log has
 //! room (`backlog`) and until its keys are free (`committing`), and is proposed. Its keys are then
-//! `pending`.
+//! `pending`. One that depends on the time of day first waits for a peer's (`dating`).
 //!
 //! Invariant: at most one entry runs a request, and a refusal means that it has had no effect.
 
 mod commits;
+mod dating;
 
 use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
+pub(crate) use self::dating::Undated;
 use crate::backlog::{Backlog, Weighed};
 use crate::committing::Committing;
 use crate::context::Context;
@@ -62,6 +64,7 @@ impl Writing<'_> {
 
     /// Proposes the writes for which the log now has room.
     pub fn propose_backlog(&mut self, now: Time) {
+        self.advance_undated(now);
         self.backlog.advance(now, self.context);
         self.propose_settles();
         // Without a lease they stay here, where their outcome is still certain.
@@ -84,6 +87,7 @@ impl Writing<'_> {
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(&mut self) {
         self.copies.stop_leading(self.context);
+        self.backlog.undated.refuse_waiting(self.context);
         self.backlog.refuse_waiting(self.context);
     }
 
@@ -124,6 +128,6 @@ impl Writing<'_> {
         let table = self.context.replica.table();
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
-        self.pending.track(&self.context.replica, &self.context.state, prepare);
+        self.pending.track(&self.context.replica, prepare);
     }
 }

@@ -181,21 +181,24 @@ impl AgreedTime {
         }
     }
 
-    /// What it tells its peers with every message of its replica.
+    /// What it tells its peers with every message of its replica. It shows a step back at once.
     pub fn earliest(&self, now: Time) -> Option<UnixMillis> {
-        self.clock().filter(|_| self.is_settled).map(|clock| clock.at(now).earliest)
+        let agreed = self.clock()?.at(now).earliest;
+        Some(if self.is_settled { agreed } else { agreed.min(self.own().at(now)) })
     }
 
-    /// Takes that from a peer. If it is too late to be true, this machine may have been frozen with both
-    /// of its clocks, and the time is in doubt until the next answer.
+    /// Takes that from a peer. It may put the time in doubt until the next answer.
     pub fn note_peers_time(&mut self, now: Time, time: UnixMillis) {
         let offset = time.0.saturating_mul(1000).saturating_sub_unsigned(now.micros);
+        let Some(span) = &mut self.agreed else { return };
         // Each of the two may be off by the tolerance.
-        if let Some(span) = &mut self.agreed
-            && span.most.saturating_add(2 * TOLERANCE_MICROS) < offset
-        {
+        if span.most.saturating_add(2 * TOLERANCE_MICROS) < offset {
+            // This machine may have been frozen with both of its clocks.
             probe::hit("node: a peer's time of day was ahead");
             span.most = offset;
+        } else if offset.max(self.own) < span.least.saturating_sub(2 * TOLERANCE_MICROS) {
+            // The clocks that overruled its own may have been set back since.
+            span.least = offset.max(self.own);
         }
     }
 

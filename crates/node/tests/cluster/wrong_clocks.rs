@@ -6,9 +6,10 @@ use huddle_base::WallClock;
 use huddle_commands::Reply;
 use huddle_router::{Output, Uncommitted, Want};
 use huddle_wire::CellId;
+use huddle_wire::commit::Commit;
 use huddle_wire::peer::PeerMessage;
 
-use crate::commits::{on_all, replies};
+use crate::commits::{on_all, replies, step};
 use crate::harness::Packet;
 use crate::items::{CARTS, HOUR_MILLIS, count_present, run_all, set_clocks, set_for};
 use crate::seconds;
@@ -234,6 +235,39 @@ fn commits_on_a_busy_key_that_soon_expires_take_no_locks() {
     assert_eq!(shop.commit_counts().0, 0);
 }
 
+/// Two clocks of the only cell have leapt by so much, after a session was given an hour to live.
+fn in_doubt(millis: i64) -> Shop {
+    let mut shop = Shop::open(3, 3);
+    shop.commit(on_all("set", &["session".into()], &["cart", "ex", "3600"])).unwrap();
+    set_clocks(&mut shop, 1..3, millis);
+    shop.run(seconds(3));
+    shop
+}
+
+#[test]
+fn in_a_short_doubt_times_to_live_are_set_side_by_side_and_confirmed_once_they_have_begun() {
+    let mut shop = in_doubt(600);
+    let (start, total) = (true_millis(&shop), "total".into());
+    let log_in = |user| {
+        Commit::of(vec![step("set", &key(user), &["1", "px", "9000"]), step("incr", &total, &[])])
+    };
+    let tickets = Vec::from_iter((0..20).map(|user| shop.begin(log_in(user))));
+    shop.commit(Commit::of(vec![step("incr", &total, &[])])).unwrap();
+    assert!(true_millis(&shop) < start + 100, "a key without an expiry waited");
+    tickets.into_iter().for_each(|ticket| _ = shop.end(ticket).unwrap());
+    let right = start + 600 + 9000 - 20..=true_millis(&shop) + 9000 + 20;
+    let expiry = replies(shop.commit(on_all("pexpiretime", &[key(0)], &[])));
+    assert!(matches!(expiry[0], Reply::Integer(at) if right.contains(&at)), "{expiry:?}");
+}
+
+#[test]
+fn in_a_long_one_a_query_fails_only_for_the_keys_that_it_concerns() {
+    let mut shop = in_doubt(2 * HOUR_MILLIS);
+    let keys = ["order", "session", "missing"].map(Into::into);
+    shop.commit(on_all("set", &keys[..1], &["tea"])).unwrap();
+    assert_eq!(shop.values(&keys), ["tea", "?", "-"]);
+}
+
 #[test]
 fn just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for() {
     for is_relative in [false, true] {
@@ -250,6 +284,20 @@ fn just_after_a_small_step_back_a_write_gets_the_life_that_it_asks_for() {
         shop.run(Duration::from_millis(300));
         assert_eq!(shop.values(&keys), ["-"]);
     }
+}
+
+#[test]
+fn so_it_does_if_the_leaders_clock_was_set_back_first() {
+    let mut shop = Shop::open(3, 3);
+    set_clocks(&mut shop, 0..3, 900);
+    shop.run(seconds(3));
+    let first = leader(&shop);
+    for servers in [first..first + 1, 0..3] {
+        set_clocks(&mut shop, servers, 0);
+        shop.run(seconds(1) / 10);
+    }
+    let end = hold_lock(&mut shop, 400);
+    assert!(shop.values(&["lock".into()]) == ["theirs"] || true_millis(&shop) >= end);
 }
 
 /// Takes a lock for 100 ms, and freezes the leader with both its clocks for twice that.
@@ -270,9 +318,13 @@ fn a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key() {
     assert_eq!(with_frozen_leader().values(&["lock".into()]), ["-"]);
 }
 
-/// What is left of bug 212.
 #[test]
-#[should_panic(expected = "it was cut short")]
+fn nor_does_it_renew_one() {
+    let kept = with_frozen_leader().commit(on_all("persist", &["lock".into()], &[]));
+    assert_eq!(replies(kept), [Reply::Integer(0)]);
+}
+
+#[test]
 fn nor_does_it_cut_a_new_life_short() {
     let (mut shop, keys) = (with_frozen_leader(), ["session".into()]);
     shop.commit(on_all("set", &keys, &["cart", "px", "3000"])).unwrap();

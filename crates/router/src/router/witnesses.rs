@@ -76,6 +76,7 @@ impl Router {
                 && guard.has_witness(sent.cell, from, |it| {
                     it.bears_out(word, keys.clone())
                         && it.time <= dates.times.until.plus(CLOCK_TOLERANCE_MILLIS)
+                        && query.may_go_by(now, word.time, it.time)
                 })
             {
                 probe::hit("router: a witness bore an answer out");

@@ -289,6 +289,23 @@ fn so_does_a_script() {
 }
 
 #[test]
+fn a_new_lock_runs_from_the_commit_beside_a_renewal_but_not_beside_a_life_that_is_written_back() {
+    for life in ["500", "left"] {
+        let store = &mut Store::default();
+        Caller::script("redis.call('SET', 'a', 1, 'PX', 900)", &["a"]).finish(store);
+        let text = format!(
+            "local left = redis.call('PTTL', 'a') redis.call('PEXPIRE', 'a', {life}) redis.call('SET', 'b', 1, 'PX', {life})"
+        );
+        let (caller, read_at) =
+            (Caller::script(text.leak(), &["a", "b"]).pause(store), store.millis);
+        let expected = if life == "left" { store.expiry("a") } else { read_at + 520 };
+        store.millis += 20;
+        caller.finish(store);
+        assert_eq!([store.expiry("a"), store.expiry("b")], [expected; 2]);
+    }
+}
+
+#[test]
 fn a_loop_that_relies_on_thousands_of_undeclared_keys_takes_few_runs() {
     const COUNT: i64 = 5000;
     let store = &mut Store::default();

@@ -190,7 +190,8 @@ impl Applier<'_> {
         has_other_shares: bool,
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
-        let run = self.run_share(id, share, Sharing::Nobody, setting)?;
+        let mut run = self.run_share(id, share, Sharing::Nobody, setting)?;
+        self.postpone(&mut run, setting.wall_time, !has_other_shares);
         let Some(times) = self.times_to_decide(share, &run, setting.wall_time) else {
             probe::hit("cell: a commit's last share came too late");
             return Err(Outcome::Late);
@@ -212,6 +213,7 @@ impl Applier<'_> {
             probe::hit("cell: an outcome was too large to record");
             return Err(Outcome::Busy);
         }
+        self.note_commit_time(times.from);
         let changed = run.keys.iter().filter(|key| key.new.is_some());
         if has_other_shares || changed.clone().count() > 1 {
             changed.for_each(|key| self.state.changes.note_joint(self.index, key.key.hash));

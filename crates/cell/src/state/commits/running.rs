@@ -45,6 +45,8 @@ pub(super) struct Run<'s> {
     pub keys: Vec<RunKey<'s>>,
     pub yielded: Committed,
     pub times: Times,
+    /// Of the items that it relies on.
+    pub first_expiry: UnixMillis,
 }
 
 pub(super) struct RunKey<'s> {
@@ -167,9 +169,7 @@ impl Applier<'_> {
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        let mut run = Run { keys, yielded: Committed { replies, versions }, times };
-        self.limit_by_doubt(&mut run, wall_time);
-        Ok(run)
+        Ok(Run { keys, yielded: Committed { replies, versions }, times, first_expiry })
     }
 
     fn find_keys<'s>(
@@ -329,7 +329,7 @@ impl Applier<'_> {
         // Other keys may expire at the same instant, and no read may see only a part of that.
         if item.exists {
             self.state.changes.note_joint(self.index, key.hash);
-            self.pass_expiry(item.expires_at);
+            self.pass_expiry(key.hash, item.expires_at);
             self.state.removals.note_expired(key.bytes);
         }
         // Away from home, an item leaves a placeholder.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, UnixMillis, probe};
+use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
 use huddle_store::Table;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share, ShareId, Verdict};
@@ -146,6 +147,14 @@ impl Shares {
         &self.prepared
     }
 
+    /// Whether any of them gives the key an item with an expiry.
+    pub fn sets_expiry(&self, key: &[u8]) -> bool {
+        let keys = self.prepared.values().flat_map(|share| &share.keys);
+        let mut values =
+            keys.filter(|it| it.0 == key).filter_map(|it| it.1.as_ref()?.value.as_ref());
+        self.locks.has(key) && values.any(|it| Stored::parse(it).expires_at.is_some())
+    }
+
     /// Whether any that an entry up to `index` prepared is still to be settled.
     pub fn has_any_through(&self, index: u64) -> bool {
         self.prepared.values().any(|share| share.index <= index)
@@ -193,6 +202,7 @@ impl Applier<'_> {
         mut sharing: Sharing,
         mut setting: Setting,
     ) -> Outcome {
+        let is_first = !self.state.shares.prepared.contains_key(&id);
         if let Some(prepared) = self.state.shares.prepared.get(&id) {
             let Some(others) = share.times.filter(|it| it.from > prepared.times.until) else {
                 return prepared.outcome();
@@ -202,7 +212,7 @@ impl Applier<'_> {
             (sharing, setting.wall_time) = (prepared.sharing, setting.wall_time.min(others.from));
             self.settle_share(id, Verdict::Abort);
         }
-        let share = match self.work_out(id, share, sharing, setting) {
+        let share = match self.work_out(id, share, sharing, setting, is_first) {
             Ok(share) => share,
             Err(refusal) => return refusal,
         };
@@ -225,8 +235,13 @@ impl Applier<'_> {
         share: &Share,
         sharing: Sharing,
         setting: Setting,
+        is_first: bool,
     ) -> Result<PreparedShare, Outcome> {
-        let run = self.run_share(id.commit, share, sharing, setting)?;
+        let mut run = self.run_share(id.commit, share, sharing, setting)?;
+        match is_first {
+            true => self.postpone(&mut run, setting.wall_time, false),
+            false => self.limit_by_doubt(&mut run, setting.wall_time),
+        }
         // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
         let replaces = |key: &RunKey<'_>| key.has_value() && sharing == Sharing::Nobody;
         let (claims, has_claims) =
@@ -292,6 +307,7 @@ impl Applier<'_> {
             && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))
         {
             let decider = id.commit.decider;
+            self.note_commit_time(time);
             self.make_changes(share, time, Overwrite { decider, decided_at, keys });
         }
         self.forget_overwrites();

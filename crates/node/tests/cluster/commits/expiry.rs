@@ -368,11 +368,20 @@ fn a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive() {
     buy_just_before_an_expiry(|it| !matches!(it, RaftMessage::Append { .. }));
 }
 
-/// What is left of bug 260.
 #[test]
-#[should_panic(expected = "it missed the payment")]
 fn so_it_has_at_a_follower_that_lacks_the_entry() {
     buy_just_before_an_expiry(|it| matches!(it, RaftMessage::Append { .. }));
+}
+
+fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) -> bool {
+    let Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } = packet else {
+        return false;
+    };
+    *cell == of
+        && matches!(
+            message,
+            CellMessage::Replica(ReplicaMessage::Linked { body: Body::Raft(it), .. }) if is_meant(it)
+        )
 }
 
 /// The buyer's cell loses some of Raft's messages for a moment, so that its entry takes long.
@@ -387,18 +396,7 @@ fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
         shop.wait_until("it is time to buy", |it| it.now >= buys_at);
         let buying =
             shop.begin(Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]));
-        shop.loses = Box::new(move |packet| {
-            let Packet::Peer { message: PeerMessage::Cell { cell: CellId(1), message }, .. } =
-                packet
-            else {
-                return false;
-            };
-            matches!(
-                message,
-                CellMessage::Replica(ReplicaMessage::Linked {
-                    body: Body::Raft(it), .. }) if is_lost(it)
-            )
-        });
+        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
         shop.run(seconds(1) / 50);
         let (now, request) = (shop.now, QueryRequest::new(vec![offer, paid], Want::Values));
         let reading = shop.router().query(now, request).unwrap();
@@ -414,19 +412,49 @@ fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
     }
 }
 
-/// What is left of bug 260.
 #[test]
-#[should_panic(expected = "it paid after the offer had expired unpaid")]
 fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
+    for (fast, is_query) in [(0, true), (0, false), (1, false)] {
+        let mut shop = Shop::open(6, 6);
+        set_ahead(&mut shop, fast, 200);
+        let (offer, keys) = (shop.keys_of(fast, 1).remove(0), shop.keys_of(1 - fast, 2));
+        let (hold, paid) = (&keys[0], &keys[1]);
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+        let seen = [offer, paid.clone()];
+        while match is_query {
+            true => shop.values(&seen) != ["-", "-"],
+            false => replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null,
+        } {}
+        let buying = Commit::of(vec![step("exists", hold, &[]), step("set", paid, &["1"])]);
+        let found = replies(shop.commit(buying)).remove(0);
+        assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+    }
+}
+
+#[test]
+fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry() {
+    let mut shop = Shop::open(3, 3);
+    let [throttle, total] = ["throttle", "total"].map(Bytes::from);
+    shop.commit(Commit::of(vec![step("set", &throttle, &["1", "px", "40"])])).unwrap();
+    shop.loses = Box::new(|packet| {
+        is_raft(packet, CellId(0), |it| !matches!(it, RaftMessage::Append { .. }))
+    });
+    shop.begin(Commit::of(vec![step("exists", &throttle, &[]), step("incr", &total, &[])]));
+    shop.run(seconds(1) / 10);
+    let start = shop.now;
+    assert_eq!(shop.values(&[total]), ["-"]);
+    assert!(shop.now - start < seconds(1) / 10);
+}
+
+#[test]
+fn keys_without_an_expiry_are_read_beside_one_that_has_expired_in_a_cell_far_ahead() {
     let mut shop = Shop::open(6, 6);
-    set_ahead(&mut shop, 0, 200);
-    let (offer, keys) = (shop.keys_of(0, 1).remove(0), shop.keys_of(1, 2));
-    let (hold, paid) = (&keys[0], &keys[1]);
-    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
-    while shop.values(&[offer.clone(), paid.clone()]) != ["-", "-"] {}
-    let buying = Commit::of(vec![step("exists", hold, &[]), step("set", paid, &["1"])]);
-    let found = replies(shop.commit(buying)).remove(0);
-    assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+    let keys = [shop.keys_of(0, 1), shop.keys_of(1, 2)].concat();
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    set_far_ahead(&mut shop, 1, 3_600_000);
+    shop.commit(on_all("pexpire", &keys[2..], &["1"])).unwrap();
+    shop.run(seconds(1));
+    assert_eq!(shop.values(&keys), ["1", "1", "?"]);
 }
 
 #[test]

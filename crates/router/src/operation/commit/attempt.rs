@@ -139,6 +139,11 @@ impl Attempt {
                 || self.locked_at.is_some_and(|at| now - at >= self.patience))
     }
 
+    /// When some cell's clock will surely have reached this time of day.
+    pub fn reaches(&self, time: UnixMillis) -> Option<Time> {
+        self.runs().map(|run| run.clock.1 + time.since(run.clock.0.earliest)).min()
+    }
+
     /// What the replies of its prepared shares take.
     pub fn reply_bytes(&self) -> usize {
         self.runs().map(|run| run.yielded.reply_bytes()).sum()

@@ -26,10 +26,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, TimeSpan, backoff, probe};
+use huddle_commands::may_set_expiry;
 use huddle_wire::commit::shares::{CommitReply, MARK_LIFETIME, Outcome, SMALL_OUTCOME_BYTES_MAX};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::keyspace::unmarked;
+use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use huddle_wire::step::Limit;
 use huddle_wire::{CellId, RequestId};
 
@@ -71,6 +73,8 @@ pub(crate) struct Committing {
     is_overdue: bool,
     contacts: BTreeSet<Contact>,
     result: Option<Result<Committed, Uncommitted>>,
+    /// The times to live that it has set begin by then, so it isn't confirmed sooner.
+    ends_at: Time,
 }
 
 impl Committing {
@@ -96,6 +100,7 @@ impl Committing {
             is_overdue,
             contacts,
             result,
+            ends_at: Time::ZERO,
         })
     }
 
@@ -105,7 +110,7 @@ impl Committing {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.result.is_some() || self.search.deadline <= now
+        self.ends_at <= now && (self.result.is_some() || self.search.deadline <= now)
     }
 
     fn is_nearly_over(&self, now: Time, shared: &Shared) -> bool {
@@ -128,6 +133,9 @@ impl Committing {
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        if self.result.is_some() {
+            return;
+        }
         if self.is_overdue || self.is_nearly_over(now, shared) {
             return match &mut self.attempt {
                 Some(attempt) if attempt.is_in_doubt() => {
@@ -267,6 +275,11 @@ impl Committing {
                     clock: (reply.time, now),
                 });
                 if is_last {
+                    let begins_at = attempt.reaches(times.from).unwrap_or(now);
+                    if now < begins_at && self.cutter.commit.steps.iter().any(may_set_expiry) {
+                        probe::hit("router: a commit was confirmed only once its time had come");
+                        self.ends_at = begins_at.min(now + CLOCK_WAIT_MAX);
+                    }
                     let ending = Ending::Decided(index, times.from);
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));

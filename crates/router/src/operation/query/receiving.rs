@@ -4,12 +4,12 @@
 //! round counts.
 
 use bytes::Bytes;
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::RequestId;
-use huddle_wire::ask::Told;
+use huddle_wire::ask::{Ask, Told};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::item::unshare;
-use huddle_wire::snapshot::{Entry, Origin};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Entry, Origin};
 
 use super::rounds::Round;
 use super::{Query, asks_of};
@@ -45,8 +45,7 @@ impl Query {
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
-                let clock = dates.times.from.plus(dates.behind_millis.saturating_neg());
-                self.rounds.begin_reply(round, origin, applied, (dates.times, clock));
+                self.rounds.begin_reply(round, origin, applied, dates);
                 self.take_answers(now, (&sent, round), answers, shared);
                 if borrows {
                     self.note_lacks(&sent, shared);
@@ -58,6 +57,14 @@ impl Query {
                 self.handle_failure(now, reply.id, &sent, Failure::Lost);
             }
         }
+    }
+
+    /// Whether a server's time of day will do, given its witness's. If it was frozen, its own may be from
+    /// before the query began.
+    pub fn may_go_by(&self, now: Time, own: UnixMillis, witnessed: UnixMillis) -> bool {
+        let tells_time = |at| asks_of(&self.asks, at).iter().any(Ask::needs_leader);
+        witnessed.since(own.plus(2 * CLOCK_TOLERANCE_MILLIS)) <= now - self.search.began_at
+            || !(0..self.keys.len()).any(tells_time)
     }
 
     /// Takes the advice that came with some answers.

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::data::{Read, ReadMode, RequestBody};
-use huddle_wire::snapshot::{CLOCK_WAIT_MAX, HOLD_SPAN_MAX, Hold, Repeat};
+use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold, Repeat};
 use huddle_wire::{CellId, ServerId};
 
 use super::Query;
 use super::rounds::Round;
 use crate::Found;
 use crate::in_flight::Purpose;
-use crate::operation::CLOCK_PAUSE_MAX;
 use crate::operation::key_search::{Reason, Stage};
 use crate::server::Link;
 use crate::shared::Shared;
@@ -67,23 +66,20 @@ impl Query {
         {
             return;
         }
+        let patience = (self.search.deadline - self.search.began_at).saturating_sub(ROUND_PATIENCE);
+        let is_absent = |at| matches!(self.found[at], Found::Absent(_));
+        for position in self.rounds.drop_far_expiries(patience, is_absent) {
+            probe::hit("router: a query gave up a key for clocks that differ widely");
+            (self.unanswered, self.given_up) = (self.unanswered + 1, self.given_up + 1);
+            self.drop_answer(position);
+        }
         let mut outrun = self.rounds.judge();
         if outrun.is_empty() {
             return self.end_hold(now, shared);
         }
         probe::hit("router: a query's answers may not have held together");
         let round = self.rounds.latest() + 1;
-        let is_far_ahead =
-            outrun.iter().any(|&at| self.rounds.clock_wait(at) > Some(CLOCK_WAIT_MAX));
-        if is_far_ahead {
-            probe::hit("router: a query waited for clocks that differ widely");
-            self.end_hold(now, shared);
-            // The doubt may end. But keys that it doesn't concern must have their answers by the deadline.
-            if self.unanswered == 0 && self.search.deadline - now > CLOCK_WAIT_MAX {
-                outrun = (0..self.keys.len()).filter(|&at| self.rounds.stands(at)).collect();
-                self.rounds.forget_time();
-            }
-        } else if round >= HOLDING_ROUND {
+        if round >= HOLDING_ROUND {
             let span = (waited * HELD_ROUNDS).clamp(HOLD_SPAN_MIN, HOLD_SPAN_MAX);
             let (query, is_strict) = (self.search.ticket.0, round >= STRICT_ROUND);
             self.repeating.hold = Some(Hold { query, span, is_strict });
@@ -97,13 +93,13 @@ impl Query {
         let mut copied = Vec::new();
         for position in outrun {
             let key_search = &mut self.search.per_key[position];
-            if key_search.reason == Reason::Copy && round < HOLDING_ROUND && !is_far_ahead {
+            let needs_leader = self.rounds.needs_leader(position);
+            if key_search.reason == Reason::Copy && round < HOLDING_ROUND && !needs_leader {
                 copied.push(position as u32);
             }
             key_search.ask_again();
-            if is_far_ahead {
-                key_search.stage = Stage::Ready(now + CLOCK_PAUSE_MAX);
-            } else if self.rounds.clock_wait(position).is_some() {
+            key_search.needs_leader = needs_leader;
+            if self.rounds.awaits_clock(position) {
                 key_search.stage = Stage::Ready(now + CLOCK_PAUSE_MIN);
             }
         }
@@ -135,7 +131,7 @@ impl Query {
             holders.push((cell, server));
         }
         let (since, time) = (self.rounds.since(cell, positions), self.rounds.time());
-        Some(Box::new(Repeat { since, time, hold: *hold }))
+        Some(Box::new(Repeat { since, time, expired: self.rounds.expired(), hold: *hold }))
     }
 
     /// It tells only servers that the query has asked, and names no key.
@@ -160,10 +156,12 @@ impl Query {
         if self.rounds.latest() > 0 {
             doubtful.extend((0..self.keys.len()).filter(|&at| self.rounds.is_withdrawn(at)));
         }
-        for position in doubtful {
-            self.found[position] = Found::Unreachable;
-            self.search.per_key[position].stage = Stage::Done;
-            self.asks.iter_mut().for_each(|asks| asks.keep(position, Vec::new()));
-        }
+        doubtful.into_iter().for_each(|position| self.drop_answer(position));
+    }
+
+    fn drop_answer(&mut self, position: usize) {
+        self.found[position] = Found::Unreachable;
+        self.search.per_key[position].stage = Stage::Done;
+        self.asks.iter_mut().for_each(|asks| asks.keep(position, Vec::new()));
     }
 }

@@ -7,17 +7,18 @@
 //!
 //! Two answers held together if they are of one part, or each was born by the round in which the other
 //! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
-//! clock is involved, except that no item may have expired by the latest time of day in any reply.
+//! clock is involved, except that no item may have expired by the latest time of day in any reply, and that
+//! each answer must have every commit from before the expiries that the others show.
 
 use std::time::Duration;
 
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::commit::Times;
-use huddle_wire::snapshot::{Entry, Origin};
+use huddle_wire::snapshot::{Dates, Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
-use crate::progress::{Dating, Heard};
+use crate::progress::{Dating, Heard, copies_close};
 
 /// Counted from zero.
 pub(super) type Round = u32;
@@ -30,6 +31,8 @@ struct Part {
     held_at: Option<Entry>,
     /// From its cell's time of day to the first expiry of its items.
     times: Times,
+    /// As in its reply's dates.
+    expiries: Times,
     /// What that cell's clock had surely reached. None for copies.
     clock: Option<UnixMillis>,
 }
@@ -49,6 +52,8 @@ pub(super) struct Rounds {
     dating: Dating,
     /// What had been heard at the start of each later round.
     at_later: Vec<Heard>,
+    /// The latest expiry that each later round's requests named.
+    expired_at_later: Vec<UnixMillis>,
     /// The last request before each round but the first.
     borders: Vec<RequestId>,
     parts: Vec<Part>,
@@ -74,6 +79,7 @@ impl Rounds {
             at_first: heard,
             dating: Dating::default(),
             at_later: Vec::new(),
+            expired_at_later: Vec::new(),
             borders,
             parts,
             per_key,
@@ -94,26 +100,56 @@ impl Rounds {
         self.times.map(|times| times.from)
     }
 
-    /// Lets the query take a new time, which may be earlier. Every key must then be asked for again, and
-    /// none will be called unchanged.
-    pub fn forget_time(&mut self) {
-        self.times = None;
-        self.parts.iter_mut().for_each(|part| part.held_at = None);
+    /// The latest expiry that any reply has shown.
+    pub fn expired(&self) -> UnixMillis {
+        self.dating.expiries.from
     }
 
     fn has_expired(&self, part: &Part) -> bool {
         Some(part.times.until) < self.time()
     }
 
-    /// How long the key's cell needs to reach the query's time, if it was asked again and hadn't.
-    pub fn clock_wait(&self, position: usize) -> Option<Duration> {
-        let part =
-            self.part_of(position).filter(|part| part.asked > 0 && self.has_expired(part))?;
-        Some(part.times.wait_for(self.time()?, part.clock?))
+    fn may_lack_commits(&self, part: &Part) -> bool {
+        let of_copies = || copies_close(self.time().unwrap_or_default());
+        part.clock.map_or_else(of_copies, |_| part.expiries.until) < self.expired()
+    }
+
+    /// Whether the key's cell must pass an expiry first, which only its leader can see to.
+    pub fn needs_leader(&self, position: usize) -> bool {
+        self.part_of(position).is_some_and(|part| self.may_lack_commits(part))
+    }
+
+    /// Whether the key was asked for again, and its cell hadn't reached the query's time.
+    pub fn awaits_clock(&self, position: usize) -> bool {
+        let is_behind = |it| self.has_expired(it) || self.may_lack_commits(it);
+        self.part_of(position).is_some_and(|part| part.asked > 0 && is_behind(part))
+    }
+
+    /// Drops the answers of absent keys whose expiry some other cell's clock won't reach within `patience`, so
+    /// that the other keys don't fail for them.
+    pub fn drop_far_expiries(
+        &mut self,
+        patience: Duration,
+        is_absent: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
+        let was_behind = |part: &&Part| {
+            part.asked > 0 && part.expiries.until < self.expired_at_later[part.asked as usize - 1]
+        };
+        let slowest = self.parts.iter().filter(was_behind).filter_map(|it| it.clock).min();
+        let last = slowest.map(|it| it.plus(patience.as_millis() as i64));
+        let Some(last) = last.filter(|&it| it < self.expired()) else { return Vec::new() };
+        let shows_later = |&at: &usize| self.part_of(at).is_some_and(|it| last < it.expiries.from);
+        let standing = (0..self.per_key.len()).filter(|&at| self.stands(at) && is_absent(at));
+        let dropped = Vec::from_iter(standing.filter(shows_later));
+        dropped.iter().for_each(|&at| self.per_key[at].part = None);
+        let others = self.parts.iter().map(|it| it.expiries.from).filter(|&it| it <= last);
+        self.dating.expiries.from = others.max().unwrap_or_default();
+        dropped
     }
 
     fn may_be_mixed(&self) -> bool {
         self.has_young_part
+            || self.dating.may_lack_commits(self.time().unwrap_or_default())
             || self.times.is_some_and(|it| it.until.min(self.first_copy_expiry) < it.from)
     }
 
@@ -138,7 +174,15 @@ impl Rounds {
     }
 
     pub fn into_dating(self) -> Dating {
+        // Earlier rounds' answers have been replaced.
+        let standing = (self.latest() > 0).then(|| {
+            let parts = (0..self.per_key.len()).filter_map(|at| self.part_of(at));
+            let until =
+                parts.clone().map(|it| it.expiries.until).min().unwrap_or(UnixMillis::NEVER);
+            (until, parts.clone().any(|it| it.clock.is_none()))
+        });
         let mut dating = self.dating;
+        standing.into_iter().for_each(|it| (dating.expiries.until, dating.has_copies) = it);
         (dating.heard, dating.times) = (Some(self.at_first), self.times.unwrap_or_default());
         dating.times.until = dating.times.until.min(self.first_copy_expiry);
         dating
@@ -187,11 +231,13 @@ impl Rounds {
         asked: Round,
         origin: Origin,
         held_at: Entry,
-        (times, clock): (Times, UnixMillis),
+        Dates { times, behind_millis, expiries, .. }: Dates,
     ) {
+        let clock = Some(times.from.plus(behind_millis.saturating_neg()));
+        self.dating.expiries = self.dating.expiries.and(expiries);
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
-        self.begin_part(Part { asked, born, held_at: Some(held_at), times, clock: Some(clock) });
+        self.begin_part(Part { asked, born, held_at: Some(held_at), times, expiries, clock });
     }
 
     fn begin_part(&mut self, part: Part) {
@@ -230,11 +276,13 @@ impl Rounds {
                 born,
                 held_at: None,
                 times: Times::default(),
+                expiries: Times::default(),
                 clock: None,
             });
         }
         let part = self.parts.last_mut().expect("it has begun");
         part.times.until = part.times.until.min(expires_at);
+        self.dating.has_copies = true;
         self.first_copy_expiry = self.first_copy_expiry.min(expires_at);
         self.is_in_doubt = self.may_be_mixed();
         self.take(position);
@@ -257,7 +305,7 @@ impl Rounds {
         let is_outrun = |&(_, part): &(usize, u32)| {
             let other_born = if part == youngest { second_born } else { born(youngest) };
             let part = &self.parts[part as usize];
-            part.asked < other_born || self.has_expired(part)
+            part.asked < other_born || self.has_expired(part) || self.may_lack_commits(part)
         };
         standing().filter(is_outrun).map(|(position, _)| position).collect()
     }
@@ -269,6 +317,7 @@ impl Rounds {
             self.at_first = heard.clone();
         }
         self.at_later.push(heard);
+        self.expired_at_later.push(self.expired());
         let round = self.latest();
         positions.iter().for_each(|&position| self.per_key[position].wanted_from = round);
     }
