@@ -29,6 +29,8 @@ pub struct Batch {
     pub can_be_cut: bool,
     /// Whether its query is [a medley](huddle_router::QueryRequest::is_medley).
     pub is_medley: bool,
+    /// How many keys its queries should ask for at a time: see [`Waves`](crate::Waves).
+    pub keys_at_once: usize,
     /// About the memory that it takes while it runs, beside its commands and their replies.
     pub work_bytes: usize,
     /// The room to reserve for its replies. A write whose replies need more does nothing.
@@ -125,6 +127,14 @@ pub struct Answered {
     pub dating: Dating,
     /// The distinct servers that it contacted, failed or not.
     pub servers: Vec<ServerId>,
+}
+
+impl From<Refusal> for Answered {
+    /// For a query that wasn't sent.
+    fn from(refusal: Refusal) -> Self {
+        let (value_bytes, dating, servers) = Default::default();
+        Self { values: Err(refusal), value_bytes, held_at_start: true, dating, servers }
+    }
 }
 
 impl Asked {

@@ -14,6 +14,7 @@
 //! | [`tasks`] | reads the words of the commands that the caller carries out |
 //! | `request`, `batch`, `values` | what one command needs, what the caller is asked to do for several, and what a query has found |
 //! | `connection` | cuts requests into batches, and turns outcomes into replies |
+//! | `waves` | says which of a long batch's queries to send next |
 //! | [`failure`] | errors that name keys, within a bound |
 //! | [`cluster_mode`] | what clients of Redis Cluster are told |
 //!
@@ -33,6 +34,7 @@ pub mod table;
 pub mod tasks;
 pub mod users;
 mod values;
+mod waves;
 
 pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, Work};
 pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued, name_if_unknown};
@@ -40,3 +42,4 @@ pub use request::Task;
 pub use session::{Host, Judge, Logins, Refused, Session};
 pub use settings::{Library, Login, Right, Settings};
 pub use values::Values;
+pub use waves::Waves;

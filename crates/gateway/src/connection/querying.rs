@@ -4,11 +4,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
+use huddle_base::Time;
 use huddle_client::{Client, Error, Found, Questions, Replies, Waits};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::resp::encoded_bytes;
-use huddle_redis::{Answered, Asked, Refusal, Values};
+use huddle_redis::{Answered, Asked, Refusal, Values, Waves};
 use huddle_wire::framed::framed_bytes;
 use huddle_wire::item::unshare;
 
@@ -27,8 +28,10 @@ pub struct Room<'a> {
     pub work_bytes: usize,
     /// Whether a smaller batch could be tried.
     pub can_be_cut: bool,
-    /// As in its batch.
+    /// These three are as in its batch.
     pub is_medley: bool,
+    pub keys_at_once: usize,
+    pub ends_by: Time,
 }
 
 /// A query that has ended, before its values have been given room.
@@ -62,7 +65,11 @@ pub async fn ask(
         answered.values.iter_mut().for_each(unshare_all);
         (answered, waits)
     };
-    join_all(queries.into_iter().map(ask)).await.into_iter().map(count).collect()
+    let mut waves = Waves::new(clock::now(), queries, room.keys_at_once, room.ends_by);
+    while let Some(wave) = waves.next(clock::now()) {
+        waves.take(join_all(wave.into_iter().map(ask)).await.into_iter().map(&mut count));
+    }
+    waves.finish()
 }
 
 async fn ask_one(
@@ -93,17 +100,7 @@ async fn ask_one(
     worker.observe_query(fanout, clock::now() - began);
     let Ended { mut answered, waits, sent_bytes, too_large, hits, misses } = match result {
         Ok(ended) => ended,
-        Err(error) => {
-            let (values, servers) = (Err(refusal(&error)), Vec::new());
-            let answered = Answered {
-                values,
-                value_bytes: 0,
-                held_at_start: true,
-                dating: Default::default(),
-                servers,
-            };
-            return (answered, Waits::default());
-        }
+        Err(error) => return (refusal(&error).into(), Waits::default()),
     };
     let (reply_bytes_max, mut value_bytes) =
         (worker.gateway.reply_bytes_max(), answered.value_bytes.max(sent_bytes));

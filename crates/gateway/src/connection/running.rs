@@ -112,7 +112,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         }
         let (worker, other_bytes) = (self.worker, self.command_bytes());
         let Batch {
-            work, ends_by, is_hasty, can_be_cut, is_medley, work_bytes, reply_bytes, ..
+            work,
+            ends_by,
+            is_hasty,
+            can_be_cut,
+            is_medley,
+            keys_at_once,
+            work_bytes,
+            reply_bytes,
+            ..
         } = batch;
         let contacts = (!matches!(work, Work::Queries(_))).then(Contacts::default);
         let client = async {
@@ -123,7 +131,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let ended = match work {
             Work::Queries(queries) => {
                 let asking = async {
-                    let room = querying::Room { holding, work_bytes, can_be_cut, is_medley };
+                    let room = querying::Room {
+                        holding,
+                        work_bytes,
+                        can_be_cut,
+                        is_medley,
+                        keys_at_once,
+                        ends_by,
+                    };
                     querying::ask(worker, client.await, queries, room, cost).await
                 };
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);

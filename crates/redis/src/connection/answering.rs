@@ -5,7 +5,6 @@
 
 use huddle_base::probe;
 use huddle_commands::{Error, Limit, Reply};
-use huddle_router::Dating;
 use huddle_wire::keyspace::unqualified;
 use smallvec::SmallVec;
 
@@ -15,6 +14,7 @@ use crate::failure::{Failure, describe};
 use crate::request::{Form, Request};
 use crate::resp::Outbox;
 use crate::values::Values;
+use crate::waves::are_one_snapshot;
 
 /// What becomes of a run's answers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,11 +98,7 @@ impl Connection {
             }
         }
         let (own, oldest) = (&answers[..parts.len()], &self.queue[0]);
-        let is_final = |it: &Answered| {
-            it.held_at_start && matches!(it.values, Ok(_) | Err(Refusal::Unavailable(_)))
-        };
-        let is_whole = own.len() == 1
-            || own.iter().all(is_final) && Dating::is_one_snapshot(own.iter().map(|it| &it.dating));
+        let is_whole = own.len() == 1 || are_one_snapshot(own);
         let is_crowded = keys > 1
             && !oldest.is_in_medley
             && own.iter().zip(parts).any(|(it, (_, count))| has_limit(it, count));

@@ -61,6 +61,7 @@ impl Connection {
             commands: 1,
             can_be_cut: false,
             is_medley: false,
+            keys_at_once: self.sizes.keys_with_room(),
             work_bytes: 0,
             reply_bytes: 0,
         };
@@ -93,7 +94,6 @@ impl Connection {
                 (Kind::Task, 1)
             }
             (None, Sharing::Read, _) => {
-                self.bound_queries_of_oldest_run();
                 batch.is_medley = self.queue[0].is_in_medley;
                 (Kind::Queries, self.span(Sharing::Read))
             }

@@ -110,16 +110,6 @@ impl Connection {
         1 + later.take_while(|it| it.is_in_run_of(&self.queue[first])).count()
     }
 
-    /// A router would refuse some of very many queries at once, and some of very large ones would find no room.
-    pub(super) fn bound_queries_of_oldest_run(&mut self) {
-        let mut run = self.queue.range(..self.run_length(0));
-        if run.clone().map(|it| it.request.key_count()).sum::<usize>() > self.sizes.keys_with_room()
-            && run.any(|it| it.query != self.queue[0].query)
-        {
-            self.make_medley_of_oldest_run();
-        }
-    }
-
     pub(super) fn make_medley_of_oldest_run(&mut self) {
         let length = self.run_length(0);
         let (first, last) = (self.queue[0].query, self.queue[length - 1].query);

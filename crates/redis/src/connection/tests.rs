@@ -13,10 +13,10 @@ use huddle_wire::step::Step;
 use huddle_wire::{CellId, ServerId};
 
 use super::*;
-use crate::Refusal;
 use crate::batch::{Answered, Asked, Work};
 use crate::resp::{reply_bytes, split_words};
 use crate::settings::Right;
+use crate::{Refusal, Waves};
 
 const DEADLINE: Duration = Duration::from_secs(3);
 
@@ -30,6 +30,8 @@ struct Bench {
     items: BTreeMap<Bytes, (Option<Bytes>, u64)>,
     /// Each batch, as a letter for its kind and the number of its commands.
     batches: Vec<String>,
+    /// For each wave of queries, how many of them placement learns from.
+    waves: Vec<usize>,
     longest_silence: Duration,
     /// A commit of more steps runs out of time.
     steps_in_time_max: usize,
@@ -52,6 +54,7 @@ impl Bench {
             now: Time::ZERO,
             items,
             batches,
+            waves: Vec::new(),
             longest_silence,
             steps_in_time_max: usize::MAX,
             spare_bytes: 4 << 20,
@@ -91,14 +94,14 @@ impl Bench {
         let (letter, outcome) = match batch.work {
             Work::Queries(all) => {
                 let room_bytes = batch.reply_bytes.max(self.spare_bytes);
-                (
-                    'Q',
-                    Outcome::Answered(
-                        all.iter()
-                            .map(|it| self.answer(it, ends_by, room_bytes, batch.is_medley))
-                            .collect(),
-                    ),
-                )
+                let mut waves = Waves::new(self.now, all, batch.keys_at_once, batch.ends_by);
+                while let Some(wave) = waves.next(self.now) {
+                    self.waves.push(if batch.is_medley { 0 } else { wave.len() });
+                    waves.take(
+                        wave.iter().map(|it| self.answer(it, ends_by, room_bytes, batch.is_medley)),
+                    );
+                }
+                ('Q', Outcome::Answered(waves.finish()))
             }
             Work::Commit(commit) => {
                 self.note_contacts(commit.keys());
@@ -579,7 +582,22 @@ fn the_queries_of_a_backlog_go_again_as_one_unless_they_were_one_snapshot() {
     assert_eq!(batches("MGET a b, MGET c busy"), ["Q2", "Q2"]);
     assert_eq!(batches("GET busy, MGET x y, PING, GET d"), ["Q3", "Q3"]);
     assert_eq!(batches("GET a, MULTI, GET b, GET c, EXEC, EXISTS d busy"), ["Q3", "Q3"]);
-    assert_eq!(batches(&repeated(3000, |_| "MGET a busy".into())), ["Q3000"]);
+    assert_eq!(batches(&repeated(3000, |_| "MGET a busy".into())), ["Q3000", "Q3000"]);
+}
+
+#[test]
+fn placement_learns_from_the_queries_of_a_deep_backlog() {
+    for (key, waves) in [("calm", &[40; 5][..]), ("busy", &[40, 0]), ("down", &[40, 0])] {
+        let mut bench = Bench::new();
+        bench.connection.note_backlog();
+        let replies = bench.ask(&repeated(200, |_| format!("MGET {key}{}", " a".repeat(99))));
+        assert_eq!(
+            replies.matches(if key == "down" { "-UNAVAILABLE down" } else { "*100" }).count(),
+            200
+        );
+        assert_eq!(bench.waves, waves, "{key}");
+        assert!(bench.longest_silence <= DEADLINE / 3 * 4);
+    }
 }
 
 #[test]
