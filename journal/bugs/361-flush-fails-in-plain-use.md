@@ -1,11 +1,25 @@
 # 361. A slow flush ends with `UNKNOWN`, and leaves old keys
 
-**Open.** A model testing bug 157's fix found it. That fix caused it, and is kept because the old bug gave wrong results.
+**Partly fixed.** A model testing bug 157's fix found it. That fix caused it.
 
-**How it shows.** Beside a client that only read, a `FLUSHDB` of 150,000 keys left 11, which had been gathered. After a pause of its gateway for 2.2 s it left 130,544, and said that they had changed, though none had. It never said `OK` wrongly.
+**How it showed.** Beside a client that only read, a `FLUSHDB` of 150,000 keys left 11, which had been gathered. After a pause of its gateway for 2.2 s it left 130,544, and said that they had changed, though none had. Beside a client that set new keys it also gave `UNKNOWN`. It never said `OK` wrongly.
 
-**Cause,** as the finder read it in the code. A move renews a version. And `Horizons::begin` drops a cell's answer if that is late, after which all that cell's keys count as new.
+**Cause.** It judged a key by its version alone, which a move renews, and which doesn't show whether a key is new. And it dropped a cell's horizon if that came late, after which all that cell's keys counted as new.
 
-**What to try.** Tell a move from a write, as bug 155's fix does, or make the flush one log entry in each cell. No fix has been tried.
+**Fix.** `crates/client/src/flush_ages.rs` tells three kinds of key apart.
 
-**Test.** `transactions/flush_fails_in_plain_use` in `checks/finds`. It depends on the machine's speed, so CI leaves it out.
+- A key that has only moved is traced back through its moves, as in bug 155, and is deleted. That tracing also failed for good after any recovery, whose number is in a version's high bits. It no longer does.
+- While a flush runs, each leader notes in memory the keys that a commit finds absent, or replaces whole (`crates/cell/src/state/fresh_keys.rs`). Those hold no old data, so they stay and the flush gives `OK`.
+- Any other key that was written stays, and the flush gives `UNKNOWN`.
+
+Each cell is now asked for its horizon at once, and again after a second. The first answer stands if the second is late.
+
+**What failed.** With the first answer alone, four of eight runs with a paused gateway left 1,024 keys or more. The last `MSET` had been confirmed, but one of its cells had only prepared it. A leader now answers once such shares are settled.
+
+**What is left.** If a client increments an old counter, or adds to an old hash, over a second into a slow flush, then deleting that key is bug 157 and `OK` is a wrong answer. So the flush still gives `UNKNOWN`. It also does if a leader that knew of a fresh key or a move is lost, or has had over 64 MiB of them.
+Only an atomic flush would end that, since the write must find the key absent. Bug 157's file says what that needs. It wasn't built.
+
+**Tests.** `a_slow_flush_deletes_old_and_moved_keys_and_fails_only_beside_old_ones_that_were_changed` and `a_slow_flush_outlasts_a_pause_of_its_program`, in `huddle/tests/cluster/library.rs`. `a_slow_flush_succeeds_beside_increments_of_an_old_key` beside them is expected to fail.
+The case `transactions/flush_fails_in_plain_use` depends on the machine's speed, so CI leaves it out.
+
+**Cost.** For 20 s after any flush, a leader looks each written key up in one more table.

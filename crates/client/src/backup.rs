@@ -154,7 +154,7 @@ impl Client {
         for cell in BTreeSet::from_iter(keys.iter().map(|it| it.1.cell)) {
             let own = keys.iter().zip(&mut earlier).filter(|(it, _)| it.1.cell == cell);
             let own = Vec::from_iter(own);
-            let asked = own.iter().map(|((key, now), _)| (KeyHash::of(key), now.index)).collect();
+            let asked = own.iter().map(|((key, now), _)| (KeyHash::of(key), now.entry())).collect();
             if !self.is_removed(cell)
                 && let BackupReply::Origins(origins) =
                     self.ask_cell(NO_BACKUP, cell, BackupRequest::Origins(asked)).await?
@@ -165,6 +165,19 @@ impl Client {
             }
         }
         Ok(earlier)
+    }
+
+    /// What [`BackupReply::FreshKeys`] says.
+    pub(crate) async fn fresh_keys(
+        &self,
+        flush: BackupId,
+        cell: CellId,
+        keys: Vec<Bytes>,
+    ) -> Result<(u64, Vec<bool>), BackupError> {
+        match self.ask_cell(flush, cell, BackupRequest::FreshKeys(keys)).await? {
+            BackupReply::FreshKeys { applied, are_fresh } => Ok((applied, are_fresh)),
+            _ => Err(BackupError::Unavailable(cell)),
+        }
     }
 
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`
@@ -266,7 +279,7 @@ impl Client {
         }
     }
 
-    fn is_removed(&self, cell: CellId) -> bool {
+    pub(crate) fn is_removed(&self, cell: CellId) -> bool {
         self.map().cell(cell).is_some_and(|it| it.stage == CellStage::Removed)
     }
 }

@@ -167,7 +167,7 @@ impl Client {
         }
         let mut totals = [KeyCount::default(); DATABASES];
         for counts in asking.join_all().await {
-            for (total, count) in totals.iter_mut().zip(counts?.0) {
+            for (total, count) in totals.iter_mut().zip(counts?) {
                 total.keys = total.keys.saturating_add(count.keys);
                 total.expiring = total.expiring.saturating_add(count.expiring);
             }
@@ -202,11 +202,7 @@ impl Client {
         page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))
     }
 
-    /// Also gives the last entry that its leader has applied.
-    pub(crate) async fn key_counts_of(
-        self,
-        cell: CellId,
-    ) -> Result<([KeyCount; DATABASES], u64), Error> {
+    async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
         match self
             .ask_leader(
                 huddle_wire::Group::Cell(cell),
@@ -215,7 +211,7 @@ impl Client {
             )
             .await
         {
-            Ok(Notice::KeyCounts { counts, applied, .. }) => Ok((*counts, applied)),
+            Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
             _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }

@@ -39,4 +39,11 @@ pub struct Version {
 impl Version {
     /// What a commit expects of a key that must not exist, whatever it has held before.
     pub const ABSENT: Self = Self { cell: CellId(0), index: 0, exists: false };
+    /// The bits of `index` above so many count the cell's recoveries.
+    pub const ENTRY_BITS: u32 = 48;
+
+    /// Its place in the owner's present log.
+    pub fn entry(self) -> u64 {
+        self.index % (1 << Self::ENTRY_BITS)
+    }
 }

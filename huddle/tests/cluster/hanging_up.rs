@@ -211,27 +211,36 @@ fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead
 /// Behind a proxy that stays, a client that has given up looks like this one.
 #[test]
 fn a_flush_deletes_no_write_that_is_confirmed_long_after_it_began() {
-    let cluster = hasty_cluster(500);
+    let cluster = hasty_cluster(1000);
     let [mut flusher, mut other] = [(); 2].map(|()| Talk::open(cluster.address()));
     let exists = format!("EXISTS{}", String::from_iter((0..100).map(|it| format!(" key{it}"))));
     let count = |talk: &mut Talk| {
         eventually("they are read", || talk.ask(&exists)[1..].parse::<usize>().ok())
     };
-    let was_slow = |thousands: usize| {
+    let mut thousands = 50;
+    let is_conclusive = |_| {
         (0..thousands).for_each(|it| set_keys(&mut other, it * 1000..(it + 1) * 1000));
-        let reply = std::thread::scope(|scope| {
+        let (unreached, reply) = std::thread::scope(|scope| {
             let flush = scope.spawn(|| flusher.ask("FLUSHDB"));
             wait_until("it has begun", || flush.is_finished() || count(&mut other) < 100);
-            sleep(SLOW);
+            // For two deadlines, it gets hardly any time.
+            for _ in 0..20 {
+                signal(&cluster, &[0, 1, 2], Signal::STOP);
+                sleep(SLOW / 10);
+                signal(&cluster, &[0, 1, 2], Signal::CONT);
+                count(&mut other);
+            }
+            let unreached = count(&mut other);
             set_keys(&mut other, 0..100);
-            flush.join().unwrap()
+            (unreached, flush.join().unwrap())
         });
         // Deletes whose outcome is unknown may take effect at any time, as any such write may.
         let is_in_doubt = reply.contains("didn't confirm its deletes");
         assert!(is_in_doubt || count(&mut other) == 100, "the flush went on, and gave {reply}");
-        reply != "+OK"
+        thousands *= if reply == "+OK" { 2 } else { 1 };
+        reply == "+OK" && unreached >= 20
     };
-    assert!([100, 200, 400, 800, 1600].into_iter().any(was_slow));
+    assert!((0..10).any(is_conclusive), "no flush both lasted and succeeded");
 }
 
 /// The protocol has no way to say that a reply is coming, and its client might send the write again.

@@ -207,8 +207,7 @@ impl Reading<'_> {
             Question::List(requester, list) => listing::list(self.context, requester, &list),
             Question::CountKeys(Requester { connection, id, .. }) => {
                 let counts = Box::new(self.context.state.totals.key_counts);
-                let applied = self.context.replica.applied();
-                self.context.notify(connection, Notice::KeyCounts { id, counts, applied });
+                self.context.notify(connection, Notice::KeyCounts { id, counts });
             }
             _ => unreachable!("it is about some keys only"),
         }

@@ -18,6 +18,7 @@ mod commits;
 #[cfg(test)]
 mod damage_tests;
 mod fill;
+mod fresh_keys;
 mod home;
 mod items;
 mod key_counts;
@@ -109,6 +110,7 @@ pub(crate) struct State {
     pub work_bytes: usize,
     pub removals: removals::Removals,
     pub arrivals: arrivals::Arrivals,
+    pub fresh_keys: fresh_keys::FreshKeys,
     pub changes: Arc<Changes>,
 }
 
@@ -195,6 +197,7 @@ impl State {
             work_bytes: 0,
             removals: Default::default(),
             arrivals: Default::default(),
+            fresh_keys: Default::default(),
             changes: Arc::default(),
         }
     }
@@ -254,7 +257,7 @@ pub(crate) struct Versions {
 impl Versions {
     /// That of a record which the entry at `index` wrote.
     pub fn of(self, index: u64, exists: bool) -> Version {
-        Version { cell: self.cell, index: index | self.recovery << 48, exists }
+        Version { cell: self.cell, index: index | self.recovery << Version::ENTRY_BITS, exists }
     }
 }
 

@@ -128,7 +128,7 @@ pub enum Notice {
         move_price: f32,
     },
     /// How many keys of each database the cell owns.
-    KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]>, applied: u64 },
+    KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]> },
     /// The server's own state, and what holds it up.
     Status { id: RequestId, status: ServerStatus, waits: Vec<Wait> },
     /// What `huddle recover` needs to know of the server.

@@ -165,6 +165,9 @@ impl Applier<'_> {
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
+        let ran = commit.steps.iter().zip(&replies).zip(step_places);
+        let ran = ran.map(|((step, reply), &place)| (step, reply, keys[place as usize].exists()));
+        self.state.fresh_keys.note_run(self.index, wall_time, ran);
         let first_expiry = first_expiry(commit, &keys, &places);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
@@ -390,6 +393,7 @@ impl Applier<'_> {
         let first = (self.state.totals.epoch_floor + 1, PlacementTag::default());
         let (epoch, tag) = old.map_or(first, |item| (item.epoch, item.tag));
         let item = Item { epoch, version: version.unwrap_or(self.index), tag, value };
+        self.state.fresh_keys.note_stored(self.index, key.bytes);
         self.replace_known(key, old.map(Header::Owned), Some(Record::Owned(item)));
     }
 
