@@ -8,6 +8,6 @@
 
 **Fix.** Each entry now says how much work it may do, which is eight times its weight. A share that would do more stops and does nothing. Its leader weighs it by what was metered, and it waits outside the log, where it is dropped if its commit fails. [The design's entry](../metered-entries.md) has the options.
 
-**Tests.** `nor_does_a_transaction_whose_few_words_ask_for_much_work` and `nor_do_many_trims_at_once_and_each_takes_effect_once`, in `crates/node/tests/cluster/heavy_writes.rs`. In the case `edges/transaction_stops_cell`, no other write fails any more, and the longest waited 0.4 s.
+**Tests.** `nor_does_a_transaction_whose_few_words_ask_for_much_work` and `nor_do_many_trims_at_once_and_each_takes_effect_once`, in `crates/node/tests/cluster/heavy_writes.rs`. `every_row_keeps_to_its_allowance` tries each command that a cell runs, on large items. In the case `edges/transaction_stops_cell`, no other write fails any more, and the longest waited 0.4 s.
 
 **Cost.** Format 9 has two new kinds of log entry. A write that was weighed at under an eighth of its work takes a second entry, or a few. A transaction that needs more than its deadline still gets `UNAVAILABLE`.

@@ -1,11 +1,17 @@
 # 304. One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory
 
-**Open.** A model testing commands at their edges found it.
+**Fixed.** A model testing commands at their edges found it.
 
-**How it shows.** A `ZUNION` of nine sets of 500,000 members kept other clients' `PING`s waiting for 5 to 6 s. Four at once took 2.5 GB.
+**How it showed.** A `ZUNION` of nine sets of 500,000 members kept other clients' `PING`s waiting for 5 to 6 s. Four at once took 2.5 GB.
 
-**Cause,** as the finder read it in the code. Commands that join several collections run on the thread that serves connections, with no allowance. Only their sources' stored bytes are counted.
+**Cause.** Commands that join several collections ran on the thread that serves connections, with no allowance. Only their sources' stored bytes were counted.
 
-**What to try.** Run them on another thread, and reserve memory by the count of elements. No fix has been tried.
+**Fix.** A batch works out at most 256 KiB of such *joins* at once. Any other keeps the items that it has read and becomes a task, and the replies behind it wait (`crates/redis/src/connection/joins.rs`). The task runs on another thread, once there is memory for its count of elements, and ends by its deadline (`crates/gateway/src/tasks/joining.rs`). A reply that would pass the limit is refused before it is made.
 
-**Test.** `edges/union_stalls_gateway` in `checks/finds`, which is expected to fail.
+The same mistake was in the commands that run beside the gateway, such as `RENAME` and any transaction with it. They stayed on its thread if their items were small, whatever their words asked for. They are now metered there, and go to a runner if they do much.
+
+**What lost.** Sending a large join to a runner, as a write is, reads its items again, and so tears its pipeline's snapshot. Working out all of a batch's joins before its first reply gives them one deadline together, which a long pipeline would miss.
+
+**Tests.** `a_large_join_waits_for_room_and_holds_up_no_small_one`, `much_work_on_small_items_stays_off_the_gateways_thread`, `huddle/tests/cluster/joins.rs`, and the case `edges/union_stalls_gateway`.
+
+**Cost.** A join that takes longer than the deadline now gets `UNAVAILABLE`. One that has begun runs to its end, and keeps its memory until then. The largest take turns.

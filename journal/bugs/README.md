@@ -372,7 +372,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [367](367-returning-disk-is-hidden.md) | A server that missed a recovery hides its sound disk, and a later plan loses the cell | fixed |
 | [368](368-repeated-shard-ends-the-restore.md) | A repeated shard ends a restore in shards, so that two backups can be mixed | fixed |
 | [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **open** |
-| [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | **open** |
+| [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | fixed |
 | [371](371-lock-needs-a-guessed-key.md) | After a conflict, a script fails for a dead cell's key that it never uses | fixed |
 | [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
 | [373](373-caught-unpack-stops-a-script.md) | A script can't catch an error of `unpack` | fixed |

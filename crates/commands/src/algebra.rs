@@ -9,7 +9,7 @@ use indexmap::IndexMap;
 
 use crate::choosing::{Choice, choose};
 use crate::draft::Body;
-use crate::error::Error;
+use crate::error::{Error, Limit};
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
 use crate::reply::Reply;
@@ -44,6 +44,8 @@ pub(crate) const SORTED_ROWS: &[Row] = &[
 
 /// A source is read through unless it has this many times the members that would be looked up in it. Measured.
 const LOOK_UP_FACTOR: usize = 6;
+/// Derived: in a reply, a string has a marker, a length and two line endings.
+const FRAMING_BYTES_MIN: usize = 6;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Operator {
@@ -151,7 +153,16 @@ fn of_sets(
 
 /// `SINTER key...`, and the two like it.
 fn show_set(keys: &mut Keys, names: &[Bytes], operator: Operator) -> Replied {
-    Ok(Reply::Set(of_sets(keys, names, operator)?.map(Reply::Bulk).collect()))
+    let sources = sources(keys, names, Set)?;
+    let members = combine(keys, sources, operator, SUM)?;
+    check_reply(keys, &members, 1)?;
+    Ok(Reply::Set(members.into_iter().map(|(member, _)| Reply::Bulk(member)).collect()))
+}
+
+/// Refuses a reply that has so many strings for each member and can't fit, before it is made.
+fn check_reply(keys: &Keys, members: &[(Bytes, f64)], strings: usize) -> Result<(), Limit> {
+    let bytes: usize = members.iter().map(|it| it.0.len() + strings * FRAMING_BYTES_MIN).sum();
+    if bytes > keys.reply_bytes_max { Err(Limit::Reply { bytes: bytes as u64 }) } else { Ok(()) }
 }
 
 /// `SINTERSTORE destination key...`, and the two like it.
@@ -209,6 +220,7 @@ fn of_sorted(
 fn show_sorted(keys: &mut Keys, names: &[Bytes], words: &[Bytes], operator: Operator) -> Replied {
     let (options, mut with_scores) = (&words[1 + names.len()..], false);
     let mut members = of_sorted(keys, names, options, operator, Some(&mut with_scores))?;
+    check_reply(keys, &members, 1 + usize::from(with_scores))?;
     sort(&mut members);
     Ok(sorted_sets::reply_of(members, with_scores))
 }

@@ -5,6 +5,7 @@ use huddle_base::SeededMap;
 use huddle_wire::dump::{Entry, IfExists};
 use huddle_wire::item::{Contents, Item, Kind, Score};
 use huddle_wire::step::{Action, Call, CommandNumber, Step};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::draft::{Body, Draft};
 use crate::fields::Fields;
@@ -24,10 +25,12 @@ const LOAD_IF_ABSENT: u16 = 32;
 const STAMP: u16 = 33;
 const RESTORE: u16 = 34;
 const RESTORE_IF_ABSENT: u16 = 35;
+const DIGEST: u16 = 37;
 
 /// No client can name these.
 pub(crate) const ROWS: &[Row] = &[
     read(RECORD, "record", 2, record),
+    read(DIGEST, "digest", 2, digest),
     write(LOAD, "load", 3, |key, words| load(key, &words[0])).blind(),
     write(LOAD_IF_ABSENT, "load-if-absent", 3, load_if_absent).on_head(),
     write(RESTORE, "load-if-alive", 3, |key, words| {
@@ -45,6 +48,19 @@ pub(crate) const ROWS: &[Row] = &[
 /// Asks for an item as it is stored, for [`item_of`]. The reply is a string, or null.
 pub fn record_call() -> Call {
     Call { command: CommandNumber(RECORD), words: Vec::new() }
+}
+
+/// Asks only for the [digest](digest_of) of that record.
+pub fn digest_call() -> Call {
+    Call { command: CommandNumber(DIGEST), words: Vec::new() }
+}
+
+/// Stands for a whole record's type and contents, whichever cell holds it. It is a status, which no record is.
+pub fn digest_of(stored: Option<&[u8]>) -> Reply {
+    let digest = |item: Stored<'_>| {
+        xxh3_128_with_seed(item.payload, item.kind as u64).to_le_bytes().to_vec()
+    };
+    Reply::Status(stored.map(Stored::parse).map(digest).unwrap_or_default().into())
 }
 
 /// Stores an item under a qualified key. The reply is 1, or 0 if the key exists and was kept.
@@ -133,9 +149,17 @@ pub(crate) fn encode(item: &Item, body_of: fn(Kind, Fields) -> Body) -> Vec<u8> 
         .expect("it has a body")
 }
 
+fn digest(key: &mut Key<'_>, _: &[Bytes]) -> Replied {
+    key.context.meter.spend(key.item.payload_bytes())?;
+    Ok(digest_of(key.item.encode(key.pages).as_deref()))
+}
+
 fn record(key: &mut Key<'_>, _: &[Bytes]) -> Replied {
+    let payload_bytes = key.item.payload_bytes();
+    key.context.meter.spend(payload_bytes)?;
     let Some(stored) = key.item.encode(key.pages) else { return Ok(Reply::Null) };
-    Ok(key.context.meter.bulk(stored.into())?)
+    key.context.meter.spend_on_string(stored.get(payload_bytes..).unwrap_or_default())?;
+    Ok(Reply::bulk(stored))
 }
 
 /// An item that has expired deletes the key, as `SET` with such an expiry does.

@@ -14,6 +14,7 @@
 //! | `dump`, `legacy` | whole items for backups, and the operations in older log entries |
 //! | `row`, `table`, `command` | what is said of a command, all rows, and a row with its words |
 //! | `keys`, `running`, `reading` | the items that some commands work on, running commands there, and answering queries |
+//! | `joining` | works out a union or its like from the items that were read for it |
 //! | `key`, `draft`, `meter` | what a command's function sees: one item, the time, and what it may spend |
 //! | `collections`, `choosing` | what hashes and sets share |
 //! | `stored`, `fields`, `trees`, `tree`, `names` | the disk format: of any item, of a small hash, and of other collections |
@@ -42,6 +43,7 @@ mod expiry;
 mod fields;
 mod glob;
 mod hashes;
+mod joining;
 mod key;
 mod keys;
 mod keyspace;
@@ -72,6 +74,7 @@ pub use access::Access;
 pub use command::{Combine, Command};
 pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
+pub use joining::Join;
 pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
 pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignores_other_types};

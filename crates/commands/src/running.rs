@@ -6,12 +6,12 @@
 use std::slice;
 
 use bytes::Bytes;
+use huddle_base::panics;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{UnixMillis, panics};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
-use crate::command::{Combine, Combining, Command};
+use crate::command::Command;
 use crate::error::{Error, Limit};
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
@@ -81,28 +81,6 @@ pub(crate) fn contained<T, E: From<Limit>>(
         result
     });
     result.unwrap_or_else(|| Err(Limit::Bug.into()))
-}
-
-impl Combine {
-    /// Takes all of `replies`, one for each step. If a step failed, so does the command.
-    pub fn apply(&self, replies: impl Iterator<Item = Reply>) -> Reply {
-        let command = match &self.0 {
-            Combining::Folding(fold) => return fold.apply(replies),
-            Combining::Running(command) => command,
-        };
-        // Its transaction may have been committed, so no limit may stop it now. The replies have bounded its work.
-        let (mut keys, mut failure) = (Keys::new(UnixMillis(0), 0, usize::MAX), None);
-        keys.context.meter.work_bytes_max = usize::MAX / 2;
-        for (reply, name) in replies.zip(command.keys()) {
-            match reply {
-                Reply::Bulk(stored) => keys.load(name.clone(), Some(stored)),
-                Reply::Null => {}
-                error => failure = failure.or(Some(error)),
-            }
-        }
-        command.keys().iter().for_each(|name| keys.load(name.clone(), None));
-        failure.unwrap_or_else(|| keys.execute(command).map_err(Error::from).into())
-    }
 }
 
 /// Whether a step depends on more of its item than the first [`crate::HEAD_BYTES_MAX`] bytes.

@@ -19,6 +19,7 @@ use crate::budget::{Budget, Holding};
 use crate::channels::Channels;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
+use crate::tasks::joining::JoinLanes;
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
 const STRANGERS_MEMORY_DIVISOR: usize = 8;
@@ -36,6 +37,7 @@ pub struct Gateway {
     pub monitors: Monitors,
     pub channels: Channels,
     pub scripts: Scripts,
+    pub joins: JoinLanes,
     pub sharing: Sharing,
     pub standbys: Standbys,
     pub move_counts: huddle_admin::MoveCounts,
@@ -96,6 +98,7 @@ impl Gateway {
             monitors: Monitors::default(),
             channels: Channels::default(),
             scripts: Scripts::new(args.buffer_bytes / 2, observe),
+            joins: JoinLanes::default(),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             first_client: SetOnce::new(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_commands::{Combine, Command, Error, Limit, Reply, only_reads};
+use huddle_commands::{Combine, Command, Error, Join, Limit, Reply, only_reads};
 use huddle_script::Part;
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Database, unqualified};
@@ -51,6 +51,8 @@ pub struct Task {
     pub words: Vec<Bytes>,
     /// The connection's, when it was sent.
     pub settings: Settings,
+    /// What a [`TaskKind::Join`] works out.
+    pub join: Option<Arc<Join>>,
 }
 
 /// One command or one transaction. All that it does to named keys happens at one instant.
@@ -66,6 +68,8 @@ pub(crate) struct Unit {
     pub is_transaction: bool,
     /// Whether it may have changed anything, so that it can no longer fail whole.
     pub has_acted: bool,
+    /// What the replies of its joins that were tasks take so far.
+    pub joined_reply_bytes: usize,
     /// What the connection's become if the transaction replies.
     pub settings: Option<Box<Settings>>,
     /// Whom a transaction's commands were judged as, until it has committed.
@@ -227,7 +231,8 @@ impl Request {
 
     /// Like [`Self::error`], with more keys after its own.
     pub fn error_with(&self, failure: Failure, more: &[Bytes], reason: &str) -> String {
-        let keys = Vec::from_iter(self.keys().chain(more).map(unqualified));
+        let joined = self.joins().flat_map(|it| it.command.keys());
+        let keys = Vec::from_iter(self.keys().chain(joined).chain(more).map(unqualified));
         failure.for_all_within(keys.iter().map(|key| &key[..]), reason, self.error_bytes_max())
     }
 }
@@ -251,6 +256,7 @@ impl Unit {
             expected,
             is_transaction,
             has_acted: false,
+            joined_reply_bytes: 0,
             settings: None,
             logins: Vec::new(),
         }
@@ -295,11 +301,21 @@ impl Unit {
     }
 
     /// Takes its share of `replies`.
-    pub fn take_replies(&mut self, replies: &mut impl Iterator<Item = Reply>) {
+    pub fn take_replies(
+        &mut self,
+        replies: &mut impl Iterator<Item = Reply>,
+        joined_bytes: &mut usize,
+        settings: &Settings,
+    ) {
         (self.data, self.logins, self.has_acted) = (None, Vec::new(), self.writes);
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
-                *member = Member::Ready(combine.apply(replies.by_ref().take(*count)));
+                *member = Member::of_replies(
+                    combine,
+                    replies.by_ref().take(*count),
+                    joined_bytes,
+                    settings,
+                );
             }
         }
     }

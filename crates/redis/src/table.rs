@@ -99,6 +99,8 @@ pub enum TaskKind {
     FlushDb,
     HotKeys,
     Info,
+    /// Works out a `SUNION` or its like, whose items have been read.
+    Join,
     Keys,
     Load,
     Monitor,
@@ -139,7 +141,10 @@ impl TaskKind {
 
     /// Whether a gateway that has never reached its cluster must refuse it.
     pub fn needs_cluster(self) -> bool {
-        !matches!(self, Self::Client | Self::Info | Self::Script | Self::SlowLog | Self::Time)
+        !matches!(
+            self,
+            Self::Client | Self::Info | Self::Join | Self::Script | Self::SlowLog | Self::Time
+        )
     }
 
     /// Whether it is `SUBSCRIBE`, `UNSUBSCRIBE` or one of their like.
@@ -156,7 +161,7 @@ impl TaskKind {
     pub fn only_looks(self) -> bool {
         use TaskKind::*;
         matches!(self, Channels(ChannelVerb::PubSub) | Cluster | DbSize | Dump | Explain | HotKeys)
-            || matches!(self, Info | Keys | Scan | Status | Time)
+            || matches!(self, Info | Join | Keys | Scan | Status | Time)
     }
 
     pub(crate) fn is_flush(self) -> bool {

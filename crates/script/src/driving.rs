@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::attempt::{Attempt, Circumstances, Next};
 use crate::cache::Cache;
 use crate::lock;
-use crate::performing::perform;
+use crate::performing::perform_if_light;
 use crate::runners::Runners;
 use crate::slowest_clock::SlowestClock;
 use crate::work::{Ending, Ran, Stop, Task, Work};
@@ -31,10 +31,6 @@ use crate::work::{Ending, Ran, Stop, Task, Work};
 const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
 /// So much is never refused. Guessed: about what an idle connection holds.
 const FREE_BYTES_MAX: usize = 8 << 10;
-/// Commands on so little run on the gateway's own thread, and any others in a runner. Guessed: they take
-/// about a millisecond at most.
-const LIGHT_RECORD_BYTES_MAX: usize = 64 << 10;
-const LIGHT_TASKS_MAX: usize = 64;
 /// Keys that were guessed at are waited for during one part in this many of the time that is left. Guessed.
 const GUESS_DIVISOR: u32 = 3;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
@@ -208,11 +204,8 @@ impl Driver {
     }
 
     async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, Unrun> {
-        let record_bytes: usize = work.records.iter().flat_map(|it| &it.1).map(Bytes::len).sum();
-        let is_light =
-            record_bytes <= LIGHT_RECORD_BYTES_MAX && work.tasks.len() <= LIGHT_TASKS_MAX;
-        if is_light && !work.tasks.iter().any(Task::is_lua) {
-            return Ok(perform(work, &drop));
+        if let Some(ran) = perform_if_light(work) {
+            return Ok(ran);
         }
         self.runners.run(work, deadline).await.map_err(|why| failed(ClientError::Unavailable(why)))
     }

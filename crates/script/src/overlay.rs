@@ -39,6 +39,7 @@ impl<'a> Overlay<'a> {
     pub fn new(work: &'a Work, if_never_ending: &'a dyn Fn(Ending)) -> Self {
         let mut keys = Keys::new(work.time, work.seed, usize::MAX);
         work.records.iter().for_each(|(key, stored)| keys.load(key.clone(), stored.clone()));
+        keys.allow_only(work.task_bytes_max.or(Some(usize::MAX)));
         let touched = IndexMap::default();
         let stand_ins = work.uses_stand_ins.then(|| StandIns::new(&work.records));
         Self {

@@ -67,6 +67,8 @@ pub struct Work {
     pub reply_bytes_max: usize,
     /// Whether a key that it wasn't given is taken to be like one that it was, and not for absent.
     pub uses_stand_ins: bool,
+    /// If a task would do more work than this, the run is stopped as at the limit on work.
+    pub task_bytes_max: Option<usize>,
 }
 
 /// What a run gave.

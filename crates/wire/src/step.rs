@@ -90,6 +90,8 @@ pub enum Limit {
     /// The command's own code has panicked.
     #[error("ERR the command met a bug in Huddle, and changed nothing: please report it")]
     Bug,
+    #[error("ERR the command's items would take more than one reply may: raise --buffer-bytes")]
+    JoinedItems,
 }
 
 impl Step {

@@ -21,6 +21,7 @@ mod gateway_floods;
 mod gateway_memory;
 mod gathering;
 mod hanging_up;
+mod joins;
 mod library;
 mod lifecycle;
 mod load;

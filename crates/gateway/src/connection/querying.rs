@@ -4,14 +4,16 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use huddle_base::Time;
+use huddle_base::{SeededSet, Time};
 use huddle_client::{Client, Error, Found, Questions, Replies, Waits};
 use huddle_commands::Reply;
+use huddle_commands::dump::record_call;
 use huddle_net::clock;
 use huddle_redis::resp::encoded_bytes;
 use huddle_redis::{Answered, Asked, Refusal, Values, Waves};
 use huddle_wire::framed::framed_bytes;
 use huddle_wire::item::unshare;
+use huddle_wire::step::Action;
 
 use super::running::refusal;
 use crate::budget::Holding;
@@ -91,10 +93,12 @@ async fn ask_one(
             .query_replies(Questions::Cells(keys.into()), room.is_medley, bytes_max)
             .await
             .map(Ended::from),
-        (Ok(client), Asked::Steps(steps)) => client
-            .query_replies(Questions::Steps(steps), room.is_medley, bytes_max)
-            .await
-            .map(Ended::from),
+        (Ok(client), Asked::Steps(steps)) => {
+            let record = Action::Call(record_call());
+            let items = Vec::from_iter((0..steps.len()).filter(|&it| steps[it].action == record));
+            let asking = client.query_replies(Questions::Steps(steps), room.is_medley, bytes_max);
+            asking.await.map(|replies| Ended::of_steps(replies, &items))
+        }
     };
     let fanout = result.as_ref().map_or(0, |it| it.answered.servers.len() as u32);
     worker.observe_query(fanout, clock::now() - began);
@@ -148,6 +152,19 @@ impl From<huddle_client::Answered> for Ended {
         let values = Ok(Values::Strings(found.into_iter(), blocks));
         let answered = Answered { values, value_bytes, held_at_start, dating, servers };
         Self { answered, waits, sent_bytes, too_large, hits, misses }
+    }
+}
+
+impl Ended {
+    /// The values at `items` are for joins, and aren't sent as they are. So each counts once, however many share it.
+    fn of_steps(replies: Replies, items: &[usize]) -> Self {
+        let mut counted = SeededSet::default();
+        let is_repeat =
+            |it: &&Reply| matches!(it, Reply::Bulk(item) if !counted.insert(item.as_ptr().addr()));
+        let items = items.iter().filter_map(|&place| replies.values.get(place)?.as_ref());
+        let repeated_bytes: usize = items.filter(is_repeat).map(encoded_bytes).sum();
+        let ended = Self::from(replies);
+        Self { sent_bytes: ended.sent_bytes - repeated_bytes, ..ended }
     }
 }
 

@@ -6,6 +6,7 @@ mod clients;
 mod config;
 mod dump;
 mod info;
+pub mod joining;
 mod keyspace;
 mod orders;
 mod users;
@@ -95,9 +96,12 @@ impl Setting<'_> {
     }
 }
 
-/// Gives a task up at `ends_by`, unless that would lose track of a write or of a subscription.
+/// Gives a task up at `ends_by`, unless that would lose track of a write or of a subscription. A join keeps its own time.
 pub async fn in_time(kind: TaskKind, ends_by: Time, running: impl Future<Output = Done>) -> Done {
-    if ends_by == Time::NEVER || kind == TaskKind::Load || kind.changes_subscriptions() {
+    if ends_by == Time::NEVER
+        || matches!(kind, TaskKind::Load | TaskKind::Join)
+        || kind.changes_subscriptions()
+    {
         return running.await;
     }
     timeout_at(clock::instant(ends_by), running).await.unwrap_or_else(|_| {
@@ -133,6 +137,7 @@ pub fn work_bytes(task: &Task) -> usize {
 pub async fn run(task: &Task, setting: &Setting<'_>) -> Done {
     let (gateway, words) = (&setting.worker.gateway, &task.words[..]);
     let replied = match task.kind {
+        _ if let Some(join) = &task.join => joining::run(join, setting).await,
         TaskKind::Client => return clients::run(task, gateway, setting.record),
         TaskKind::Config => config::run(task, setting).await,
         TaskKind::Acl => users::run(task, setting).await,

@@ -127,6 +127,10 @@ impl Connection {
             Ok(_) | Err(Refusal::Unavailable(_)) => false,
             Err(refusal) => running.can_be_cut || self.passes_a_limit(refusal),
         };
+        let is_past_limit = matches!(*values, Err(Refusal::Overflow(bytes)) if bytes > bytes_max);
+        if is_past_limit && !running.can_be_cut && self.put_off_items(true) {
+            return true;
+        }
         match *values {
             _ if is_too_many && running.commands > 1 => self.cut_smaller(running, keys),
             // No query may be so wide.
@@ -148,6 +152,7 @@ impl Connection {
     fn answer_read(&mut self, values: &mut Result<Values, Refusal>, outbox: &mut Outbox) -> bool {
         let request = &self.queue[0].request;
         if let (Ok(values), &Request::Plain(form, ref keys)) = (&mut *values, request)
+            && self.set_aside.is_empty()
             && values.has_strings(keys.len(), form != Form::Fetch)
         {
             values.write_strings(self.begin_plain_reply(outbox).1, outbox);
@@ -176,8 +181,21 @@ impl Connection {
     #[inline]
     fn write_values(&mut self, mut values: impl Iterator<Item = Reply>, outbox: &mut Outbox) {
         if let Request::Unit(unit) = &mut self.queue[0].request {
-            unit.take_replies(&mut values);
+            unit.take_replies(&mut values, &mut self.joined_bytes, &self.session.settings);
             return self.answer_oldest(outbox);
+        }
+        if !self.set_aside.is_empty()
+            && let Request::Plain(form, _) = self.queue[0].request
+        {
+            let mut all = Vec::from_iter(values.map(|value| shown(form, value)));
+            self.queue[0].request = Request::Reply(match form {
+                Form::Get => all.remove(0),
+                Form::Fetch => {
+                    Reply::Array(vec![Reply::count(self.fanout.last()), Reply::Array(all)])
+                }
+                Form::MultiGet | Form::Locate => Reply::Array(all),
+            });
+            return self.set_oldest_aside();
         }
         let (form, _) = self.begin_plain_reply(outbox);
         values.for_each(|value| outbox.reply(shown(form, value)));

@@ -10,6 +10,7 @@ use huddle_router::Uncommitted;
 use huddle_wire::guard::Version;
 
 use super::answering::shown;
+use super::joins::LIGHT_JOIN_BYTES_MAX;
 use super::sizes::REPLY_BYTES_USUAL;
 use super::{Connection, LATE_DIVISOR, Running};
 use crate::batch::{DoubtId, Outcome, Refusal};
@@ -105,11 +106,14 @@ impl Connection {
                     Reply::OK
                 }
                 Request::Unit(unit) => {
-                    unit.take_replies(&mut replies);
+                    unit.take_replies(&mut replies, &mut self.joined_bytes, &self.session.settings);
                     continue;
                 }
                 _ => continue,
             });
+        }
+        if self.joined_bytes > LIGHT_JOIN_BYTES_MAX {
+            self.keep_unjoined(running.span);
         }
         self.begun = self.begun.max(running.span);
     }

@@ -7,6 +7,7 @@
 //! | `sizes` | learns how large batches and their replies should be |
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
 //! | `tasks` | gives out the commands that the caller carries out, and takes their replies |
+//! | `joins` | makes tasks of large unions and their like |
 //! | `refusing` | turns refusals into errors |
 //! | `rights` | judges queued commands again when the users change |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
@@ -24,6 +25,7 @@ mod committing;
 mod cutting;
 mod doubts;
 mod fanout;
+mod joins;
 mod quirks;
 mod refusing;
 mod rights;
@@ -81,6 +83,9 @@ pub struct Connection {
     session: Session,
     bounds: Bounds,
     queue: VecDeque<Entry>,
+    /// While a batch ends: the requests that can't be written yet, and what its joins' items take so far.
+    set_aside: Vec<Entry>,
+    joined_bytes: usize,
     queued: Queued,
     open_run: OpenRun,
     /// Whether the meaning of the next command depends on how the last one ends.
@@ -188,6 +193,8 @@ impl Connection {
             session: Session::new(host),
             bounds,
             queue: VecDeque::new(),
+            set_aside: Vec::new(),
+            joined_bytes: 0,
             queued: Queued::default(),
             open_run: OpenRun::default(),
             awaits_outcome: false,
@@ -375,8 +382,15 @@ impl Connection {
     /// The batch has ended. Answers the commands that it has finished.
     pub fn finish(&mut self, now: Time, outcome: Outcome, outbox: &mut Outbox) {
         let Some(running) = self.running.take() else { return };
+        self.joined_bytes = 0;
         let has_failed = match outcome {
-            Outcome::Answered(answers) => self.answer(running, answers, outbox),
+            Outcome::Answered(answers) => {
+                let has_failed = self.answer(running, answers, outbox);
+                if !self.set_aside.is_empty() {
+                    self.keep_unjoined(0);
+                }
+                has_failed
+            }
             Outcome::Replied(reply, doubt) => self.take_tasks_reply(reply, doubt),
             Outcome::Refused(refusal) => self.refuse(running, refusal),
             Outcome::Waited | Outcome::Postponed => {
@@ -441,6 +455,9 @@ impl Connection {
     }
 
     fn answer_oldest(&mut self, outbox: &mut Outbox) {
+        if !self.set_aside.is_empty() || !self.queue[0].request.is_ready() {
+            return self.set_oldest_aside();
+        }
         let reply = match self.pop(outbox) {
             Request::Reply(reply) => reply,
             Request::Conflict => return outbox.null_array(),

@@ -33,6 +33,7 @@ impl Connection {
     /// A batch of `keys` keys was too much. If it was a single run, it must have passed a fixed limit.
     pub(super) fn cut_smaller(&mut self, running: Running, keys: usize) {
         if !running.can_be_cut {
+            self.put_off_items(false);
             self.dissolve_oldest_run();
         }
         self.sizes.shrink(running, keys);

@@ -13,10 +13,11 @@ use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
 use crate::request::{Member, Request, Task};
 use crate::resp::reply_bytes;
 use crate::session::TRANSACTION_BYTES_MAX;
+use crate::table::TaskKind;
 
 impl Connection {
     pub(super) fn give_task(&mut self, task: Task, batch: &mut Batch) {
-        if self.may_stay_silent() {
+        if self.may_stay_silent() && task.kind != TaskKind::Join {
             batch.ends_by = Time::NEVER;
         }
         self.pipeline.has_written |= task.kind.is_write();
@@ -45,6 +46,7 @@ impl Connection {
                 error.truncate(error.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
                 entry.request = Request::Reply(reply);
             }
+            (Request::Unit(_), _) if kind == TaskKind::Join => self.take_joins_reply(reply),
             (Request::Unit(unit), _) => {
                 if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX {
                     reply = Reply::Error("ERR the transaction's replies are too large".into());

@@ -265,7 +265,7 @@ impl Session {
             Action::Task(kind) => kind,
         };
         let (words, settings) = (words.into_vec(), self.settings.clone());
-        Ok(Meaning::Task(Box::new(Task { kind, words, settings })))
+        Ok(Meaning::Task(Box::new(Task { kind, words, settings, join: None })))
     }
 
     fn carry_out(&mut self, command: Own, words: &[Bytes]) -> Result<Reply, Error> {

@@ -44,6 +44,8 @@ pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
         Script => CacheRequest::parse(words).map(drop),
         SlowLog => SlowLogRequest::parse(words).map(drop),
         DbSize | HotKeys | Info | Monitor | Time => Ok(()),
-        Acl | Admin | Backup | Cluster | Dump | Explain | Load | Move | Bundle | Status => Ok(()),
+        Acl | Admin | Backup | Cluster | Dump | Explain | Join | Load | Move | Bundle | Status => {
+            Ok(())
+        }
     }
 }

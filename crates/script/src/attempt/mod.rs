@@ -258,6 +258,7 @@ impl Attempt {
                 seed,
                 reply_bytes_max,
                 uses_stand_ins: self.guessing.uses_stand_ins,
+                task_bytes_max: None,
             });
         }
         if !self.has_conflicted() && !self.given.is_contended {
