@@ -9,7 +9,8 @@ With --control the link is as slow, but no backup runs.
 
 import time
 
-from oprig import CONTROL, FOLDER, Cluster, main, slow_link
+from backup_cluster import Cluster, slow_link
+from case_rig import CONTROL, FOLDER, run
 
 
 def check():
@@ -37,4 +38,4 @@ def check():
         return f"an MSET through a sound gateway waited {max(waits)} s for a backup"
 
 
-main(check)
+run(check)

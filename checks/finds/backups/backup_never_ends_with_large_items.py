@@ -10,7 +10,9 @@ import re
 import subprocess
 import time
 
-from oprig import CONTROL, FOLDER, Cluster, main, read_backup, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, FOLDER, run, until
+from harness.backups import read_backup
 
 ITEM_BYTES = 100_000 if CONTROL else 16_000_000
 ITEMS = 384_000_000 // ITEM_BYTES
@@ -51,7 +53,7 @@ def check():
     if code != 0:
         return seen
     assert sent > 100, "the link wasn't narrowed"
-    assert len(read_backup(f"{FOLDER}/b")) == ITEMS
+    assert len(list(read_backup(f"{FOLDER}/b"))) == ITEMS
 
 
-main(check)
+run(check)

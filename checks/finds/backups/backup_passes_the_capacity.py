@@ -8,7 +8,10 @@ would keep this promise. --control: only a tenth of them are overwritten, which 
 
 import os
 
-from oprig import CONTROL, FOLDER, HUDDLE, Cluster, main, read_backup, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, FOLDER, run, until
+from harness.backups import read_backup
+from rig import HUDDLE
 
 CAPACITY = 8_000_000
 
@@ -25,7 +28,7 @@ def check():
         shown = cluster.status()["cells"][0]["bytes"]
     finally:
         open(f"{FOLDER}/go", "w").close()
-    old = {it[3] for it in read_backup(path)} if backup.wait(60) == 0 else set()
+    old = {value for _, _, value in read_backup(path)} if backup.wait(60) == 0 else set()
     held = sum(map(len, old | set(client("MGET", *range(700)))))
     if held > CAPACITY:
         return (
@@ -33,4 +36,4 @@ def check():
         )
 
 
-main(check)
+run(check)

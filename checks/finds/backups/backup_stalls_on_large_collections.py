@@ -10,7 +10,8 @@ import os
 import threading
 import time
 
-from oprig import CONTROL, FOLDER, Cluster, Refused, main, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, FOLDER, Refused, run, until
 
 LISTS = 80
 
@@ -61,4 +62,4 @@ def check():
         return f"{seen}, and the errors were { {it: errors.count(it) for it in set(errors)} }"
 
 
-main(check)
+run(check)

@@ -14,7 +14,8 @@ import os
 import random
 import time
 
-from oprig import CONTROL, FOLDER, Cluster, main, slow_link, until
+from backup_cluster import Cluster, slow_link
+from case_rig import CONTROL, FOLDER, run, until
 
 DELAY = 0.5
 
@@ -72,4 +73,4 @@ def check():
     print(f"{raced} transactions ran during a backup")
 
 
-main(check)
+run(check)

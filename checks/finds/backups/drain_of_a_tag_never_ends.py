@@ -8,7 +8,8 @@ drained. Promise P15 says that this ends. The bug shows if the cell hardly shrin
 
 import time
 
-from oprig import CONTROL, Cluster, main
+from backup_cluster import Cluster
+from case_rig import CONTROL, run
 
 
 def check():
@@ -56,4 +57,4 @@ def check():
         time.sleep(0.5)
 
 
-main(check)
+run(check)

@@ -8,19 +8,11 @@ for `huddle init`. P11 says that this is safe to repeat. Then the members' disks
 --control: the three servers aren't retired.
 """
 
-import http.client
-import json
 import shutil
 import signal
-from pathlib import Path
 
-from oprig import CONTROL, Cluster, main, until
-
-
-def is_ready(port):
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=2)
-    connection.request("GET", "/ready")
-    return connection.getresponse().status == 200
+from backup_cluster import Cluster
+from case_rig import CONTROL, run, until
 
 
 def check():
@@ -29,7 +21,7 @@ def check():
     until("a cell is added", lambda: cluster.tool("admin", "add-cell")[0] == 0)
     until("the drain begins", lambda: cluster.tool("admin", "drain", 0)[0] == 0)
     until("it ends", lambda: [it["id"] for it in cluster.status()["cells"]] == [1])
-    cluster.stop([cluster.servers[n] for n in range(3)], signal.SIGTERM)
+    cluster.kill(*cluster.servers[:3], how=signal.SIGTERM)
     for n in range(3):
         until("it is retired", lambda n=n: CONTROL or cluster.tool("admin", "retire", n)[0] == 0)
         shutil.rmtree(cluster.folder(n))
@@ -41,17 +33,14 @@ def check():
         wrong.append(f"beside the healthy cluster {cluster.id}, init said: {said.splitlines()[-1]}")
     cluster.wait_healthy()
     for n in (3, 4, 5):
-        cluster.stop([cluster.servers[n]], signal.SIGTERM)
+        cluster.kill(cluster.servers[n], how=signal.SIGTERM)
         shutil.rmtree(cluster.folder(n))
-        cluster.start(n, f"--http=127.0.0.1:{7300 + n}")
-        until("it is ready", lambda n=n: is_ready(7300 + n))
+        cluster.start(n)
+        until("it is ready", lambda n=n: cluster.ready(cluster.servers[n]))
     try:
         until("the key is read", lambda: cluster.client()("GET", "tea") == b"green", 10)
     except TimeoutError:
-        ids = [
-            json.loads(Path(cluster.folder(n), "identity").read_text().splitlines()[0])["affiliation"]["Member"]
-            for n in (3, 4, 5)
-        ]
+        ids = [cluster.affiliation(n)["Member"] for n in (3, 4, 5)]
         wrong.append(
             "each emptied member said that it was ready, "
             f"and the key is lost. They are in {[f'{it:016x}' for it in ids]}"
@@ -59,4 +48,4 @@ def check():
     return "\n".join(wrong)
 
 
-main(check)
+run(check)

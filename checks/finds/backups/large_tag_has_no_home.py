@@ -10,7 +10,8 @@ import sys
 import threading
 import time
 
-from oprig import CONTROL, Cluster, Refused, main
+from backup_cluster import Cluster
+from case_rig import CONTROL, Refused, run
 
 KEYS = next((int(it[7:]) for it in sys.argv if it.startswith("--keys=")), 500_000)
 
@@ -58,4 +59,4 @@ def check():
         )
 
 
-main(check)
+run(check)

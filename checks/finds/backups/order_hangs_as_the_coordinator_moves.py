@@ -8,7 +8,8 @@ Clients repeat ACL SETUSER while the cell that hosts the coordinator is drained.
 import threading
 import time
 
-from oprig import CONTROL, Cluster, main, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, run, until
 
 
 def check():
@@ -37,4 +38,4 @@ def check():
         return f"a command waited {seconds:.1f} s for: {reply}"
 
 
-main(check)
+run(check)

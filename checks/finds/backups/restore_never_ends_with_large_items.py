@@ -9,7 +9,8 @@ import os
 import subprocess
 import time
 
-from oprig import CONTROL, FOLDER, Cluster, main, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, FOLDER, run, until
 
 
 def shell(command):
@@ -46,4 +47,4 @@ def check():
         return f"{code}, with {until('it answers', lambda: [client('EXISTS', *range(16))])} of 16 keys"
 
 
-main(check)
+run(check)

@@ -8,7 +8,8 @@ growing or for replacing a machine. With --control the capacity isn't raised.
 
 from pathlib import Path
 
-from oprig import CONTROL, FOLDER, Cluster, main, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, FOLDER, run, until
 
 
 def check():
@@ -22,11 +23,10 @@ def check():
     cluster = Cluster(3, f"--config={FOLDER}/server.toml")
     if not CONTROL:
         assert cluster.tool("admin", "capacity", "60GB")[0] == 0
-    cluster.start(3)
-    new = cluster.servers[3]
-    until("it joins or exits", lambda: new.poll() is not None or "is a spare" in cluster.tool("status")[1])
-    if new.poll() is not None:
-        return f"the new server exited with {new.returncode}: {new.output().splitlines()[-1]}"
+    new = cluster.start(3)
+    until("it joins or exits", lambda: not new.is_running() or "is a spare" in cluster.tool("status")[1])
+    if not new.is_running():
+        return f"the new server exited with {new.child.returncode}: {new.log.read_text().splitlines()[-1]}"
 
 
-main(check)
+run(check)

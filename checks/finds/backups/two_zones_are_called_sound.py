@@ -8,7 +8,8 @@ the guide says. --control: it isn't retired.
 
 import time
 
-from oprig import CONTROL, Cluster, main, until
+from backup_cluster import Cluster
+from case_rig import CONTROL, run, until
 
 
 class Zoned(Cluster):
@@ -18,17 +19,17 @@ class Zoned(Cluster):
 
 def check():
     cluster = Zoned(3, spares=1)
-    cluster.stop([cluster.servers[2]])
+    cluster.kill(cluster.servers[2])
     until("it is replaced", lambda: cluster.tool("admin", "replace", 2)[0] == 0)
     cluster.wait_healthy()
     assert cluster.tool("status")[0] == 3
     until("it is retired", lambda: CONTROL or cluster.tool("admin", "retire", 2)[0] == 0)
     time.sleep(2)
     code, _ = cluster.tool("status")
-    cluster.stop([cluster.servers[0], cluster.servers[3]])
+    cluster.kill(cluster.servers[0], cluster.servers[3])
     until("the loss of zone 0 stops the cell", lambda: cluster.tool("status")[0] == 4)
     if code != 3:
         return f"the status exited with {code}, and then the loss of one zone stopped the cell"
 
 
-main(check)
+run(check)

@@ -10,13 +10,14 @@ import socket
 import struct
 import time
 
-from cluster_rig import CONTROL, Cluster, keys_by_cell, main
+from bundle_cluster import Cluster, keys_by_cell
+from case_rig import CONTROL, run
 from harness.client import Error
 
 SERVERS = 12
 
 
-def observe(client, commands):
+def observe(data_ports, client, commands):
     """The replies, and how many servers were sent one of the read's keys."""
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800)) as tap:
         tap.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
@@ -26,41 +27,39 @@ def observe(client, commands):
         try:
             while packet := tap.recv(1 << 17):
                 (port,) = struct.unpack_from("!H", packet, (packet[0] & 15) * 4 + 2)
-                if 7000 <= port < 7000 + SERVERS and b"product:" in packet:
+                if port in data_ports and b"product:" in packet:
                     ports.add(port)
         except BlockingIOError:
             return replies, len(ports)
 
 
 def test():
-    with Cluster(SERVERS, server_options=["--placement", "hash"], gateway_options=["--copies", "0"]) as cluster:
-        client = cluster.client()
-        keys = [names[0] for names in keys_by_cell(client, "product:").values()]
-        assert client("MSET", *(word for key in keys for word in (key, "1"))) == "OK"
-        time.sleep(1)
-        read, write = ("MGET", *keys), ("SET", "seen", "1")
-        forms = {
-            "between writes": [write, read, write],
-            "in a watched MULTI": [("WATCH", "seen"), ("MULTI",), read, ("EXEC",)],
-            "in a MULTI that writes": [("MULTI",), read, write, ("EXEC",)],
-        }
-        if CONTROL:
-            forms = {"after a write": [write, read], "in a MULTI": [("MULTI",), read, ("EXEC",)]}
-        seen, showed = [], False
-        for name, commands in forms.items():
-            pairs = []
-            for _ in range(10):
-                client("GET", "seen")
-                replies, counted = observe(client, [*commands, ("HUDDLE.LAST",)])
-                assert counted >= len(keys), (counted, replies)
-                pairs.append((replies[-1], counted))
-                time.sleep(0.05)
-            wrong = [
-                pair for pair in pairs if not isinstance(pair[0], Error) and pair[0] is not None and pair[0] < pair[1]
-            ]
-            showed |= bool(wrong)
-            seen.append(f"{name}: {len(wrong)} of 10 too low (reported %s, counted %s)" % (wrong or pairs)[0])
-        return showed, "; ".join(seen)
+    cluster = Cluster(SERVERS, server_options=["--placement", "hash"], gateway_options=["--copies", "0"])
+    client, data_ports = cluster.client(), set(map(cluster.data_port, range(SERVERS)))
+    keys = [names[0] for names in keys_by_cell(client, "product:").values()]
+    assert client("MSET", *(word for key in keys for word in (key, "1"))) == "OK"
+    time.sleep(1)
+    read, write = ("MGET", *keys), ("SET", "seen", "1")
+    forms = {
+        "between writes": [write, read, write],
+        "in a watched MULTI": [("WATCH", "seen"), ("MULTI",), read, ("EXEC",)],
+        "in a MULTI that writes": [("MULTI",), read, write, ("EXEC",)],
+    }
+    if CONTROL:
+        forms = {"after a write": [write, read], "in a MULTI": [("MULTI",), read, ("EXEC",)]}
+    seen, showed = [], False
+    for name, commands in forms.items():
+        pairs = []
+        for _ in range(10):
+            client("GET", "seen")
+            replies, counted = observe(data_ports, client, [*commands, ("HUDDLE.LAST",)])
+            assert counted >= len(keys), (counted, replies)
+            pairs.append((replies[-1], counted))
+            time.sleep(0.05)
+        wrong = [pair for pair in pairs if not isinstance(pair[0], Error) and pair[0] is not None and pair[0] < pair[1]]
+        showed |= bool(wrong)
+        seen.append(f"{name}: {len(wrong)} of 10 too low (reported %s, counted %s)" % (wrong or pairs)[0])
+    return showed, "; ".join(seen)
 
 
-main(test)
+run(test)

@@ -7,35 +7,38 @@ and a key of cell 0 is written. `--control` lets the holder die after `panels of
 
 import time
 
-from cluster_rig import CONTROL, Cluster, keys_by_cell, main, status, until
+from bundle_cluster import Cluster, keys_by_cell
+from case_rig import CONTROL, run, status, until
 
 
 def test():
-    with Cluster(24) as cluster:
-        client = cluster.client()
-        key, uncopied = keys_by_cell(client, "k")[0][:2]
-        panel = [server for cell in status(client)["cells"] if cell["id"] >= 4 for server in cell["servers"]]
-        holder = panel[-1]
-        assert client("SET", key, "old") == "OK"
-        copies = lambda: status(client)["servers"][holder]["bundles"]["copies"]  # noqa: E731
-        until(lambda: client("HUDDLE.BUNDLE", holder, key) == 1 and not time.sleep(1.5) and copies(), 90, "a copy")
-        if not CONTROL:
-            cluster.kill(holder)
-        assert client("HUDDLE.ADMIN", "PANELS", "off") == "OK"
-        time.sleep(10)
-        assert not status(client)["panels"]
-        for server in panel:
-            cluster.kill(server)
-        until(lambda: client("SET", uncopied, "new") == "OK", 20, "a write to a key without copies")
-        began, replies = time.time(), []
-        while time.time() - began < 15 and "OK" not in replies:
-            replies.append(client("SET", key, "new"))
-            time.sleep(0.5)
-        return (
-            replies[0] != "OK",
-            f"with panels off, {len(replies) - replies.count('OK')} of {len(replies)} writes "
-            f"to cell 0 failed in {time.time() - began:.0f} s; the first got {replies[0]}",
-        )
+    cluster = Cluster(24)
+    client = cluster.client()
+    key, uncopied = keys_by_cell(client, "k")[0][:2]
+    panel = [server for cell in status(client)["cells"] if cell["id"] >= 4 for server in cell["servers"]]
+    holder = panel[-1]
+    assert client("SET", key, "old") == "OK"
+    copies = lambda: status(client)["servers"][holder]["bundles"]["copies"]  # noqa: E731
+    until(
+        "it is copied", lambda: client("HUDDLE.BUNDLE", holder, key) == 1 and not time.sleep(1.5) and copies(), 90, 0.05
+    )
+    if not CONTROL:
+        cluster.kill(cluster.servers[holder])
+    assert client("HUDDLE.ADMIN", "PANELS", "off") == "OK"
+    time.sleep(10)
+    assert not status(client)["panels"]
+    for server in panel:
+        cluster.kill(cluster.servers[server])
+    until("a key without copies is written", lambda: client("SET", uncopied, "new") == "OK", 20, 0.05)
+    began, replies = time.time(), []
+    while time.time() - began < 15 and "OK" not in replies:
+        replies.append(client("SET", key, "new"))
+        time.sleep(0.5)
+    return (
+        replies[0] != "OK",
+        f"with panels off, {len(replies) - replies.count('OK')} of {len(replies)} writes "
+        f"to cell 0 failed in {time.time() - began:.0f} s; the first got {replies[0]}",
+    )
 
 
-main(test)
+run(test)

@@ -8,9 +8,8 @@ The control uses 16,379 bytes.
 import os
 import struct
 import subprocess
-import sys
 
-from pair import pair
+from case_rig import CONTROL, pair, run
 
 
 def crc64(data):
@@ -46,9 +45,10 @@ def tool(name):
     return done.returncode
 
 
-elements = [b"first", b"x" * (16379 if "--control" in sys.argv else 16378), b"b", b"last"]
-wrong = []
-with pair() as (huddle, redis):
+def check():
+    elements = [b"first", b"x" * (16379 if CONTROL else 16378), b"b", b"last"]
+    wrong = []
+    huddle, redis = pair()
     reply, got = huddle("RESTORE", "built", 0, payload(elements)), huddle("LRANGE", "built", 0, -1)
     huddle("DEL", "built")
     if got != elements:
@@ -60,5 +60,7 @@ with pair() as (huddle, redis):
         got = huddle("LRANGE", "jobs", 0, -1)
         if got != elements:
             wrong.append(f"import and verify exited with {codes} and left {short(got)}")
-print(f"{'; '.join(wrong)}, for {short(elements)}" if wrong else "the list arrived unchanged")
-sys.exit(1 if wrong else 0)
+    return wrong, f"{'; '.join(wrong)}, for {short(elements)}" if wrong else "the list arrived unchanged"
+
+
+run(check)

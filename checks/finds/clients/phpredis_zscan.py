@@ -4,13 +4,11 @@ The servers of one cell are paused in the middle of a scan. The control does the
 """
 
 import json
-import os
 import signal
 import subprocess
-import sys
 import time
 
-from pair import pair, servers_of
+from case_rig import CONTROL, pair, run, spawn, status
 
 PHP = r"""
 $r = new Redis(); $r->connect('127.0.0.1', 6400);
@@ -32,24 +30,31 @@ foreach (['ann', 'bob', 'cat', 'dan'] as $key) {
 echo json_encode(compact('seen', 'raised', 'error', 'got') + ['version' => phpversion('redis')]), "\n";
 """
 
-control = "--control" in sys.argv
-with pair() as (huddle, _):
-    huddle(*(["SADD", "board", *range(5000)] if control else ["ZADD", "board", *[i // 2 for i in range(10000)]]))
-    huddle.pipe([["SET", key, f"value of {key}"] for key in ("ann", "bob", "cat", "dan")])
-    servers = list(servers_of(huddle, "board"))
-    php = subprocess.Popen(
-        ["php", "-r", PHP, "sScan" if control else "zScan"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-    )
+
+def servers_of(huddle, key):
+    cell = huddle("HUDDLE.LOCATE", key)[0]
+    return [huddle.up.servers[n] for it in status(huddle)["cells"] if it["id"] == cell for n in it["servers"]]
+
+
+def check():
+    huddle, _ = pair()
+    huddle(*(["SADD", "board", *range(5000)] if CONTROL else ["ZADD", "board", *[i // 2 for i in range(10000)]]))
+    huddle.pipeline([["SET", key, f"value of {key}"] for key in ("ann", "bob", "cat", "dan")])
+    servers = servers_of(huddle, "board")
+    php = spawn("php", "-r", PHP, "sScan" if CONTROL else "zScan", stdin=subprocess.PIPE, stderr=None)
     for line, how, wait in (("pause\n", signal.SIGSTOP, 0), ("resume\n", signal.SIGCONT, 4)):
-        if not servers or php.stdout.readline() != line:
-            print("the set-up broke")
-            sys.exit(2)
-        for pid in servers:
-            os.kill(pid, how)
+        assert servers and php.stdout.readline() == line
+        for server in servers:
+            server.send(how)
         time.sleep(wait)
         print(file=php.stdin, flush=True)
     result = json.loads(php.stdout.readline())
-silent = result["seen"] < 5000 and not result["raised"] and not result["error"]
-crossed = any(str(value).startswith("value of") and value != f"value of {key}" for key, value in result["got"].items())
-print("a silent partial scan:" if silent else "the failure was reported:", "and crossed replies:" * crossed, result)
-sys.exit(1 if silent or crossed else 0)
+    silent = result["seen"] < 5000 and not result["raised"] and not result["error"]
+    crossed = any(
+        str(value).startswith("value of") and value != f"value of {key}" for key, value in result["got"].items()
+    )
+    verdict = "a silent partial scan:" if silent else "the failure was reported:"
+    return silent or crossed, f"{verdict} {'and crossed replies:' * crossed} {result}"
+
+
+run(check)

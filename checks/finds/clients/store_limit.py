@@ -3,16 +3,18 @@
 The control uses six sets.
 """
 
-import sys
+from case_rig import CONTROL, pair, run
 
-from pair import pair
 
-days = [f"day:{it}" for it in range(6 if "--control" in sys.argv else 7)]
-with pair() as both:
+def check():
+    days = [f"day:{it}" for it in range(6 if CONTROL else 7)]
+    both = pair()
     for store in both:
         for day in days:
             store("SADD", day, *[f"user:{it}" for it in range(50000)])
     size = sum(both[0]("MEMORY", "USAGE", day) for day in days)
     got, wanted = [store("SUNIONSTORE", "week", *days) for store in both]
-print(f"on {size} bytes of sets, Huddle said {got!r} and Redis said {wanted!r}")
-sys.exit(0 if got == wanted else 1)
+    return got != wanted, f"on {size} bytes of sets, Huddle said {got!r} and Redis said {wanted!r}"
+
+
+run(check)

@@ -1,7 +1,7 @@
 """A transaction without any script gives two keys one time to live, and they expire at different instants. It needs a
 command such as SMOVE, and a TTL of one of the two keys. The control has SREM and SADD in place of SMOVE."""
 
-from common import CONTROL, main
+from case_rig import CONTROL, main
 
 
 def case(cluster):

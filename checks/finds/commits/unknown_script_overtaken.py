@@ -4,7 +4,8 @@ declaring it. The control declares the key."""
 import time
 
 import rig
-from common import CONTROL, Delay, found_behind, main
+from case_rig import CONTROL, main
+from delays import Delay, found_behind
 from rig import Error
 
 

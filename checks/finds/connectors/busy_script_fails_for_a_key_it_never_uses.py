@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What is left of bug 324: once it meets a conflict, a script fails for a dead cell's key that it never uses (P29, G16).
+"""What is left of bug 324: after a conflict, a script fails for a dead cell's key that it never uses (P29, G16).
 
 Four clients count on a key of a sound cell, and then read `override or fallback`. The control has one client.
 """
@@ -8,9 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import rig
-from case_rig import CONTROL
-from case_rig import main
-from case_rig import ok
+from case_rig import CONTROL, main, ok
 
 SCRIPT = "redis.call('INCR', ARGV[1]) return redis.call('GET', ARGV[2]) or redis.call('GET', ARGV[3])"
 

@@ -7,9 +7,7 @@ three strings of 16 MiB.
 
 import sys
 
-from case_rig import CONTROL
-from case_rig import main
-from case_rig import ok
+from case_rig import CONTROL, main, ok
 
 
 def case(cluster):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Pipelined reads with under 1 KB of replies are no snapshot, if they intersect 80 sets of 1 MB (X4, N7, G19).
 
-Each SINTERCARD fetches its whole sets, which count as replies. A writer repeats MSET a i b i, and the pipeline is GET a,
+Each SINTERCARD fetches its whole sets, which count as replies. A writer repeats MSET a i b i, and the reads are GET a,
 80 SINTERCARDs and GET b, in one packet. With --multi they are a transaction, which is refused. The control has 20.
 """
 
@@ -9,8 +9,7 @@ import itertools
 import sys
 import threading
 
-from case_rig import CONTROL
-from case_rig import main
+from case_rig import CONTROL, main
 from rig import Client
 
 

@@ -7,7 +7,8 @@ The gateway, which refuses the user, keeps running. The control waits three seco
 
 import time
 
-from recovery_rig import CONTROL, run, wait_for_mend
+from case_rig import CONTROL, wait_for_mend
+from power import run_on_disks
 from rig import Client, Error, within
 
 
@@ -28,4 +29,4 @@ def case(cluster):
         return f"the deleted user logged in after the recovery, and its SET got {former('SET', 'k', 'v')!r}"
 
 
-run(case)
+run_on_disks(case)

@@ -10,7 +10,8 @@ is cell 1. With `--afterwards` they are deleted only after the plan has been app
 import sys
 import time
 
-from recovery_rig import CONTROL, run, wait_for_mend
+from case_rig import CONTROL, wait_for_mend
+from power import run_on_disks
 from rig import roles, within
 
 OWNER = int("--other-cell" in sys.argv)
@@ -54,4 +55,4 @@ def case(cluster):
         return f"{len(wrong)} of {len(keys)} keys that the whole cell {OWNER} left as {expected} read as {set(wrong)}"
 
 
-run(case)
+run_on_disks(case)

@@ -14,7 +14,8 @@ import subprocess
 import sys
 import time
 
-from recovery_rig import CONTROL, cut_power, run, unmount, use_real_disks, use_xfs_disks
+from case_rig import CONTROL
+from power import cut_power, run_on_disks, use_real_disks, use_xfs_disks
 from rig import within
 
 KEYS = [f"order:{number}" for number in range(4000)]
@@ -55,4 +56,4 @@ def case(cluster):
         return f"{lost} of {len(KEYS)} confirmed keys are gone; all cells are healthy, and the policy is {policy}"
 
 
-run(case, unmount)
+run_on_disks(case)

@@ -13,7 +13,8 @@ import subprocess
 import sys
 import time
 
-from recovery_rig import CONTROL, cut_power, run, unmount, use_xfs_disks, wait_for_mend
+from case_rig import CONTROL, wait_for_mend
+from power import cut_power, run_on_disks, use_xfs_disks
 from rig import within
 
 KEYS = [f"order:{number}" for number in range(4000)]
@@ -54,4 +55,4 @@ def case(cluster):
         return f"{lost} of the {len(kept)} confirmed keys of a whole cell are gone, and the policy is {policy}"
 
 
-run(case, unmount)
+run_on_disks(case)

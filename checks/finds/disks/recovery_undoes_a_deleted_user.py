@@ -12,7 +12,8 @@ import subprocess
 import sys
 import time
 
-from recovery_rig import CONTROL, cut_power, run, unmount, use_xfs_disks, wait_for_mend
+from case_rig import CONTROL, wait_for_mend
+from power import cut_power, run_on_disks, use_xfs_disks
 from rig import Client, Error, within
 
 ONE_MACHINE = "--one-machine" in sys.argv
@@ -49,4 +50,4 @@ def case(cluster):
         return f"the deleted user logged in after the recovery, and its SET got {former('SET', 'k', 'v')!r}"
 
 
-run(case, unmount)
+run_on_disks(case)

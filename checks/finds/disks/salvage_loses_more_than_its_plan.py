@@ -14,7 +14,8 @@ import sys
 import time
 from pathlib import Path
 
-from recovery_rig import CONTROL, run, wait_for_mend
+from case_rig import CONTROL, wait_for_mend
+from power import run_on_disks
 from rig import roles, within
 
 OLD_TABLE = "--old-table" in sys.argv
@@ -63,4 +64,4 @@ def case(cluster):
         return f"{len(gone)} of {len(saved)} keys are gone, though confirmed up to {early:.1f} s before the plan's time"
 
 
-run(case)
+run_on_disks(case)

@@ -4,15 +4,18 @@
 The guide says that the whole EXEC then fails with one error. That, or Redis's reply, passes. The control has two LPOS.
 """
 
-from edgerig import Err, case
+from bystanders import multi
+from case_rig import CONTROL, pair, run
+from harness.client import Error
 
 
-def judge(rig, is_control):
-    commands = [["LPOS", "queue", 99999 - n] for n in range(2 if is_control else 6)] + [["LINDEX", "queue", 0]]
-    for store in rig.h, rig.r:
+def check():
+    huddle, redis = pair(3)
+    commands = [["LPOS", "queue", 99999 - n] for n in range(2 if CONTROL else 6)] + [["LINDEX", "queue", 0]]
+    for store in huddle, redis:
         assert store("RPUSH", "queue", *range(100000)) == 100000
-    got, wanted = rig.h.multi(commands), rig.r.multi(commands)
-    return got == wanted or isinstance(got, Err), f"EXEC gave {got}"
+    got, wanted = multi(huddle, commands), multi(redis, commands)
+    return got != wanted and not isinstance(got, Error), f"EXEC gave {got}"
 
 
-case(judge, 3)
+run(check)

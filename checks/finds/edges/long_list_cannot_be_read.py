@@ -4,15 +4,17 @@
 Each reply is compared with Redis's. The control has half the sizes.
 """
 
-from edgerig import Err, case
+from case_rig import CONTROL, pair, run
+from harness.client import Error
 
 
-def judge(rig, is_control):
-    part, refused = 2 if is_control else 1, []
+def check():
+    huddle, redis = pair(3)
+    part, refused = 2 if CONTROL else 1, []
 
     def both(name, *command):
-        got, wanted = rig.h(*command), rig.r(*command)
-        assert not isinstance(wanted, Err)
+        got, wanted = huddle(*command), redis(*command)
+        assert not isinstance(wanted, Error)
         if got != wanted:
             refused.append(f"{name}: {str(got)[:60]}")
 
@@ -25,7 +27,7 @@ def judge(rig, is_control):
     both("LREM there", "LREM", "digits", 0, "x")
     both("HMGET of 3.6 MB of fields", "HMGET", "hash", *[b"%036d" % n for n in range(100000 // part)])
     both("RPUSH of 9,250 elements of 1,800 bytes", "RPUSH", "pages", *[b"x" * 1800] * (9250 // part))
-    return not refused, f"{len(refused)} of 5 commands differ from Redis: {refused}"
+    return refused, f"{len(refused)} of 5 commands differ from Redis: {refused}"
 
 
-case(judge, 3)
+run(check)

@@ -5,7 +5,8 @@ So is one that catches cjson's refusal of a string that begins with 0x. Replies 
 The control has other words.
 """
 
-from edgerig import Err, case
+from case_rig import CONTROL, pair, run
+from harness.client import Error
 
 SCRIPTS = [
     ("error(ARGV[1])", "stack overflow", "the stack is full"),
@@ -14,17 +15,18 @@ SCRIPTS = [
 ]
 
 
-def judge(rig, is_control):
+def check():
+    huddle, redis = pair(3)
     wrong = []
     for script, *words in SCRIPTS:
         ends = []
-        for store in rig.h, rig.r:
+        for store in huddle, redis:
             store("DEL", "calls")
-            reply = store("EVAL", f"redis.call('INCR', KEYS[1]) {script}", 1, "calls", words[is_control])
-            ends.append((reply.split(" script: ")[0] if isinstance(reply, Err) else reply, store("GET", "calls")))
+            reply = store("EVAL", f"redis.call('INCR', KEYS[1]) {script}", 1, "calls", words[CONTROL])
+            ends.append((reply.split(" script: ")[0] if isinstance(reply, Error) else reply, store("GET", "calls")))
         if ends[0] != ends[1]:
             wrong.append(f"{ends[0][0][:50]!r} and calls={ends[0][1]}, where Redis has {ends[1]}")
-    return not wrong, f"{len(wrong)} of 3 scripts differ: {'; '.join(wrong)}"
+    return wrong, f"{len(wrong)} of 3 scripts differ: {'; '.join(wrong)}"
 
 
-case(judge, 3)
+run(check)

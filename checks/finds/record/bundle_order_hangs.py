@@ -8,7 +8,8 @@ The control pauses nothing.
 import signal
 import time
 
-from lab import CONTROL, main, now
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab
 
 
 def case(lab):
@@ -26,4 +27,4 @@ def case(lab):
         return f"HUDDLE.BUNDLE was answered with {reply!r} after {now() - began:.1f} s, where 4 s are promised"
 
 
-main(case)
+run_in_lab(case)

@@ -5,7 +5,8 @@ absent at once. The control leaves the clocks right.
 
 import time
 
-from lab import CONTROL, main
+from case_rig import CONTROL
+from clock_lab import run_in_lab
 
 
 def case(lab):
@@ -23,4 +24,4 @@ def case(lab):
         return f"{lost} of 3 confirmed keys were absent before their time"
 
 
-main(case)
+run_in_lab(case)

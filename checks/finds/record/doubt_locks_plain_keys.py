@@ -11,7 +11,8 @@ import sys
 import threading
 import time
 
-from lab import CONTROL, bad, main, now
+from case_rig import CONTROL
+from clock_lab import bad, now, run_in_lab
 
 
 def case(lab):
@@ -48,4 +49,4 @@ def case(lab):
         return f"{failed} commands on a key without an expiry failed"
 
 
-main(case)
+run_in_lab(case)

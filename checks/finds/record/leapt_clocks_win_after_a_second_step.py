@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two clocks that every server has seen leap still delete keys early, if they step again while the right server is paused.
+"""Two clocks that were seen to leap still delete keys early, if they step again while the right server is paused.
 
 The second step is of 0.1 s. The control leaves it out.
 """
@@ -7,10 +7,8 @@ The second step is of 0.1 s. The control leaves it out.
 import signal
 import time
 
-from lab import CONTROL
-from lab import bad
-from lab import main
-from lab import within
+from case_rig import CONTROL
+from clock_lab import bad, run_in_lab, within
 
 
 def case(lab):
@@ -33,4 +31,4 @@ def case(lab):
         return f"{gone} of {len(keys)} keys with an hour to live are gone"
 
 
-main(case)
+run_in_lab(case)

@@ -5,7 +5,8 @@ The script looks at one lock's PTTL, renews it, computes for a while, and takes 
 times to live differ by a millisecond.
 """
 
-from lab import CONTROL, main, now
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab
 
 SCRIPT = """if redis.call('PTTL', KEYS[1]) > 0 then redis.call('PEXPIRE', KEYS[1], ARGV[1]) end
 local x = 0 for i = 1, 20000000 do x = x + i end
@@ -26,4 +27,4 @@ def case(lab):
         return f"{len(short)} of 5 new locks ran from the script's read, and lacked up to {max(short)} ms"
 
 
-main(case)
+run_in_lab(case)

@@ -6,7 +6,8 @@ The other follower's time of day gains 1.5 ms in every 100 ms, for a minute. The
 
 import time
 
-from lab import CONTROL, main, now
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab
 
 
 def case(lab):
@@ -31,4 +32,4 @@ def case(lab):
         )
 
 
-main(case)
+run_in_lab(case)

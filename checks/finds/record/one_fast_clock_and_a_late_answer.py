@@ -11,7 +11,8 @@ import sys
 import threading
 import time
 
-from lab import CONTROL, bad, main
+from case_rig import CONTROL
+from clock_lab import bad, run_in_lab
 
 
 def case(lab):
@@ -46,4 +47,4 @@ def case(lab):
         )
 
 
-main(case)
+run_in_lab(case)

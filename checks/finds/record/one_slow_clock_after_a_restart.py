@@ -8,7 +8,8 @@ clocks.
 
 import time
 
-from lab import CONTROL, main, now
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab
 
 
 def case(lab):
@@ -39,4 +40,4 @@ def case(lab):
         )
 
 
-main(case)
+run_in_lab(case)

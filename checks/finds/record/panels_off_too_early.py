@@ -10,7 +10,8 @@ down 20 s after it.
 import sys
 import time
 
-from lab import CONTROL, main, within
+from case_rig import CONTROL, metrics
+from clock_lab import run_in_lab, within
 
 
 def case(lab):
@@ -21,7 +22,7 @@ def case(lab):
     assert not {it.id for it in panel} & set(lab.last["coordinator"]["servers"])
     assert client("MSET", *[word for key in keys for word in (key, 1)]) == "OK"
     assert client("HUDDLE.BUNDLE", panel[1].id, *keys) == 4
-    assert within(5, lambda: lab.metrics(panel[1])["server_bundle_copies"] == 4)
+    assert within(5, lambda: metrics(panel[1], 1)["server_bundle_copies"] == 4)
     if not CONTROL:
         lab.kill(*panel if "--during" in sys.argv else panel[1:2] if "--dead" in sys.argv else [])
     if not within(30, lambda: client("HUDDLE.ADMIN", "PANELS", "OFF") == "OK", 1):
@@ -35,4 +36,4 @@ def case(lab):
         return f"20 s after `panels off` said OK, {len(failed)} of 4 writes in sound cells failed: {failed}"
 
 
-main(case)
+run_in_lab(case)

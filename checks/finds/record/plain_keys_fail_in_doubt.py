@@ -8,7 +8,8 @@ quicker. The control has right clocks.
 import sys
 import time
 
-from lab import CONTROL, bad, main, now, within
+from case_rig import CONTROL
+from clock_lab import bad, now, run_in_lab, within
 
 
 def case(lab):
@@ -36,4 +37,4 @@ def case(lab):
         return f"{failed} of 3 reads of a key without an expiry failed"
 
 
-main(case)
+run_in_lab(case)

@@ -9,7 +9,8 @@ right clocks.
 import sys
 import time
 
-from lab import CONTROL, bad, main, now
+from case_rig import CONTROL
+from clock_lab import bad, now, run_in_lab
 
 SCRIPT = "local t = redis.call('TIME') for _, k in ipairs(KEYS) do redis.call('INCR', k) end return t"
 
@@ -38,4 +39,4 @@ def case(lab):
         )
 
 
-main(case)
+run_in_lab(case)

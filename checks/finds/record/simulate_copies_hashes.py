@@ -9,12 +9,12 @@ strings. It takes 90 s.
 
 import random
 import re
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.client import Client
-from lab import CONTROL, bad, main, now
+from case_rig import CONTROL, FOLDER, connect, spawn, start_redis
+from clock_lab import bad, now, run_in_lab
+from fleet import LAUNCHER
 
 rng, QUERIES, RATE = random.Random(1), 16000, 200
 PRODUCTS = [f"product:{i}" for i in range(4000)]
@@ -37,19 +37,14 @@ def case(lab):
     huddle = lab.found(24)
     assert not any(map(bad, huddle.pipeline(load)))
     live = ThreadPoolExecutor().submit(play, huddle, ("HUDDLE.LAST",))
-    redis = subprocess.Popen(
-        ["redis-server", "--bind", "127.0.0.1", "--port", "10999", "--save", "", "--dir", lab.folder],
-        stdout=subprocess.DEVNULL,
-    )
-    try:
-        time.sleep(1)
-        with Client("127.0.0.1:10999", 20) as client, open(f"{lab.folder}/capture", "w") as file:
-            client.pipeline(load)
-            monitor = subprocess.Popen(["redis-cli", "-h", "127.0.0.1", "-p", "10999", "MONITOR"], stdout=file)
-            time.sleep(0.3), play(client), time.sleep(0.3), monitor.terminate(), monitor.wait()
-    finally:
-        redis.kill()
-    report = lab.tool("simulate", f"{lab.folder}/capture", "--servers", 24).stdout
+    redis = start_redis(10999)
+    time.sleep(1)
+    with connect(10999, 20) as client, open(f"{FOLDER}/capture", "w") as file:
+        client.pipeline(load)
+        monitor = spawn("redis-cli", "-h", "127.0.0.1", "-p", 10999, "MONITOR", stdout=file, stderr=None)
+        time.sleep(0.3), play(client), time.sleep(0.3), monitor.terminate(), monitor.wait()
+    redis.kill()
+    report = LAUNCHER.tool("simulate", f"{FOLDER}/capture", "--servers", 24).stdout
     predicted = float(re.search(r"fan-out +([\d.]+)", report)[1])
     print(*report.splitlines()[:2], sep="\n")
     half = live.result()[QUERIES // 2 :]
@@ -58,4 +53,4 @@ def case(lab):
     return text if sum(half) / len(half) > 1.5 * predicted else None
 
 
-main(case)
+run_in_lab(case)

@@ -9,7 +9,8 @@ of 2 KB.
 import os
 import time
 
-from lab import CONTROL, main, now, within
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab, within
 
 GB, SIZE = 0.232, 2000 if CONTROL else 60
 
@@ -32,4 +33,4 @@ def case(lab):
     return text if sorted(times)[1] > 1 + 2 * GB else None
 
 
-main(case)
+run_in_lab(case)

@@ -10,8 +10,9 @@ earlier, and a plain write takes its place.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from case_rig import CONTROL
+from clock_lab import now, run_in_lab
 from harness.shim import SLOW
-from lab import CONTROL, main, now
 
 TRIES = 8
 
@@ -23,7 +24,7 @@ def multi(client, *commands):
 
 
 def case(lab):
-    seller = lab.found(6, "--placement", "hash", gateways=("", ""), clocks=lambda i: 0)
+    seller = lab.found(6, "--placement", "hash", gateways=2, clocks=lambda i: 0)
     buyer, (offer,), (hold, paid, other) = lab.client(1), lab.keys_of(0, 1), lab.keys_of(1, 3)
     [it.shim.set_syncs(SLOW) for it in lab.cell(1)]
 
@@ -50,4 +51,4 @@ def case(lab):
         return f"{missed} of {TRIES} snapshots showed the offer expired, and lacked a payment that found its twin alive"
 
 
-main(case)
+run_in_lab(case)

@@ -6,7 +6,8 @@ The script replaces a list by DEL and RPUSH. The control passes the same limit w
 9,000.
 """
 
-from lab import CONTROL, bad, main
+from case_rig import CONTROL
+from clock_lab import bad, run_in_lab
 
 SCRIPT = "redis.call('DEL', KEYS[1]) return redis.call('RPUSH', KEYS[1], unpack(ARGV))"
 
@@ -20,4 +21,4 @@ def case(lab):
         return f"the script failed with {reply[:45]!r}, and left {length} of the list's 3 elements"
 
 
-main(case)
+run_in_lab(case)

@@ -9,8 +9,9 @@ that. In the control, the server is cut off after it has heard of the deletion.
 import contextlib
 import time
 
+from case_rig import CONTROL
 from rig import Client, within
-from salvage_rig import CONTROL, firewall, marks, peer_ports, run
+from zones import firewall, marks, peer_ports, run_in_groups
 
 STALE, OTHERS = 8, range(8)
 
@@ -48,4 +49,4 @@ def case(cluster):
         )
 
 
-run(case)
+run_in_groups(case)

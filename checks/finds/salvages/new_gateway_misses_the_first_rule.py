@@ -8,8 +8,9 @@ servers are lost for 1.5 s. Nothing cuts the gateway off afterwards. In the cont
 import contextlib
 import time
 
+from case_rig import CONTROL
 from rig import Client, within
-from salvage_rig import CONTROL, firewall, marks, peer_ports, run
+from zones import firewall, marks, peer_ports, run_in_groups
 
 STALE, OTHERS = 8, range(8)
 
@@ -45,4 +46,4 @@ def case(cluster):
         )
 
 
-run(case)
+run_in_groups(case)

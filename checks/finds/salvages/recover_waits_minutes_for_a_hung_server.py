@@ -11,9 +11,10 @@ import subprocess
 import sys
 import time
 
+from case_rig import CONTROL
 from harness import shim
 from rig import HUDDLE, with_shims
-from salvage_rig import CONTROL, run
+from zones import run_in_groups
 
 HUNG = 5
 
@@ -45,4 +46,4 @@ def case(cluster):
     return seconds > 60 and f"the tool waited {seconds:.0f} s for the hung server"
 
 
-run(case)
+run_in_groups(case)

@@ -8,9 +8,10 @@ lost, and the plan says that cell 1 loses nothing. The control mends the link be
 
 import time
 
+from case_rig import CONTROL, wait_for_mend
 from harness import shim
 from rig import Client, roles, with_shims, within
-from salvage_rig import CONTROL, firewall, marks, run, wait_for_mend
+from zones import firewall, marks, run_in_groups
 
 SOURCE, TARGET = 2, 1
 
@@ -51,4 +52,4 @@ def case(cluster):
         return f"{gone} of {len(keys)} keys that the whole cell {TARGET} owned are gone"
 
 
-run(case)
+run_in_groups(case)

@@ -12,9 +12,10 @@ no new gateway serves, wherever it is started.
 import sys
 import time
 
+from case_rig import CONTROL, wait_for_mend
 from harness.recovering import NoPlanError
 from rig import is_ready, within
-from salvage_rig import CONTROL, firewall, marks, recover_while_cut_off, run, wait_for_mend, zone_gateway
+from zones import firewall, marks, recover_while_cut_off, run_in_groups, zone_gateway
 
 ONE_CELL = "--one-cell" in sys.argv
 ALL, ZONE = range(9), [0, 1, 2] if ONE_CELL else [2, 5, 8]
@@ -51,4 +52,4 @@ def case(cluster):
     return "; ".join(wrong)
 
 
-run(case)
+run_in_groups(case)

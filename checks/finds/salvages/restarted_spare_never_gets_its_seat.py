@@ -11,9 +11,10 @@ import glob
 import signal
 import time
 
+from case_rig import CONTROL, wait_for_mend
 from harness import shim
 from rig import with_shims, within
-from salvage_rig import CONTROL, run, wait_for_mend
+from zones import run_in_groups
 
 SPARE = 6
 
@@ -59,4 +60,4 @@ def case(cluster):
     return "30 s after its restart the spare had no seat"
 
 
-run(case)
+run_in_groups(case)

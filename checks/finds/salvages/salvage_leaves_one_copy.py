@@ -16,9 +16,10 @@ import os
 import sys
 import time
 
+from case_rig import CONTROL, wait_for_mend
 from harness import shim
 from rig import is_ready, roles, with_shims, within
-from salvage_rig import CONTROL, run, wait_for_mend
+from zones import run_in_groups
 
 CELL, VALUE = 2, "v" * 100_000
 BAD_PAGE = "--bad-page" in sys.argv
@@ -80,4 +81,4 @@ def case(cluster):
         return f"one disk failed, but the cell is {verdict}, and {gone} of its {len(keys)} keys are gone"
 
 
-run(case)
+run_in_groups(case)

@@ -9,9 +9,7 @@ import signal
 import sys
 import time
 
-from case_rig import CONTROL
-from case_rig import main
-from case_rig import ok
+from case_rig import CONTROL, main, ok
 from rig import roles, within
 
 

@@ -7,7 +7,8 @@ mistake, and the nightly backup runs. The control spreads the same bytes over 30
 import glob
 import os
 
-from toolrig import CONTROL, FOLDER, huddle, main, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, tool
 
 
 def check():
@@ -25,4 +26,4 @@ def check():
         return f"a backup of {os.path.getsize(path)} bytes replaced one of {before}, and no copy of that was kept"
 
 
-main(check)
+run(check)

@@ -8,7 +8,8 @@ full cache under allkeys-lru. The control restores under noeviction.
 import sys
 import time
 
-from toolrig import CONTROL, FOLDER, huddle, main, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, tool
 
 
 def check():
@@ -33,4 +34,4 @@ def check():
         return f"the cluster has {cluster('DBSIZE')} of the {count} keys that it held before"
 
 
-main(check)
+run(check)

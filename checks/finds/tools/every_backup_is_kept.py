@@ -8,7 +8,8 @@ import glob
 import os
 import random
 
-from toolrig import CONTROL, FOLDER, huddle, main, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, tool
 
 
 def check():
@@ -24,4 +25,4 @@ def check():
         return f"five backups left {len(kept)} more files, of {list(map(os.path.getsize, kept))} bytes"
 
 
-main(check)
+run(check)

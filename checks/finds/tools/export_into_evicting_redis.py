@@ -3,7 +3,8 @@
 The control's Redis has the policy noeviction, and the export then fails with OOM.
 """
 
-from toolrig import CONTROL, huddle, main, redis, tool
+from case_rig import CONTROL, run
+from data_tools import huddle, redis, tool
 
 
 def check():
@@ -22,4 +23,4 @@ def check():
         )
 
 
-main(check)
+run(check)

@@ -4,7 +4,8 @@
 The control has the policy noeviction.
 """
 
-from toolrig import CONTROL, huddle, main, redis, tool
+from case_rig import CONTROL, run
+from data_tools import huddle, redis, tool
 
 
 def check():
@@ -18,4 +19,4 @@ def check():
         return f"the export failed, and Redis has {target('DBSIZE')} keys"
 
 
-main(check)
+run(check)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """`export` to another Huddle fails with "INFO lacks evicted_keys". The control exports to a Redis."""
 
-from toolrig import CONTROL, huddle, main, redis, tool
+from case_rig import CONTROL, run
+from data_tools import huddle, redis, tool
 
 
 def check():
@@ -11,4 +12,4 @@ def check():
     return code and output
 
 
-main(check)
+run(check)

@@ -3,7 +3,8 @@
 The cluster's and Redis's clocks are right. In the control the tool's is too.
 """
 
-from toolrig import CONTROL, clock, huddle, main, redis, tool
+from case_rig import CONTROL, run
+from data_tools import clock, huddle, redis, tool
 
 
 def check():
@@ -16,4 +17,4 @@ def check():
         return f"the export exited with 0, but Redis has {target('DBSIZE')} of the {cluster('DBSIZE')} live keys"
 
 
-main(check)
+run(check)

@@ -9,7 +9,8 @@ import subprocess
 import sys
 import time
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis_cluster, until
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis_cluster, until
 
 
 def check():
@@ -46,4 +47,4 @@ def check():
         )
 
 
-main(check)
+run(check)

@@ -7,7 +7,8 @@ place of that restart.
 
 import sys
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis
 
 
 def check():
@@ -33,4 +34,4 @@ def check():
         return f"Redis lost its data, and the import deleted {gone} of Huddle's {count} keys, and exited with {code}"
 
 
-main(check)
+run(check)

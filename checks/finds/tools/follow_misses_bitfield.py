@@ -3,7 +3,8 @@
 The control's increment doesn't overflow.
 """
 
-from toolrig import CONTROL, finish, follow, huddle, main, redis
+from case_rig import CONTROL, run
+from data_tools import finish, follow, huddle, redis
 
 
 def check():
@@ -15,4 +16,4 @@ def check():
         return f"the import exited with 0, but Redis has {source('GET', 'quota')}, and Huddle {cluster('GET', 'quota')}"
 
 
-main(check)
+run(check)

@@ -12,7 +12,8 @@ import sys
 import threading
 import time
 
-from toolrig import CONTROL, caught_up, finish, huddle, main, redis, start, until
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, huddle, redis, start, until
 
 REPLACES = "--replace" in sys.argv
 
@@ -68,4 +69,4 @@ def check():
         return f"the client's confirmed {'SET' if REPLACES else 'DEL'} was undone, and the import exited with {code}"
 
 
-main(check)
+run(check)

@@ -8,7 +8,8 @@ as the guide says. Then Redis crashes. With --first the deletes precede the only
 import sys
 import time
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis, until
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis, until
 
 
 def check():
@@ -36,4 +37,4 @@ def check():
         return f"{back} of 100 deleted keys are back in Huddle, and the import exited with {code}"
 
 
-main(check)
+run(check)

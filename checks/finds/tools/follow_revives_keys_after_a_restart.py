@@ -4,7 +4,8 @@
 In the control, Redis saves after the deletes.
 """
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis, until
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis, until
 
 
 def check():
@@ -27,4 +28,4 @@ def check():
         return f"{back} of 500 deleted keys are back in Huddle, and the import exited with {code}"
 
 
-main(check)
+run(check)

@@ -5,7 +5,8 @@ Sentinel promotes the replica at once, and demotes the old primary only some sec
 
 import time
 
-from toolrig import CONTROL, FOLDER, REDIS, Client, finish, follow, huddle, main, redis, spawn, status, tool, until
+from case_rig import CONTROL, FOLDER, REDIS, run, spawn_logged
+from data_tools import Client, finish, follow, huddle, redis, status, tool, until
 
 
 def check():
@@ -14,7 +15,7 @@ def check():
     until("the replica has caught up", lambda: b"master_link_status:up" in new("INFO", "replication"))
     with open(f"{FOLDER}/sentinel.conf", "w") as file:
         file.write(f"port 7100\nbind 127.0.0.1\ndir {FOLDER}\nsentinel monitor shop 127.0.0.1 7000 1\n")
-    spawn(REDIS, file.name, "--sentinel")
+    spawn_logged(REDIS, file.name, "--sentinel")
     sentinel = until("Sentinel serves", lambda: Client(7100))
 
     def primary():
@@ -37,4 +38,4 @@ def check():
         )
 
 
-main(check)
+run(check)

@@ -8,7 +8,8 @@ import sys
 import threading
 import time
 
-from toolrig import CONTROL, Client, caught_up, finish, huddle, main, redis, start, tool
+from case_rig import CONTROL, run
+from data_tools import Client, caught_up, finish, huddle, redis, start, tool
 
 URL = "--from=redis://127.0.0.1:7000/0"
 
@@ -39,4 +40,4 @@ def check():
         return "Redis lost nothing, but the import stopped"
 
 
-main(check)
+run(check)

@@ -6,7 +6,8 @@ With --change, Redis changes the keys. Without it, Redis only drops the import's
 
 import sys
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis
 
 
 def check():
@@ -26,4 +27,4 @@ def check():
         return f"{back} of 50 keys whose DEL Huddle had confirmed are back, and the import exited with {code}"
 
 
-main(check)
+run(check)

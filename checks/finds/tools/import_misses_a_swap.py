@@ -1,6 +1,7 @@
 """A plain `import` exits with 0 and lacks keys if SWAPDB runs in Redis meanwhile. The control doesn't swap."""
 
-from toolrig import CONTROL, Client, huddle, main, redis, start, until
+from case_rig import CONTROL, run
+from data_tools import Client, huddle, redis, start, until
 
 
 def check():
@@ -28,4 +29,4 @@ def check():
         )
 
 
-main(check)
+run(check)

@@ -7,7 +7,8 @@ A Redis without PEXPIRETIME stands for Redis 6, unless --real is given. The cont
 
 import sys
 
-from toolrig import CONTROL, finish, follow, huddle, main, redis
+from case_rig import CONTROL, run
+from data_tools import finish, follow, huddle, redis
 
 
 def check():
@@ -26,4 +27,4 @@ def check():
         return f"{back} of 50 deletes and {old} of 50 writes were undone, and the import exited with {code}"
 
 
-main(check)
+run(check)

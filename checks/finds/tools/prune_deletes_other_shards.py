@@ -3,7 +3,8 @@
 It says to run one import for each Redis, and to follow again with --replace --prune. The control leaves --prune out.
 """
 
-from toolrig import CONTROL, finish, follow, huddle, main, redis
+from case_rig import CONTROL, run
+from data_tools import finish, follow, huddle, redis
 
 
 def check():
@@ -18,4 +19,4 @@ def check():
         return f"both imports exited with 0, and Huddle has {cluster('DBSIZE')} of 2000 keys"
 
 
-main(check)
+run(check)

@@ -8,7 +8,9 @@ restored and then the whole folder. The control restores each shard once.
 import os
 import sys
 
-from toolrig import CONTROL, FOLDER, HUDDLE, huddle, main, redis, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, redis, tool
+from rig import HUDDLE
 
 
 def back_up(name):
@@ -33,4 +35,4 @@ def check():
         return f"1000 keys became {count}, {other('DBSIZE')} were exported, and the next restore exited with {later[0]}"
 
 
-main(check)
+run(check)

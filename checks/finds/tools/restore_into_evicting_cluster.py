@@ -5,7 +5,8 @@ The control has the policy noeviction. With --import the items come from a Redis
 
 import sys
 
-from toolrig import CONTROL, FOLDER, huddle, main, redis, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, redis, tool
 
 
 def check():
@@ -29,4 +30,4 @@ def check():
         )
 
 
-main(check)
+run(check)

@@ -8,7 +8,8 @@ import json
 import os
 import time
 
-from toolrig import CONTROL, FOLDER, huddle, main, start, tool
+from case_rig import CONTROL, FOLDER, run
+from data_tools import huddle, start, tool
 
 
 def check():
@@ -38,4 +39,4 @@ def check():
         return f"long after its limit, --resume exited with 0 and saved the old instant: {items} of 51000 items"
 
 
-main(check)
+run(check)

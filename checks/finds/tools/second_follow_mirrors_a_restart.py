@@ -5,7 +5,8 @@ It sees the restart, but weighs only the keys that this run has copied, and ther
 restarts after that pass.
 """
 
-from toolrig import CONTROL, caught_up, finish, follow, huddle, main, redis, start, until
+from case_rig import CONTROL, run
+from data_tools import caught_up, finish, follow, huddle, redis, start, until
 
 
 def check():
@@ -33,4 +34,4 @@ def check():
         return f"Huddle lost {gone} keys, {old} went back to old values, and the import exited with {code}"
 
 
-main(check)
+run(check)

@@ -10,7 +10,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from toolrig import CONTROL, FOLDER, REDIS, Client, caught_up, finish, huddle, main, redis, spawn, start, tool, until
+from case_rig import CONTROL, FOLDER, REDIS, run, spawn_logged
+from data_tools import Client, caught_up, finish, huddle, redis, start, tool, until
 
 FORWARD = """
 import asyncio, sys
@@ -33,7 +34,7 @@ asyncio.run(run())
 def sentinel(text, *before):
     Path(f"{FOLDER}/sentinel.conf").write_text(f"port 27000\nbind 127.0.0.1\ndir {FOLDER}\n{text}\n")
     if not CONTROL:
-        spawn(*before, REDIS, f"{FOLDER}/sentinel.conf", "--sentinel")
+        spawn_logged(*before, REDIS, f"{FOLDER}/sentinel.conf", "--sentinel")
 
 
 def with_tls():
@@ -54,8 +55,8 @@ def with_tls():
 def with_tunnel():
     script = 'ip link set lo up && ip address add 192.0.2.5/32 dev lo && exec "$@"'
     words = REDIS, "--save", "", "--dir", FOLDER, "--protected-mode", "no", "--unixsocket", f"{FOLDER}/s"
-    server = spawn("unshare", "-n", "sh", "-c", script, "-", *words)
-    spawn(sys.executable, "-c", FORWARD, f"{FOLDER}/s")
+    server = spawn_logged("unshare", "-n", "sh", "-c", script, "-", *words)
+    spawn_logged(sys.executable, "-c", FORWARD, f"{FOLDER}/s")
     until("Redis serves", lambda: Path(f"{FOLDER}/s").exists() and Client(7000)("PING"))
     sentinel("sentinel monitor shop 192.0.2.5 6379 1", "nsenter", "-n", "-t", server.pid)
     return Client(7000), "redis://127.0.0.1:7000", {}
@@ -77,4 +78,4 @@ def check():
         return f"nothing failed over, but these failed: {failed}"
 
 
-main(check)
+run(check)

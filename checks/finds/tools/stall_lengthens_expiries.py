@@ -5,12 +5,12 @@ A Redis without PEXPIRETIME stands for Redis 6, unless --real is given. Redis st
 next question to Huddle is that for the time. Huddle's processes are paused for 4 s. The control doesn't pause them.
 """
 
-import os
 import signal
 import sys
 import time
 
-from toolrig import CONTROL, huddle, main, redis, start, tool, until
+from case_rig import CONTROL, run
+from data_tools import huddle, redis, start, tool, until
 
 
 def check():
@@ -23,9 +23,11 @@ def check():
     source("CLIENT", "PAUSE", 1500)
     if not CONTROL:
         time.sleep(1)
-        os.killpg(cluster.process.pid, signal.SIGSTOP)
+        for process in cluster.up.servers + cluster.up.gateways:
+            process.send(signal.SIGSTOP)
         time.sleep(4)
-        os.killpg(cluster.process.pid, signal.SIGCONT)
+        for process in cluster.up.servers + cluster.up.gateways:
+            process.send(signal.SIGCONT)
     code = importer.wait(120)
     print(code, importer.output()[:300], tool("verify", "--from=redis://127.0.0.1:7000")[1][:200])
     late = [it - at for it in cluster.many(("PEXPIRETIME", key) for key in keys) if it - at > 1000]
@@ -33,4 +35,4 @@ def check():
         return f"{len(late)} keys outlive their expiry by up to {max(late)} ms, and the import exited with {code}"
 
 
-main(check)
+run(check)

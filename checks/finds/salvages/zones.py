@@ -1,16 +1,13 @@
-"""Runs one case on a fresh cluster, and turns its result into an exit code."""
+"""Cuts a zone of a cluster off from the rest."""
 
 import json
-import shutil
 import subprocess
-import sys
-import tempfile
 import time
-import traceback
 
+from case_rig import main
+from harness.namespaces import nft
 from rig import BASE_PORT, HUDDLE, Client, Cluster, within
 
-CONTROL = "--control" in sys.argv
 FIRST_GROUP = 3000
 
 
@@ -45,8 +42,7 @@ def ports(servers):
 def firewall(*rules):
     """Replaces the rules for outgoing packets."""
     chain = "chain out { type filter hook output priority 0;\n" + "\n".join(rules) + "\n}"
-    text = f"add table ip case\ndelete table ip case\ntable ip case {{\n{chain}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
+    nft(f"add table ip case\ndelete table ip case\ntable ip case {{\n{chain}\n}}\n")
 
 
 def marks(side, servers, has_gateways=True):
@@ -62,29 +58,9 @@ def marks(side, servers, has_gateways=True):
     )
 
 
-def wait_for_mend(client, seconds=60):
-    """Waits until a recovery that was just applied has ended."""
-
-    def has_ended():
-        status = client.status()
-        return status and status["generation"] != "0" and not status["recovery"] and status["coordinator"]["up"]
-
-    assert within(seconds, has_ended), "the recovery didn't end"
-
-
-def run(case):
-    """`case` returns what went wrong, or None."""
-    cluster = GroupedCluster(tempfile.mkdtemp())
-    try:
-        wrong = case(cluster)
-        code, line = (1, wrong) if wrong else (0, "nothing went wrong")
-    except Exception as error:
-        traceback.print_exc()
-        code, line = 2, f"the set-up broke: {error!r}"
-    cluster.stop(*list(cluster.processes))
-    shutil.rmtree(cluster.folder, ignore_errors=True)
-    print(line)
-    sys.exit(code)
+def run_in_groups(case):
+    Client.no_delay = False
+    main(case, GroupedCluster)
 
 
 def zone_gateway(cluster, zone, seeds):

@@ -1,44 +1,19 @@
-"""Runs one case on a fresh cluster, and turns its result into an exit code."""
+"""Gives servers real file systems, and cuts their power."""
 
 import glob
 import os
-import shutil
 import signal
 import subprocess
-import sys
-import tempfile
-import traceback
 
+from case_rig import AT_END, FOLDER, main
 from harness import disks
-from rig import Cluster, within
-
-CONTROL = "--control" in sys.argv
+from rig import Client
 
 
-def wait_for_mend(client):
-    """Waits until a recovery that was just applied has ended."""
-
-    def has_ended():
-        status = client.status()
-        return status and status["generation"] != "0" and not status["recovery"] and status["coordinator"]["up"]
-
-    assert within(60, has_ended), "the recovery didn't end"
-
-
-def run(case, tidy=lambda cluster: None):
-    """`case` returns what went wrong, or None."""
-    cluster = Cluster(tempfile.mkdtemp())
-    try:
-        wrong = case(cluster)
-        code, line = (1, wrong) if wrong else (0, "nothing went wrong")
-    except Exception as error:
-        traceback.print_exc()
-        code, line = 2, f"the set-up broke: {error!r}"
-    cluster.stop(*list(cluster.processes))
-    tidy(cluster)
-    shutil.rmtree(cluster.folder, ignore_errors=True)
-    print(line)
-    sys.exit(code)
+def run_on_disks(case):
+    Client.no_delay = False
+    AT_END.callback(unmount)
+    main(case)
 
 
 def use_real_disks(cluster, count, options="defaults"):
@@ -69,6 +44,6 @@ def cut_power(cluster, *servers):
         disks.mount_again(f"{cluster.folder}/disk-{server}")
 
 
-def unmount(cluster):
-    for image in glob.glob(f"{cluster.folder}/disk-*.image"):
+def unmount():
+    for image in glob.glob(f"{FOLDER}/disk-*.image"):
         subprocess.run(["umount", image.removesuffix(".image")], check=False)

@@ -1,36 +1,11 @@
-"""What the scripts of this folder share: a cluster, and a proxy that can delay a connection."""
+"""A cluster behind proxies that can delay a connection."""
 
 import contextlib
-import os
-import shutil
 import socket
-import sys
-import tempfile
 import threading
 import time
-import traceback
 
 import rig
-from rig import Client
-
-CONTROL = "--control" in sys.argv
-Client.no_delay = True
-
-
-def main(case):
-    """`case` returns what went wrong, or None."""
-    folder = tempfile.mkdtemp(prefix="commits-")
-    cluster = rig.Cluster(folder)
-    try:
-        wrong = case(cluster)
-        code = 1 if wrong else 0
-    except Exception:
-        traceback.print_exc()
-        wrong, code = "the set-up broke", 2
-    cluster.stop(*list(cluster.processes))
-    shutil.rmtree(folder, ignore_errors=True)
-    print(wrong or "nothing went wrong", flush=True)
-    os._exit(code)
 
 
 class Delay:
