@@ -32,6 +32,10 @@ const IDLE_CONNECTIONS_MAX: usize = 64;
 const IDLE_MAX: Duration = Duration::from_secs(2);
 /// A server that answered this recently is not probed again. Guessed.
 const RESPONSIVE_FOR: Duration = Duration::from_millis(20);
+/// One that is making a change is probed this often. Guessed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// It is given up after this long a silence. Derived: its group has long had another leader.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// Why there is no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +133,30 @@ impl AdminConnections {
         Ok(notice)
     }
 
+    /// A change may take long, but a server that has fallen silent isn't waited for.
+    async fn ask_while_it_runs(
+        &self,
+        server: &ServerEntry,
+        control: &Control,
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
+        let silence = async {
+            let probe = Control::GetStatus { id: REQUEST_ID };
+            let is_heard = || async {
+                sleep(PROBE_INTERVAL).await;
+                while self.ask(server, &probe, SILENCE_MAX).await.is_err() {
+                    sleep(SEARCH_PAUSE).await;
+                }
+            };
+            while timeout(SILENCE_MAX, is_heard()).await.is_ok() {}
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask(server, control, wait_max) => answer,
+            () = silence => Err(Unanswered::NoAnswer),
+        }
+    }
+
     fn keep(&self, server: ServerId, connection: Connection) {
         let (now, mut idle) = (Instant::now(), lock(&self.idle));
         let kept = idle.entry(server).or_default();
@@ -169,7 +197,8 @@ impl AdminConnections {
         wait_max: Duration,
         deadline: Instant,
     ) -> Result<Notice, Unanswered> {
-        let changes = matches!(control, Control::Move { .. } | Control::Order { .. });
+        let changes =
+            matches!(control, Control::Move { .. } | Control::Copy { .. } | Control::Order { .. });
         let coordinates = matches!(control, Control::GetOverview { .. } | Control::Order { .. });
         let group = (seats.servers, coordinates);
         let mut next = lock(&self.leaders).get(&group).copied();
@@ -186,7 +215,11 @@ impl AdminConnections {
                 if changes && !self.is_responsive(server).await {
                     continue;
                 }
-                match self.ask(server, control, wait_max).await {
+                let answer = match changes {
+                    true => self.ask_while_it_runs(server, control, wait_max).await,
+                    false => self.ask(server, control, wait_max).await,
+                };
+                match answer {
                     Ok(Notice::NotLeader { leader, .. }) => {
                         followers.insert(id, leader);
                         next = leader;

@@ -259,8 +259,10 @@ impl Coordinator {
         &mut self.replica
     }
 
-    /// Its replica alone, for a server that is no longer a host.
-    pub fn into_replica(self) -> Replica {
+    /// Its replica alone, for a server that is no longer a host. Every order that it has taken is answered.
+    pub fn into_replica(mut self, last_words: &mut VecDeque<Output>) -> Replica {
+        self.leader.into_iter().for_each(|leader| leader.step_down(None, &mut self.outputs));
+        last_words.extend(self.outputs.into_iter().filter(|it| matches!(it, Output::Notice(..))));
         self.replica
     }
 

@@ -26,7 +26,8 @@ impl Replicas {
         self.storage.sync_enrolment(&enrolment);
         self.enrolment = enrolment;
         self.surveyed.retain(|_, found| found.is_some());
-        (self.coordinator, self.former_host, self.former_seat) = (None, None, None);
+        drop(self.coordinator.take().map(|it| it.into_replica(&mut self.last_words)));
+        (self.former_host, self.former_seat) = (None, None);
         self.understudy = None;
         // It stays open, since opening a large table takes long.
         if let Some(seat) = self.seat.take() {

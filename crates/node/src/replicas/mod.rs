@@ -11,7 +11,7 @@ mod discarding;
 mod halting;
 mod new_cells;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,6 +85,8 @@ pub(crate) struct Replicas {
     kept_since: BTreeMap<Group, Time>,
     /// The removed cells among those. Nobody is left to release their disks.
     kept_for_good: BTreeSet<CellId>,
+    /// The answers of a coordinator that has been closed.
+    last_words: VecDeque<Output>,
     random: SmallRng,
 }
 
@@ -110,6 +112,7 @@ impl Replicas {
             sealed: None,
             kept_since: BTreeMap::new(),
             kept_for_good: BTreeSet::new(),
+            last_words: VecDeque::new(),
             random,
         }
     }
@@ -228,8 +231,11 @@ impl Replicas {
     }
 
     fn follow_hosts_without_seat(&mut self, now: Time, hosts: Seats) {
-        let running =
-            self.coordinator.take().map(Coordinator::into_replica).or(self.former_host.take());
+        let running = self
+            .coordinator
+            .take()
+            .map(|it| it.into_replica(&mut self.last_words))
+            .or(self.former_host.take());
         if hosts.seat_left_by(self.config.server.id).is_some()
             && self.disks.contains(&Group::Coordinator)
         {
@@ -342,6 +348,7 @@ impl Replicas {
         let from_cell = self.seat.as_mut().and_then(|seat| seat.cell.poll_output());
         from_cell
             .or_else(|| self.coordinator.as_mut()?.poll_output())
+            .or_else(|| self.last_words.pop_front())
             .or_else(|| self.poll_unseated())
     }
 

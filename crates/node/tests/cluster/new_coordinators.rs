@@ -213,3 +213,22 @@ fn permits_that_a_cell_held_while_it_was_down_count_after_a_rebuild() {
     assert!(moved[1] > 1, "cell 2 held no permits");
     assert!(moved[0] + moved[1] - 1 <= 50, "{moved:?} moves pass the budget");
 }
+
+#[test]
+fn every_order_is_answered_while_the_coordinators_seats_move() {
+    let mut shop = Shop::open(6, 6);
+    order(&mut shop, Order::DrainCell(CellId(0))).unwrap();
+    shop.notices.clear();
+    let mut given = 0;
+    while shop.map().coordinator.servers.iter().any(|host| host.0 < 3) {
+        assert!(shop.now.micros < 120_000_000, "the seats don't move");
+        if let Some(leader) = shop.coordinator_leader() {
+            given += 1;
+            let order = Order::UsePanels(true);
+            shop.tell(leader, Control::Order { id: RequestId(given), order });
+        }
+        shop.step();
+    }
+    shop.run(seconds(4));
+    assert_eq!(shop.notices.len() as u64, given, "some got no answer");
+}
