@@ -3,6 +3,7 @@
 //! They go on in the order of their ranks. One that will hold its keys also waits for every older
 //! waiter that wants any of them, readers included, so nobody starves. Every cell prefers the same
 //! commit, so commits on the same keys mostly follow each other without any being aborted.
+//! A commit of one share takes no time, so it passes the scripts that are waiting for a turn.
 //!
 //! Invariant: nothing that waits here has been proposed, so it can still be refused.
 
@@ -260,8 +261,11 @@ impl Gate {
         context: &Context,
     ) -> Option<(Requester, Wish)> {
         let mut later = self.waiters.range((after.map_or(Unbounded, Excluded), Unbounded));
-        let (&place, _) = later.find(|(_, it)| !self.must_wait(&it.wish, holders, context))?;
-        *after = Some(place);
+        let may_go = |waiter: &Waiter| !self.must_wait(&waiter.wish, holders, context);
+        let (&first, waiter) = later.find(|(_, it)| may_go(it))?;
+        let passer = matches!(waiter.wish, Wish::Lock(_))
+            .then(|| later.find(|(_, it)| it.wish.is_whole_commit() && may_go(it)));
+        let place = passer.flatten().map_or_else(|| *after.insert(first), |(&place, _)| place);
         let has_changed = self.has_changed;
         let next = self.remove(place);
         // Only younger ones waited for it, and they are still to be looked at.

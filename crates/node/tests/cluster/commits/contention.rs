@@ -207,3 +207,17 @@ fn a_lock_holds_each_key_until_the_share_that_has_it() {
     shop.end(rival).unwrap();
     assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
 }
+
+#[test]
+fn a_plain_write_waits_for_one_turn_however_many_scripts_are_in_line() {
+    let mut shop = Shop::open(3, 3);
+    let (keys, hold) = (shop.keys_of(0, 1), Duration::from_millis(50));
+    for _ in 0..96 {
+        let (now, lock) = (shop.now, Lock { keys: keys.clone(), rank: None, hold });
+        shop.router().lock(now, lock, Time::NEVER).unwrap();
+    }
+    shop.run(hold / 2);
+    let began = shop.now;
+    shop.commit(on_all("incr", &keys, &[])).unwrap();
+    assert!(shop.now - began < 2 * hold, "it took {:?}", shop.now - began);
+}
