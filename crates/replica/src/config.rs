@@ -110,11 +110,16 @@ impl Config {
     /// take, while the disk has space to spare. Measured: a server's 256 MiB take over twice that of memory.
     pub(crate) fn lagging_log_bytes_max(&self, table_bytes: u64) -> usize {
         let table_bytes = usize::try_from(table_bytes).unwrap_or(usize::MAX);
-        table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max() / 2)
+        table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max())
     }
 
     /// How far the log may grow for a peer that is taking in a copy of the table.
     pub(crate) fn pinned_log_bytes_max(&self) -> usize {
+        self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX / 2)
+    }
+
+    /// How much of the table may have changed behind such a copy, and wait to be sent again.
+    pub(crate) fn resent_bytes_max(&self) -> usize {
         self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX)
     }
 

@@ -54,6 +54,11 @@ impl ElectionTimer {
         self.wait(now, self.timing.renew, random);
     }
 
+    /// After a ping that came late. More may be just behind it.
+    pub fn wait_for_next_ping(&mut self, now: Time, random: &mut SmallRng) {
+        self.wait(now, self.timing.renew * 2, random);
+    }
+
     /// For a new group's first seat, which has no rival, and only waits for its peers to join.
     pub fn wait_briefly(&mut self, now: Time) {
         self.campaign_at = now + self.timing.renew / FIRST_CAMPAIGNS_PER_PING;

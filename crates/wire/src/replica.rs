@@ -227,10 +227,10 @@ pub enum Body {
     Raft(RaftMessage),
     /// The leader's heartbeat.
     Ping(Ping),
-    /// The sender promises not to vote for one lease. `sent` is the ping's, `last` ends the
+    /// If it `promises`, the sender won't vote for one lease. `sent` is the ping's, `last` ends the
     /// sender's log, synced or not, and `asked` is there if it wants a read lease: its clock, plus an
     /// offset that differs in each incarnation.
-    Pong { sent: Time, last: Position, asked: Option<Time> },
+    Pong { sent: Time, last: Position, asked: Option<Time>, promises: bool },
     /// The leader has applied this entry, so followers may.
     Applied(Position),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.

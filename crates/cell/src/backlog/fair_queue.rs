@@ -73,6 +73,10 @@ impl<T> FairQueue<T> {
         self.remove(number)
     }
 
+    pub fn oldest_since(&self) -> Option<Time> {
+        self.queued.values().next().map(|it| it.since)
+    }
+
     pub fn pop_older_than(&mut self, now: Time, age: Duration) -> Option<T> {
         let (&number, _) = self.queued.first_key_value().filter(|(_, it)| now - it.since >= age)?;
         self.remove(number)

@@ -130,6 +130,8 @@ impl Backlog {
         {
             self.refuse(context, overdue);
         }
+        let since = self.lanes.iter().filter_map(|lane| lane.waiting.oldest_since()).min();
+        context.replica.set_waiting_since(now, since);
         self.retry_at = now + RETRY_INTERVAL;
     }
 

@@ -4,9 +4,10 @@
 //! The replica that is behind asks, one request at a time (`receiver`), and any peer answers
 //! (`sender`). `rejoin` decides how far a replica that has just started must get. A leader slows its
 //! proposals (`throttle`) for a transfer that loses ground, or a follower that does (`lag`), and
-//! before any table fills (`slow_tables`).
+//! before any table fills (`slow_tables`). `openings` keep that from starving any writer.
 
 pub(crate) mod lag;
+pub(crate) mod openings;
 pub(crate) mod receiver;
 pub(crate) mod rejoin;
 pub(crate) mod sender;

@@ -79,8 +79,9 @@ impl Rebuild {
             (self.acknowledged_index, self.active_at) = (matched_index, now);
         }
         let pinned_bytes = log.bytes_after(self.needed_after());
-        let owed_bytes = pinned_bytes.max(self.transfer.backlog_bytes());
-        if owed_bytes > config.pinned_log_bytes_max() || now - self.active_at >= QUIET_MAX {
+        let owes_too_much = pinned_bytes > config.pinned_log_bytes_max()
+            || self.transfer.backlog_bytes() > config.resent_bytes_max();
+        if owes_too_much || now - self.active_at >= QUIET_MAX {
             probe::hit("replica: a transfer is dropped");
             return false;
         }
@@ -180,12 +181,11 @@ impl Sender {
         });
         if is_new && number == 0 && !source.is_swapping_table {
             self.last_begun[peer] = Some(Begun { transfer, is_fenced: false });
-            // The other half is for the writes that pass the throttle.
-            let allowed_bytes = config.pinned_log_bytes_max() / 2;
+            // The rest of each is for the writes that pass the throttle.
             self.rebuilds[peer] = Some(Rebuild {
-                transfer: Transfer::new(transfer, allowed_bytes),
+                transfer: Transfer::new(transfer, config.resent_bytes_max() / 2),
                 acknowledged_index: 0,
-                allowed_log_bytes: allowed_bytes,
+                allowed_log_bytes: config.pinned_log_bytes_max() / 2,
                 active_at: now,
             });
         }

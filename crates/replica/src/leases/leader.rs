@@ -118,8 +118,8 @@ impl LeaderLeases {
         self.followers.iter_mut().for_each(|follower| follower.has_answered_lately = false);
     }
 
-    /// Says whether it is that follower's first answer since the last regular ping.
-    pub fn note_pong(&mut self, now: Time, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
+    /// A follower has answered the ping with a promise not to vote.
+    pub fn note_promise(&mut self, now: Time, sent: Time) {
         if self.lease_until <= now && now < sent + self.timing.lease {
             let (count, last_at) = self.lapses;
             let is_in_a_row = now <= last_at + self.timing.renew * LAPSE_PINGS_MAX;
@@ -127,6 +127,10 @@ impl LeaderLeases {
         }
         self.lease_until = self.lease_until.max(sent + self.timing.lease);
         self.unanswered_since.take_if(|since| sent >= *since);
+    }
+
+    /// Says whether it is that follower's first answer since the last regular ping.
+    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
         let follower = &mut self.followers[peer];
         follower.asked = follower.asked.max(asked);
         follower.wants_lease = asked.is_some();

@@ -2,7 +2,9 @@
 //! them, and `journal/leases.md` has the reasons.
 
 mod follower;
+mod late_pings;
 mod leader;
 
 pub(crate) use follower::FollowerLeases;
+pub(crate) use late_pings::LatePings;
 pub(crate) use leader::LeaderLeases;

@@ -103,9 +103,16 @@ impl Replica {
         if term != self.state.term || self.consensus.role() != Role::Follower {
             return;
         }
-        self.promise_for_one_lease();
+        let promises =
+            self.late_pings.delay_of(self.now, term, ping.sent) < self.config.timing.lease;
         self.election_timer.note_leader_elected();
-        self.election_timer.wait_one_lease(self.now, &mut self.random);
+        if promises {
+            self.promise_for_one_lease();
+            self.election_timer.wait_one_lease(self.now, &mut self.random);
+        } else {
+            probe::hit("replica: a late ping gets no promise");
+            self.election_timer.wait_for_next_ping(self.now, &mut self.random);
+        }
         self.leader_progress.trimmed_index = ping.trimmed.index;
         self.handle_applied(term, ping.applied);
         if !self.lacks(ping.applied) {
@@ -122,7 +129,7 @@ impl Replica {
             self.consider_excluding_third(peer);
         }
         let asked = self.follower_leases.request(self.now, self.wants_read_lease());
-        self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
+        self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked, promises });
         self.report_lag(peer, ping.applied.index);
         self.report_slow_checkpoint(peer);
         self.report_rebuilds(peer);

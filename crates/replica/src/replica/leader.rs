@@ -3,7 +3,7 @@
 //!
 //! It hands over when it resigns, when it is asked to, and when its disk falls behind both
 //! followers'. It frees them from their promises only after all its leases are over. When nobody
-//! answers it, it simply steps down.
+//! answers it, it steps down, and names no successor.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 
 use super::Replica;
+use crate::catch_up::openings::Openings;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
 use crate::{Seat, third_seat};
@@ -69,6 +70,7 @@ impl Replica {
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
             self.laggards = [None; 3];
+            self.openings = Openings::default();
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -90,6 +92,7 @@ impl Replica {
         let (now, table_is_full) = (self.now, self.table_is_full());
         let synced_indexes = self.peers().map(|peer| self.consensus.matched_index(peer));
         self.stragglers.note_progress(now, self.last_index(), synced_indexes);
+        self.openings.advance(now, self.applied.index);
         let disk_is_behind = self.disk_is_behind_followers();
         let read_is_late = self.read_delay >= self.config.timing.disk_stall;
         let is_stuck = table_is_full || read_is_late;
@@ -102,7 +105,12 @@ impl Replica {
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
             let others_can_elect = leases.has_heard_both_lately(now);
+            let has_lease = now < leases.lease_until();
             self.step_down(0);
+            // It follows the pings that are still on their way, and lifts the promises that those will get.
+            for peer in self.peers().into_iter().filter(|_| !has_lease) {
+                self.send(peer, Body::Resigned { successor: false });
+            }
             if others_can_elect {
                 self.election_timer.let_others_go_first(now, &mut self.random);
             }
@@ -140,7 +148,7 @@ impl Replica {
         &mut self,
         peer: Seat,
         term: u64,
-        sent: Time,
+        (sent, promises): (Time, bool),
         last: Position,
         asked: Option<Time>,
     ) {
@@ -148,7 +156,10 @@ impl Replica {
         if term != self.state.term || sent > self.now {
             return;
         }
-        let is_first_answer = leases.note_pong(self.now, peer, sent, asked);
+        if promises {
+            leases.note_promise(self.now, sent);
+        }
+        let is_first_answer = leases.note_pong(peer, sent, asked);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);
             self.consensus.note_held(peer, last.index);

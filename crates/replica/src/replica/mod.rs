@@ -37,6 +37,7 @@ use rand::rngs::SmallRng;
 
 use self::lead_proofs::LeadProof;
 use crate::catch_up::lag::{Laggard, Leaseless, OwnLag};
+use crate::catch_up::openings::Openings;
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -47,7 +48,7 @@ use crate::consensus::{Consensus, Role};
 use crate::election_timer::ElectionTimer;
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
-use crate::leases::{FollowerLeases, LeaderLeases};
+use crate::leases::{FollowerLeases, LatePings, LeaderLeases};
 use crate::log::blank_disks;
 use crate::log::checkpoints::Checkpoints;
 use crate::log::memory_log::MemoryLog;
@@ -116,6 +117,7 @@ pub struct Replica {
     stragglers: Stragglers,
     backed_up_links: [bool; 3],
     follower_leases: FollowerLeases,
+    late_pings: LatePings,
     read_checks: ReadChecks,
     check_messages: u64,
     lead_proofs: [Option<LeadProof>; 3],
@@ -127,6 +129,7 @@ pub struct Replica {
     sender: Sender,
     guest: Option<Guest>,
     throttle: Throttle,
+    openings: Openings,
     own_lag: OwnLag,
     /// Of use only while it leads.
     laggards: [Option<Laggard>; 3],
@@ -183,6 +186,8 @@ impl Replica {
             sender: Sender::default(),
             guest: None,
             throttle: Throttle::default(),
+            openings: Openings::default(),
+            late_pings: LatePings::default(),
             own_lag: OwnLag::default(),
             laggards: [None; 3],
             leaseless: Default::default(),
@@ -244,7 +249,9 @@ impl Replica {
                 None => probe::hit("replica: an entry is dropped for lack of its parcel"),
             },
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
-            Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
+            Body::Pong { sent, last, asked, promises } => {
+                self.handle_pong(peer, term, (sent, promises), last, asked)
+            }
             Body::Behind { applied_index } => self.handle_behind(peer, term, applied_index),
             Body::SlowCheckpoint { delay, is_crowded } => {
                 self.handle_slow_checkpoint(peer, term, delay, is_crowded)

@@ -29,16 +29,25 @@ impl Replica {
         if !self.takes_proposals() {
             return Err(ProposeError::NotLeader);
         }
+        let is_throttled = self.needs_throttle(work_bytes);
+        self.openings.note_offer(self.now, is_throttled);
         if self.is_too_busy_for(work_bytes) {
             return Err(ProposeError::Busy);
         }
-        if self.needs_throttle(work_bytes) {
+        if is_throttled {
             self.throttle.spend(self.now, work_bytes, self.config.log_bytes_max);
         }
         self.parcels.note_proposed(&command);
         self.consensus.append(command);
         self.take_raft_output();
+        self.openings.note_proposed(self.now, self.last_index());
         Ok(self.log().last())
+    }
+
+    /// Says since when the oldest command has waited for room, if any does. No slow peer keeps it waiting for long.
+    pub fn set_waiting_since(&mut self, now: Time, since: Option<Time>) {
+        let is_throttled = since.is_some() && self.needs_throttle(usize::MAX);
+        self.openings.note_queue(now, since.unwrap_or(now), is_throttled);
     }
 
     /// Sends the followers a long string that the next long command will hold. Other commands needn't wait for
@@ -79,7 +88,9 @@ impl Replica {
             probe::hit("replica: a proposal is refused as the leader's disk is far behind");
             return true;
         }
-        if self.needs_throttle(work_bytes)
+        let is_open = self.openings.is_open(self.now) && !self.table_is_crowded();
+        if !is_open
+            && self.needs_throttle(work_bytes)
             && !self.throttle.allows(self.now, work_bytes, config.log_bytes_max)
         {
             probe::hit("replica: a proposal is refused for a rebuilding peer's sake");

@@ -217,9 +217,8 @@ fn write_in_turns(
     }
 }
 
-/// This shows a limit. These writers send more than the follower can take, so either they wait or it is lost.
+/// These writers send more than the follower can take.
 #[test]
-#[should_panic(expected = "a writer starved")]
 fn a_follower_that_applies_slowly_starves_no_writer() {
     let mut group = group_of_slow_appliers();
     let wide = (1 << 20, Bytes::from("wide"));
@@ -255,9 +254,7 @@ fn nor_does_one_that_is_rebuilt_over_a_slow_link() {
     group.settle();
 }
 
-/// The same limit.
 #[test]
-#[should_panic(expected = "a writer starved")]
 fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
     let mut group = Group::started();
     let change = (LARGE_VALUE_BYTES, Bytes::from(LARGE_CHANGE));
@@ -269,9 +266,7 @@ fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
     assert!(group.joined(2), "the copy never ends");
 }
 
-/// The same limit.
 #[test]
-#[should_panic(expected = "a writer starved")]
 fn nor_does_one_beside_hundreds_of_writers() {
     let mut group = group_of_slow_appliers();
     let mut writers_due = VecDeque::from_iter((0..1000).step_by(2));

@@ -216,9 +216,8 @@ fn a_leader_whose_lease_keeps_lapsing_steps_down() {
     assert!(group.leader().is_some_and(|it| it != leader));
 }
 
-// Expected to fail: bug 74. TCP delivers a lossy link's pings late, and each renews a promise.
+// TCP delivers a lossy link's pings late.
 #[test]
-#[should_panic(expected = "nobody leads after two seconds")]
 fn late_pings_of_a_leader_that_has_stepped_down_delay_no_election() {
     let mut group = Group::started();
     let leader = group.leader().unwrap();

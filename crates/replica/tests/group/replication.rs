@@ -425,7 +425,7 @@ fn nonsense(group: &mut Group) -> Body {
             grant: None,
             misses_third: pre_vote,
         }),
-        6 => Body::Pong { sent, last: position, asked: Some(sent) },
+        6 => Body::Pong { sent, last: position, asked: Some(sent), promises: true },
         7 => Body::Applied(position),
         8 => Body::Resigned { successor: pre_vote },
         9 => Body::Pull(Pull::Entries(position)),
