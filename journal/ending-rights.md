@@ -27,7 +27,19 @@ A transaction has lost its commands' names by then. It runs if its user's new ru
 
 Only a server that has caught up counts, since one with an old disk may have forgotten a map that it had confirmed. The seats are those of the latest map that any answer has, so former members can't vouch for a cell that has left them. The 5 s count from the question, on the gateway's own clock.
 
-A gateway that knows of no user doesn't ask, except at its start. Otherwise a cluster without users would stop serving through a gateway that has lost only the peer ports, which 0.6 promises to survive. That leaves the first rule for `default` unseen by such a gateway. The fourth option would close that gap, and is the next thing to try.
+## The first rule
+
+A gateway that knows of no user doesn't ask, except at its start. Otherwise a cluster without users would stop serving through a gateway that has lost only the peer ports, which 0.6 promises to survive. So it must hear of the first user through the data ports.
+
+| option | why it won or lost |
+|---|---|
+| A flag in every reply | It comes after the write. An idle gateway would let one through, however late. |
+| Ask over the data ports every second | Those carry only reads and writes, so that a capture can count fan-out. |
+| **Servers refuse a request that doesn't say it knows of users** | Chosen. It costs a cluster without users nothing. |
+
+Three details mattered. The request speaks for the gateway's rules and not for its router's map, which may be 100 ms ahead. A refusal ends every operation under way, or they would be repeated once the gateway knew better. And it names its map's version, since after the last user is deleted it may be the server that is behind.
+
+A gateway that sends no request learns nothing. Until it does, it still answers what needs no server, such as `SLOWLOG`.
 
 ## Certificates and subscribers
 

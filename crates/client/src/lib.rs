@@ -222,6 +222,12 @@ impl Client {
         self.inner.task.common.map()
     }
 
+    /// For a gateway, which judges its clients by the cluster's users.
+    #[doc(hidden)]
+    pub fn user_news(&self) -> &huddle_router::UserNews {
+        &self.inner.task.common.user_news
+    }
+
     /// The cluster's name.
     pub fn cluster(&self) -> &str {
         &self.inner.admin.dialer.cluster

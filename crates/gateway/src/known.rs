@@ -1,7 +1,7 @@
 //! What a gateway knows of its cluster's users and settings.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub struct Known {
     users_version: AtomicU64,
     /// When the users stop counting as current, in microseconds. Zero stands for never.
     lapse_micros: AtomicU64,
+    /// Whether it lets everybody in on the word of one seed, whose map had no users.
+    pub trusts_a_seed: AtomicBool,
     confirmed: Notify,
 }
 
@@ -81,7 +83,11 @@ impl Known {
         }
         let users = &map.service.users;
         let are_news = latest.replace(map.clone()).is_none_or(|old| old.service.users != *users);
-        are_news.then(|| self.set_users(Users::new(users.clone())))
+        are_news.then(|| {
+            let is_unsure = !self.are_users_current() || self.trusts_a_seed.load(Acquire);
+            let were_stale = is_unsure && self.users_version() > 0;
+            self.set_users(self.users().unwrap_or_default().followed_by(users.clone(), were_stale))
+        })
     }
 
     /// Has every session take these up with its next command.

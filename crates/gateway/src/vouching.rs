@@ -4,10 +4,11 @@
 //! those of any two servers of one cell has every confirmed change. The coordinator plays no part.
 //!
 //! Invariant: a gateway judges by no rules that were replaced more than [`LAPSE`] ago. One that has heard of no user
-//! has no rules, and asks only at its start.
+//! has no rules, and asks only at its start, or once a server has refused it for that reason.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -48,22 +49,45 @@ impl<'a> Vouching<'a> {
         let turn = getrandom::u32().unwrap_or(0) as usize;
         let mut this = Self { gateway, client, witnesses: Vec::new(), vouched_at: None, turn };
         this.ask(client.map()).await;
+        client.user_news().judge_by(gateway.passwords.known.map().as_deref());
         this
     }
 
     /// Keeps the users current, for as long as the process lives.
     pub async fn keep_on(mut self) {
-        let known = &self.gateway.passwords.known;
+        let (known, news) = (&self.gateway.passwords.known, self.client.user_news());
+        let latest = || known.map().expect("the first question has left one");
+        known.trusts_a_seed.store(self.vouched_at.is_none() && !self.has_rules(&latest()), SeqCst);
         loop {
             sleep(PAUSE).await;
-            let map = known.map().expect("the first question has left one");
-            if map.service.users.is_empty() {
-                self.vouched_at = Some(clock::now());
+            let map = latest();
+            if !self.has_rules(&map) {
+                news.judge_by(Some(&map));
                 known.set_lapse(None);
-            } else if self.vouched_at.is_none_or(|at| clock::now() >= at + RENEWAL) {
+                known.trusts_a_seed.fetch_and(self.vouched_at.is_none(), SeqCst);
+                if !known.trusts_a_seed.load(SeqCst) {
+                    self.vouched_at = Some(clock::now());
+                }
+            } else {
+                if known.trusts_a_seed.swap(false, SeqCst) {
+                    news.hear(map.version);
+                }
+                // Whatever was let in without rules fails meanwhile.
+                if news.are_ignored() {
+                    self.vouched_at = None;
+                    known.set_lapse(Some(Time::ZERO));
+                    sleep(2 * PAUSE).await;
+                }
+                news.judge_by(None);
+            }
+            if self.vouched_at.is_none_or(|at| clock::now() >= at + RENEWAL) {
                 self.ask(map).await;
             }
         }
+    }
+
+    fn has_rules(&self, map: &Map) -> bool {
+        !map.service.users.is_empty() || self.client.user_news().outdates(map)
     }
 
     async fn ask(&mut self, mut map: Arc<Map>) {
@@ -81,8 +105,7 @@ impl<'a> Vouching<'a> {
             }
         }
         let lapse = self.vouched_at.map_or(Time::ZERO, |at| at + LAPSE);
-        let (known, lapse) =
-            (&self.gateway.passwords.known, (!map.service.users.is_empty()).then_some(lapse));
+        let (known, lapse) = (&self.gateway.passwords.known, self.has_rules(&map).then_some(lapse));
         // The first users must not count for a moment unvouched, nor earlier ones by these servers' word.
         if known.map().is_none() {
             known.set_lapse(lapse);

@@ -255,7 +255,7 @@ impl Cluster {
             read.fences_after = self.common.fences.through(cell);
         }
         self.starvation().iter_mut().for_each(|it| it.note_request());
-        let history = self.map.history();
+        let history = self.common.user_news.history(&self.map);
         self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
     }
 

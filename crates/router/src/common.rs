@@ -31,10 +31,12 @@ use crate::progress::Progress;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
-use crate::{Hints, Options, Signs};
+use crate::{Hints, Options, Signs, UserNews};
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
 pub struct Common {
+    /// It outlasts generations.
+    pub user_news: Arc<UserNews>,
     pub(crate) id: RouterId,
     pub(crate) options: Options,
     pub(crate) hints: Lock<Hints>,
@@ -92,6 +94,7 @@ impl Common {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             signs: Lock::new(Signs::new(options.sign_bytes_max)),
+            user_news: Arc::default(),
             proofs: Lock::default(),
             progress: Progress::default(),
             contacts: Arc::default(),
@@ -130,7 +133,8 @@ impl Common {
         let id = RouterId(self.id.0 ^ map.generation().id);
         self.successor.get_or_init(|| {
             let background = Arc::clone(&self.background);
-            Arc::new(Self { background, ..Self::new(id, self.options.clone(), map) })
+            let user_news = Arc::clone(&self.user_news);
+            Arc::new(Self { user_news, background, ..Self::new(id, self.options.clone(), map) })
         });
         *self.hints.write() = Hints::new(0);
         *self.signs.write() = Signs::new(0);

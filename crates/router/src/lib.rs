@@ -113,6 +113,7 @@ mod silence;
 mod slowness;
 mod subscriptions;
 mod types;
+mod user_news;
 mod write_windows;
 
 pub use common::Common;
@@ -123,3 +124,4 @@ pub use overload::Shedding;
 pub use progress::Dating;
 pub use router::Router;
 pub use types::*;
+pub use user_news::UserNews;

@@ -25,7 +25,7 @@ pub struct Request {
     pub id: RequestId,
     /// The cell that the router takes this server to be in.
     pub cell: CellId,
-    /// That of the router's map: see [`Map::history`](crate::Map::history). A server refuses one that is out of date.
+    /// That of the router's map: see [`Map::history_and`](crate::Map::history_and). A server refuses one that is out of date.
     pub history: u64,
     /// What is asked.
     pub body: RequestBody,
@@ -184,6 +184,11 @@ pub enum Refusal {
     Overloaded,
     /// The request breaks a limit.
     Invalid,
+    /// Its sender doesn't know that the cluster has users.
+    HasUsers {
+        /// That of the server's map.
+        map_version: u64,
+    },
 }
 
 /// A cell's answer for one key.

@@ -183,6 +183,14 @@ impl Map {
         (added.unwrap_or(0) as u64) << u32::BITS | u64::from(self.mark_of_losses())
     }
 
+    /// The bit that a request adds to that, if its sender knows that the cluster has users.
+    pub const KNOWS_OF_USERS: u64 = 1 << 48;
+
+    /// The two together.
+    pub fn history_and(&self, knows_of_users: bool) -> u64 {
+        self.history() | if knows_of_users { Self::KNOWS_OF_USERS } else { 0 }
+    }
+
     /// Whether a map with that [history](Self::history) differs from this one only by added cells.
     pub fn has_losses_of(&self, history: u64) -> bool {
         history as u32 == self.mark_of_losses()

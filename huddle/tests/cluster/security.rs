@@ -87,6 +87,16 @@ fn one_password_guards_clients_operators_and_http_and_is_never_shown() {
 }
 
 #[test]
+fn a_gateway_that_has_not_learnt_the_users_shows_no_metrics() {
+    let mut cluster = TestCluster::start(3);
+    let http = cluster.manifest.gateways[0].http.clone();
+    redis::cmd("ACL").arg(&["SETUSER", "default", "off"]).exec(&mut cluster.redis()).unwrap();
+    (0..3).map(Process::Server).chain([Process::Gateway(0)]).for_each(|it| cluster.kill(it));
+    cluster.restart(Process::Gateway(0)).unwrap();
+    assert_eq!(eventually("it listens", || http_get(&http, "/metrics", None).ok()).0, 503);
+}
+
+#[test]
 fn without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name() {
     let cluster = TestCluster::start(3);
     let status = |path: &str, host: &str| {

@@ -126,7 +126,7 @@ impl Cell {
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
-            history: self.context.map.history(),
+            history: self.context.map.history_and(!self.context.map.service.users.is_empty()),
             versions: state.versions(),
             authority: ReadAuthority::of(replica),
             arrivals: self.unchecked.arrivals,

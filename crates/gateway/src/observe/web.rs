@@ -108,6 +108,7 @@ impl Site {
         let passwords = &self.gateway.passwords;
         let is_operator = passwords.operator.as_ref().is_some_and(|it| request.bears(it));
         let is_sure = is_operator || passwords.known.are_users_current();
+        let has_users = passwords.known.users_version() > 0;
         let user = passwords.user_of(request.token());
         let may_run = |command| {
             let allows = |it: &Login| it.access.iter().all(|it| it.check_command(command).is_ok());
@@ -119,6 +120,9 @@ impl Site {
                 content_type: "text/html; charset=utf-8",
                 body: PAGE.into(),
             },
+            _ if !is_operator && !has_users && may_run("info") => {
+                Response::text(503, "not connected to the cluster")
+            }
             _ if !may_run("info") => Response::unauthorized(),
             "/metrics" => self.metrics().await,
             "/dashboard.json" => self.dashboard(is_sure && may_run("huddle.hotkeys")).await,

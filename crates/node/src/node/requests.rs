@@ -28,7 +28,10 @@ impl Node {
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         let is_ours = self.is_of_history(request.history);
-        if let Some(seat) = self.serving_seat().filter(|it| is_ours && it.id == request.cell) {
+        let misses_users = is_ours && self.admission.misses_users(now, request.history);
+        if let Some(seat) =
+            self.serving_seat().filter(|it| is_ours && !misses_users && it.id == request.cell)
+        {
             seat.cell.handle_request(now, connection, request);
             // At once, so that the shell sees how many bytes of replies are queued for a caller
             // before it reads more.
@@ -38,7 +41,9 @@ impl Node {
         let is_elsewhere = knows_cell
             && !self.replicas.are_stopped()
             && (self.cell().is_none() || self.may_serve());
-        let refusal = if is_elsewhere || (!is_ours && self.map().is_some()) {
+        let refusal = if let Some(map) = self.map().filter(|_| misses_users) {
+            Refusal::HasUsers { map_version: map.version }
+        } else if is_elsewhere || (!is_ours && self.map().is_some()) {
             Refusal::WrongCell
         } else {
             Refusal::NotReady

@@ -1,11 +1,13 @@
 //! A confirmed setting or user is as durable as a write.
 
+use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::service::{Change, Events, Policy, Victim};
 use huddle_wire::{CellId, ServerId, Settings};
 
-use crate::eviction::{key, set};
+use crate::commits::on_all;
+use crate::eviction::{exists, key, set};
 use crate::harness::Packet;
 use crate::recovery::order;
 use crate::seconds;
@@ -136,4 +138,19 @@ fn only_an_order_for_the_capacity_ends_the_founding_one_also_after_recoveries() 
     shop.run(seconds(1));
     assert!(!shop.map().has_founding_capacity());
     assert_eq!(shop.status_of(CellId(1)).capacity_bytes, 8 << 30);
+}
+
+#[test]
+fn a_router_that_misses_the_first_user_is_stopped_only_while_its_gateway_lets_everybody_in() {
+    let shop = &mut Shop::open(6, 6);
+    let (map, news) = (shop.map(), shop.router().common().user_news.clone());
+    news.judge_by(Some(&map));
+    shop.loses = Box::new(|it| matches!(it, Packet::Notice(_, Notice::Map(_))));
+    assert_eq!(order(shop, user(None, Some("on"))), Ok(Effect::Done));
+    assert!(set(shop, key(0, 0), 1, None));
+    shop.run(seconds(5));
+    assert!(shop.commit(on_all("SET", &[key(0, 1)], &["x"])).is_err() && news.outdates(&map));
+    news.judge_by(None);
+    assert!(set(shop, key(0, 2), 1, None) && !exists(shop, key(0, 1)));
+    assert_eq!(shop.router().common().map(), map);
 }

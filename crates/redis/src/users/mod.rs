@@ -31,18 +31,46 @@ const NAME_BYTES_MAX: usize = 256;
 pub struct Users {
     stored: BTreeMap<String, User>,
     logins: BTreeMap<String, (Rules, Arc<Login>)>,
+    /// How often each user's logins were made void.
+    voids: BTreeMap<String, u64>,
 }
 
 impl Users {
     /// Prepares those that a map has.
     pub fn new(stored: BTreeMap<String, User>) -> Self {
-        let login = |(name, User { serial, rules }): (&String, &User)| {
-            let (rules, serial) = (Rules::of(rules), if name == DEFAULT { 0 } else { *serial });
-            let login =
-                Login { name: name.clone(), serial, access: rules.access(name).map(Arc::new) };
-            (name.clone(), (rules, Arc::new(login)))
+        Self::default().followed_by(stored, false)
+    }
+
+    /// The same, in place of these. If these `were_stale`, the logins of each user that has changed are void, since
+    /// they may have been made after that.
+    pub fn followed_by(&self, stored: BTreeMap<String, User>, were_stale: bool) -> Self {
+        let count = |name: &str| {
+            let is_void = were_stale && self.stored.get(name) != stored.get(name);
+            (name.to_owned(), self.voids.get(name).unwrap_or(&0) + u64::from(is_void))
         };
-        Self { logins: stored.iter().map(login).collect(), stored }
+        let voids = stored.keys().map(|it| &it[..]).chain([DEFAULT]).map(count).collect();
+        let mut users = Self { stored, voids, logins: BTreeMap::new() };
+        let login = |(name, user): (&String, &User)| {
+            let rules = Rules::of(&user.rules);
+            let login = users.login(
+                name,
+                if name == DEFAULT { 0 } else { user.serial },
+                rules.access(name),
+            );
+            (name.clone(), (rules, login))
+        };
+        users.logins = users.stored.iter().map(login).collect();
+        users
+    }
+
+    fn login(&self, name: &str, serial: u64, access: Option<Access>) -> Arc<Login> {
+        let serial = serial ^ self.voids.get(name).map_or(0, |it| it.reverse_bits());
+        Arc::new(Login { name: name.into(), serial, access: access.map(Arc::new) })
+    }
+
+    /// `default`, while it has no rules.
+    fn unruled(&self) -> Arc<Login> {
+        self.login(DEFAULT, 0, None)
     }
 
     /// As the map has them.
@@ -53,7 +81,7 @@ impl Users {
     /// What a client that has logged in may do now. None if its user has been deleted.
     pub fn renewed(&self, login: &Login) -> Option<Arc<Login>> {
         match self.logins.get(&login.name) {
-            None => (login.name == DEFAULT).then(Arc::default),
+            None => (login.name == DEFAULT).then(|| self.unruled()),
             Some((_, new)) => (new.serial == login.serial).then(|| new.clone()),
         }
     }
@@ -63,7 +91,7 @@ impl Users {
         let admits =
             |rules: &Rules| password.map_or(rules.needs_no_password, |it| rules.has_password(it));
         match self.logins.get(str::from_utf8(name).ok()?) {
-            None => (name == DEFAULT.as_bytes() && password.is_none()).then(Arc::default),
+            None => (name == DEFAULT.as_bytes() && password.is_none()).then(|| self.unruled()),
             Some((rules, login)) => (rules.is_on && admits(rules)).then(|| login.clone()),
         }
     }
@@ -72,7 +100,7 @@ impl Users {
     pub fn usual(&self) -> Option<Arc<Login>> {
         self.logins
             .get(DEFAULT)
-            .map_or(Some(Arc::default()), |(rules, it)| rules.is_on.then(|| it.clone()))
+            .map_or_else(|| Some(self.unruled()), |(rules, it)| rules.is_on.then(|| it.clone()))
     }
 
     /// The reply of an `ACL` that needs nothing but the users, and the changes that the cluster must make first.

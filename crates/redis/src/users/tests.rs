@@ -247,3 +247,21 @@ fn logins_that_need_no_password_are_not_counted_as_wrong() {
     let logins = "AUTH guest any -> ok\n".repeat(20);
     check_session(&format!("{users}{logins}AUTH app word -> ok"));
 }
+
+#[test]
+fn a_login_outlasts_a_new_password_unless_it_may_have_come_later() {
+    let user = |name: &str, rules: &str| {
+        (name.to_owned(), huddle_wire::service::User { serial: 1, rules: rules.into() })
+    };
+    let old = Users::new([user("kept", "on nopass"), user("shop", "on nopass")].into());
+    let logins = ["default", "kept", "shop"].map(|it| old.log_in(it.as_bytes(), None).unwrap());
+    for were_stale in [false, true] {
+        let stored = [user("default", "on"), user("kept", "on nopass"), user("shop", "on")];
+        let new =
+            old.followed_by(stored.clone().into(), were_stale).followed_by(stored.into(), false);
+        assert_eq!(
+            logins.each_ref().map(|it| new.renewed(it).is_some()),
+            [!were_stale, true, !were_stale]
+        );
+    }
+}

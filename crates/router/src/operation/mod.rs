@@ -162,6 +162,10 @@ impl Operation {
         }
     }
 
+    pub fn cut_short(&mut self, now: Time) {
+        self.search().deadline = now;
+    }
+
     /// Its deadline, and whether it is hasty.
     pub fn patience(&mut self) -> (Time, bool) {
         let search = self.search();

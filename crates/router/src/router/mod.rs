@@ -215,6 +215,10 @@ impl Router {
     }
 
     fn advance_operations(&mut self, now: Time) {
+        let lacks_rights = self.shared.common.user_news.are_ignored();
+        if lacks_rights {
+            self.to_advance.extend(self.operations.keys());
+        }
         self.to_advance.sort_unstable();
         self.to_advance.dedup();
         let mut tickets = std::mem::take(&mut self.to_advance);
@@ -224,6 +228,9 @@ impl Router {
             let shared = &mut self.shared;
             // One that kept a turn which it can't use would be woken for ever.
             shared.write_windows.leave(ticket);
+            if lacks_rights {
+                operation.cut_short(now);
+            }
             let may_send = shared.guard.may_serve(now) || matches!(operation, Operation::Query(_));
             if may_send && !operation.has_ended(now) {
                 operation.advance(now, shared);

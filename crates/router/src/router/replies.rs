@@ -89,13 +89,17 @@ impl Router {
 
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
-        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, common, .. } = &mut self.shared;
         cluster.server(server).replied(now, reply.load);
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };
         if sent.is_read() {
             cluster.note_answer(now, sent.sent_at, server);
+        }
+        if let ReplyBody::Refused(Refusal::HasUsers { map_version }) = reply.body {
+            common.user_news.hear(map_version);
+            (cluster.map_is_old, self.sweep_at) = (true, now);
         }
         // A server that has lost its seat reports another cell's term and leader.
         let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
