@@ -42,4 +42,4 @@ Two models tried to break it on real processes.
 | A lone `MSET` of 24 MB to a full cell of 64 MiB failed 7 times of 8. | The same. Each try made room for one more share, and logged all the others again. | Its later attempts wait before their first share. Four of four succeeded, in 1.3 to 1.7 s. |
 | Lowering `maxmemory` evicted all 1,000 hot keys. | That forgetting all state between two policies cost nothing. The record of reads went too. | It lasts while the log has any policy. |
 
-A commit of several shares [can still evict in vain](bugs/351-commits-of-several-shares-evict-in-vain.md).
+Commits of several shares still evicted in vain after that. [Pools](pools.md) have replaced the first row's rule on reservations, and the third and fourth rows.

@@ -4,7 +4,7 @@
 //! records in the order of their hashes, and proposes the coldest few of each sample.
 //!
 //! Three things call for eviction: writes have filled the cell beyond its limit (`state::fill`), a write has found
-//! no room (`state::lacks`), or the cluster has passed its `maxmemory` (`leader::census`).
+//! no room (`state::lacks`, `committing::reserving`), or the cluster has passed its `maxmemory` (`leader::census`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,6 @@ use huddle_placement::room_bytes;
 use huddle_replica::Position;
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Commit;
-use huddle_wire::commit::shares::CommitId;
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::peer::CellMessage;
@@ -67,10 +66,8 @@ pub(crate) struct Eviction {
     retry_at: Option<Time>,
     /// The entry whose write waits for room, and until when room is made for it.
     awaited: Option<(u64, Time)>,
-    /// Until then, reservations count as stored.
-    crowded_until: Time,
     /// The size of each write in the log that isn't applied yet, by its index, and their sum.
-    unapplied: VecDeque<(u64, CommitId, u64)>,
+    unapplied: VecDeque<(u64, u64)>,
     unapplied_bytes: u64,
     /// That in which it last led.
     term: Option<u64>,
@@ -108,19 +105,15 @@ impl Eviction {
         let term = term.filter(|_| policy.is_some());
         if term.is_none() || term != self.term {
             *self = Self { term, ..Self::default() };
-            context.state.removals.lacks = Default::default();
+            context.state.removals.lack = None;
         }
         if term.is_some() {
             self.note_reads(applied, &std::mem::take(&mut reads.items));
             self.proposed.take_if(|entry| entry.index <= applied);
-            while let Some((_, _, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= applied) {
+            while let Some((_, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= applied) {
                 self.unapplied_bytes -= bytes;
             }
-            let lacks = &mut context.state.removals.lacks;
-            if std::mem::take(&mut lacks.was_crowded_out) {
-                self.crowded_until = now + ROOM_KEPT_FOR;
-            }
-            lacks.worst.take_if(|lack| {
+            context.state.removals.lack.take_if(|lack| {
                 self.awaited.take_if(|(index, _)| *index != lack.index);
                 self.awaited.get_or_insert((lack.index, now + ROOM_KEPT_FOR)).1 <= now
             });
@@ -139,42 +132,37 @@ impl Eviction {
         }
     }
 
-    /// What a share counts for, if it may be logged now. One that is unlikely to fit waits for the room that is being
-    /// made, since logging it again and again would hold eviction up. This guess never has anything evicted.
-    pub fn admits(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        (id, commit): (CommitId, &Commit),
-    ) -> Option<u64> {
-        if self.term.is_none() {
-            return Some(0);
-        }
-        let state = &mut context.state;
-        state.removals.lacks.note_request(id, commit.rank);
-        let own = state.removals.lacks.worst.filter(|lack| lack.rank == commit.rank);
-        let lacks_room = own.is_some_and(|lack| state.lacking_bytes(lack) > 0);
+    /// A guess at what a share adds, while there is a policy. It never has anything evicted.
+    pub fn weigh(&self, commit: &Commit) -> u64 {
         let steps = commit.steps.iter().filter(|it| !matches!(it.action, Action::Delete));
-        let (bytes, totals) = (steps.map(|it| it.size_bytes() as u64).sum::<u64>(), &state.totals);
-        // A trickle of small writes must not keep a large one out.
-        let must_wait = bytes > 0
-            && totals.bytes + self.unapplied_bytes + bytes
-                > room_bytes(totals.capacity_bytes, None)
-            && totals.fill.evictable_bytes(&state.logged.rules) >= bytes
-            && self.unapplied_bytes
-                + self.proposed.map_or(0, |_| state.excess_bytes(now < self.crowded_until))
-                >= bytes.min(totals.capacity_bytes / 100);
-        // A refusal ends the whole attempt, which would then never find out what it lacks.
-        let has_begun = || {
-            self.unapplied.iter().any(|it| it.1 == id)
-                || state.shares.reserved_by(id) > 0
-                || state.removals.lacks.has(id)
-        };
-        (!(lacks_room || must_wait) || has_begun()).then_some(bytes)
+        self.term.map_or(0, |_| steps.map(|it| it.size_bytes() as u64).sum())
     }
 
-    pub fn note_proposed(&mut self, index: u64, id: CommitId, bytes: u64) {
-        self.unapplied.extend((bytes > 0).then_some((index, id, bytes)));
+    /// Whether a commit of one share is to wait for the room that is being made. Logging it again and again would
+    /// hold eviction up.
+    pub fn holds_back(&self, state: &State, commit: &Commit, bytes: u64) -> bool {
+        let own = state.removals.lack.filter(|lack| lack.rank == commit.rank);
+        own.is_some_and(|lack| state.bytes_beyond(lack.level_bytes) > 0)
+            // A trickle of small writes must not keep a large one out.
+            || self.would_overflow(state, bytes)
+                && state.totals.fill.evictable_bytes(&state.logged.rules) >= bytes
+                && self.unapplied_bytes + self.proposed.map_or(0, |_| state.excess_bytes())
+                    >= bytes.min(state.totals.capacity_bytes / 100)
+    }
+
+    /// Whether a share is unlikely to fit, or would reserve room for which others wait.
+    pub fn is_tight(&self, state: &State, bytes: u64, wanted_bytes: u64) -> bool {
+        self.would_overflow(state, bytes + wanted_bytes)
+            || state.removals.lack.is_some_and(|it| state.totals.bytes + bytes > it.level_bytes)
+    }
+
+    fn would_overflow(&self, State { totals, .. }: &State, bytes: u64) -> bool {
+        bytes > 0
+            && totals.bytes + self.unapplied_bytes + bytes > room_bytes(totals.capacity_bytes, None)
+    }
+
+    pub fn note_proposed(&mut self, index: u64, bytes: u64) {
+        self.unapplied.extend((bytes > 0).then_some((index, bytes)));
         self.unapplied_bytes += bytes;
     }
 
@@ -182,13 +170,14 @@ impl Eviction {
         self.retry_at.unwrap_or(Time::NEVER)
     }
 
-    /// Has some items evicted, if the cell holds too much. Only a leader may call it.
+    /// Has some items evicted, if the cell holds too much, or pools lack so many bytes. Only a leader may call it.
     pub fn advance(
         &mut self,
         now: Time,
         context: &mut Context,
         copies: &mut Copies,
         leader: &mut Leader,
+        lacking_bytes: u64,
     ) {
         self.retry_at.take_if(|at| *at <= now);
         let (rules, totals) = (rules(context), &context.state.totals);
@@ -197,7 +186,7 @@ impl Eviction {
         else {
             return;
         };
-        let for_capacity = match context.state.excess_bytes(now < self.crowded_until) {
+        let for_capacity = match context.state.excess_bytes().max(lacking_bytes) {
             0 => 0,
             bytes => bytes + totals.capacity_bytes / SLACK_DIVISOR,
         };

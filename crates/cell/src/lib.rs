@@ -324,7 +324,9 @@ impl Cell {
         let evicted_bytes = std::mem::take(&mut context.state.removals.evicted_bytes);
         if let Some(leader) = &mut self.leader {
             leader.follow_census(now, &context.state, evicted_bytes);
-            self.eviction.advance(now, context, &mut self.copies, leader);
+            let wanted = self.committing.as_mut().map(|it| &mut it.wanted);
+            let lacking_bytes = wanted.map_or(0, |it| it.lacking_bytes(&context.state));
+            self.eviction.advance(now, context, &mut self.copies, leader, lacking_bytes);
         }
     }
 

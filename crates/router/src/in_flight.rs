@@ -76,6 +76,7 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
     Share(u32),
+    Reserve(CellId),
     Cancel,
 }
 

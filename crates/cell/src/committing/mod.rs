@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `gate` | keeps whatever wants a locked key out of the log, and lets the oldest go first |
 //! | `holders` | who holds which keys, counting the entries that aren't applied yet |
+//! | `reserving` | finds room for the commits whose shares didn't find their own |
 //! | `snapshots` | answers the locks of scripts |
 //! | `verdicts` | settles shares whose router is silent, and forgets old outcomes |
 //!
@@ -11,6 +12,7 @@
 
 mod gate;
 mod holders;
+mod reserving;
 mod snapshots;
 mod verdicts;
 
@@ -21,6 +23,7 @@ use huddle_wire::data::{Refusal, ReplyBody};
 
 pub(crate) use self::gate::{Gate, Wish};
 pub(crate) use self::holders::Holders;
+use self::reserving::Wanted;
 pub(crate) use self::snapshots::{LockRequest, Snapshots};
 use self::verdicts::Verdicts;
 use crate::backlog::Settles;
@@ -33,6 +36,7 @@ pub(crate) struct Committing {
     pub holders: Holders,
     pub snapshots: Snapshots,
     pub settles: Settles,
+    pub wanted: Wanted,
     verdicts: Verdicts,
 }
 
@@ -44,6 +48,7 @@ impl Committing {
             holders: Holders::resume(now, &context.state),
             snapshots: Snapshots::default(),
             settles: Settles::default(),
+            wanted: Wanted::default(),
             verdicts: Verdicts::default(),
         }
     }

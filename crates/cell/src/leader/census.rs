@@ -38,7 +38,7 @@ impl Census {
     /// Follows the applied state, and says whether the answer has just become ready.
     pub fn follow(&mut self, now: Time, state: &State) -> bool {
         let Some(call) = self.call else { return false };
-        let key_bytes = state.totals.fill.key_bytes();
+        let key_bytes = state.totals.fill.key_bytes().saturating_sub(state.shares.freeing_bytes());
         self.least_bytes.iter_mut().flatten().for_each(|least| *least = key_bytes.min(*least));
         if now >= self.owed_until || call.memory_bytes != state.logged.rules.memory_bytes {
             self.owed_bytes = 0;

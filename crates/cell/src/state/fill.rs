@@ -84,6 +84,11 @@ impl Totals {
         layout::save(table, Section::Totals, (), &(self, &self.fill));
     }
 
+    pub(super) fn stage(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.staged_bytes += bytes;
+    }
+
     pub fn record_bytes(&self) -> u64 {
         self.bytes - self.staged_bytes
     }

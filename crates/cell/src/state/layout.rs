@@ -73,6 +73,8 @@ pub(crate) enum Section {
     PaidForCopies = 50,
     /// The rules for eviction and events.
     Rules = 64,
+    /// What each prepared share of a pool adds or frees.
+    Pools = 65,
 }
 
 /// A key with its hash.

@@ -54,7 +54,7 @@ pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{
-    CommitCommand, Locks, SOUGHT_MILLIS, Setting, Sharing, distinct_keys, expiry_behind,
+    CommitCommand, Locks, Pool, SOUGHT_MILLIS, Setting, Sharing, distinct_keys, expiry_behind,
 };
 use commits::{Outcomes, Shares};
 pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};

@@ -10,7 +10,7 @@ use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::service::{Events, RemovalRules};
 use serde::{Deserialize, Serialize};
 
-use super::lacks::Lacks;
+use super::lacks::Lack;
 use super::layout::{self, Header, ItemKey, Section};
 use super::{Applier, State};
 
@@ -54,7 +54,8 @@ pub(crate) struct Removals {
     pub unsent: Vec<(EventPlace, EventPlace, Publication)>,
     /// The log index at which an item was last evicted, which a restore asks for.
     pub last_eviction: u64,
-    pub lacks: Lacks,
+    /// Of the writes that wait for room, that of the one that needs most.
+    pub lack: Option<Lack>,
     /// Since this was last reset.
     pub evicted_bytes: u64,
 }

@@ -128,8 +128,7 @@ impl Applier<'_> {
             probe::hit("cell: payload found no room");
             return false;
         }
-        self.state.totals.bytes += bytes;
-        self.state.totals.staged_bytes += bytes;
+        self.state.totals.stage(bytes);
         true
     }
 

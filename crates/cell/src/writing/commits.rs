@@ -11,7 +11,7 @@ use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{
-    CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareId, ShareMessage,
+    CommitRequest, Outcome, Reservation, SHARE_KEYS_MAX, Share, ShareMessage,
 };
 use huddle_wire::data::Refusal;
 use huddle_wire::{CellId, KeyHash, keyspace};
@@ -64,14 +64,20 @@ impl Writing<'_> {
                     ShareWrite { role: Role::Decide { id, prepared }, share, metered_bytes: 0 },
                 )?;
             }
-            (_, CommitRequest::Prepare { id, share, patience }) => {
-                let sharing = sharing(id.commit.decider, &share);
+            (_, CommitRequest::Prepare { id, share, patience, is_pooled }) => {
+                let sharing =
+                    if is_pooled { Sharing::Pool } else { sharing(id.commit.decider, &share) };
                 let role = Role::Prepare { id, sharing, patience };
                 self.admit_share(now, requester, ShareWrite { role, share, metered_bytes: 0 })?;
             }
             (_, CommitRequest::Settle { id, verdict }) => {
                 committing.settle(context, (id, verdict), asker).map_err(refusal_of)?;
                 self.propose_settles();
+            }
+            (_, CommitRequest::Reserve(reservation))
+                if reservation.shares.is_sorted_by(|left, right| left.number < right.number) =>
+            {
+                self.reserve(now, requester, reservation)?;
             }
             (_, CommitRequest::Cancel(id)) => {
                 let command = Command::Commit(CommitCommand::Cancel(id));
@@ -94,6 +100,24 @@ impl Writing<'_> {
 
     fn room_bytes(&mut self, now: Time) -> u64 {
         if self.context.may_grow(now) { room_bytes(self.context.capacity_bytes(), None) } else { 0 }
+    }
+
+    fn reserve(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        asked: Reservation,
+    ) -> Result<(), Refusal> {
+        let room_bytes = self.room_bytes(now);
+        let committing = self.committing.as_deref_mut().ok_or(Refusal::NotLeader)?;
+        if let Some(room) = committing.find_room(now, &self.context.state, &asked, room_bytes) {
+            reply(now, self.context, requester, Outcome::Room(room));
+            return Ok(());
+        }
+        let Reservation { id, shares, .. } = asked;
+        let command = Command::Commit(CommitCommand::Reserve { id, shares, room_bytes });
+        let purpose = Purpose::Commit(Asker::Router(requester));
+        self.context.propose(&command, purpose).map_err(refusal_of)
     }
 
     fn admit_share(
@@ -154,10 +178,27 @@ impl Writing<'_> {
         else {
             return;
         };
-        let (Role::Decide { id, .. } | Role::Prepare { id: ShareId { commit: id, .. }, .. }) = role;
-        let Some(bytes) = self.eviction.admits(now, self.context, (id, &share.commit)) else {
-            return self.context.refuse(requester, Refusal::Overloaded);
-        };
+        let (state, bytes) = (&self.context.state, self.eviction.weigh(&share.commit));
+        match role {
+            Role::Decide { ref prepared, .. }
+                if prepared.is_empty() && self.eviction.holds_back(state, &share.commit, bytes) =>
+            {
+                return self.context.refuse(requester, Refusal::Overloaded);
+            }
+            Role::Prepare { id, sharing, .. }
+                if sharing != Sharing::Pool
+                    && self.eviction.is_tight(
+                        state,
+                        bytes,
+                        committing.wanted.needed_bytes(state, ..),
+                    )
+                    && !committing.holders.has(id) =>
+            {
+                probe::hit("cell: a commit was told to pool its shares, since room is short");
+                return reply(now, self.context, requester, Outcome::Full { position: 0 });
+            }
+            _ => {}
+        }
         // A script that only watches a key goes on afterwards.
         let ends_turn = share.commit.len() > share.commit.watched.len();
         let (command, asker, holding) = match role {
@@ -204,7 +245,7 @@ impl Writing<'_> {
         }
         self.context.keys_since_sweep += items.len();
         self.backlog.note_proposed(index, work);
-        self.eviction.note_proposed(index, id, bytes);
+        self.eviction.note_proposed(index, bytes);
         self.track_new_entries();
     }
 

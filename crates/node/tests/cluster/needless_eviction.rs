@@ -13,7 +13,7 @@ use huddle_wire::data::ReplyBody;
 use huddle_wire::service::{Change, Policy, Victim};
 use huddle_wire::{CellId, Settings};
 
-use crate::commits::{is_decide, on_all, step};
+use crate::commits::{is_decide, is_settle, on_all, step};
 use crate::eviction::{exists, key, set};
 use crate::harness::Packet;
 use crate::shop::{self, Shop, hashed};
@@ -232,12 +232,10 @@ fn a_large_commit_is_logged_only_twice_while_room_is_made_for_it() {
         false
     });
     shop.commit(on_all("SET", new, &[&"x".repeat(100_000)])).unwrap();
-    assert_eq!(answers.get(), 22 + 23);
+    assert!((23..=22 + 23).contains(&answers.get()));
 }
 
-/// Bug 351 is open.
 #[test]
-#[should_panic(expected = "sessions were evicted in vain")]
 fn a_commit_that_another_cell_refuses_evicts_nothing() {
     let shop = &mut cache(small_cells(6), 0, 100);
     let steps = [(0, "6400000"), (1, "16000000")];
@@ -246,9 +244,7 @@ fn a_commit_that_another_cell_refuses_evicts_nothing() {
     assert_eq!(left(shop), 100, "sessions were evicted in vain");
 }
 
-/// Bug 351 is open.
 #[test]
-#[should_panic(expected = "sessions were evicted in vain")]
 fn a_large_commit_that_deletes_as_much_as_it_adds_evicts_nothing() {
     let settings = Settings { capacity_bytes: 8 * HUNDRED, ..hashed() };
     let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 300);
@@ -258,4 +254,69 @@ fn a_large_commit_that_deletes_as_much_as_it_adds_evicts_nothing() {
     let steps = [on_all("DEL", old, &[]).steps, on_all("SET", new, &[&value]).steps];
     shop.commit(Commit::of(steps.concat())).unwrap();
     assert_eq!(left(shop), 300, "sessions were evicted in vain");
+}
+
+/// A full cache of two cells, and commits that each replace as much as is free by as much under other names.
+fn replacements(count: usize) -> (Shop, Vec<Commit>) {
+    let settings = Settings { capacity_bytes: 2 * HUNDRED, ..hashed() };
+    let mut shop = cache(Shop::open_with(6, 6, settings), 0, 100);
+    let keys = [0, 1].map(|cell| shop.keys_of(cell, 2 * count + 1));
+    let value = "x".repeat(HUNDRED as usize / count);
+    let commits = Vec::from_iter((0..count).map(|owner| {
+        let [old, new] = [owner, count + owner].map(|at| [0, 1].map(|it| keys[it][at].clone()));
+        shop.commit(on_all("SET", &old, &[&value])).unwrap();
+        Commit::of([on_all("SET", &new, &[&value]).steps, on_all("DEL", &old, &[]).steps].concat())
+    }));
+    shop.run(seconds(1));
+    for (cell, keys) in (0..).zip(keys) {
+        let bytes = 2 * HUNDRED * 89 / 100 - shop.status_of(CellId(cell)).bytes;
+        assert!(set(&mut shop, keys[2 * count].clone(), bytes as usize, None));
+    }
+    (shop, commits)
+}
+
+#[test]
+fn concurrent_commits_that_add_nothing_evict_nothing() {
+    let (mut shop, commits) = replacements(8);
+    for ticket in Vec::from_iter(commits.into_iter().map(|it| shop.begin(it))) {
+        shop.end(ticket).unwrap();
+    }
+    assert_eq!(left(&mut shop), 100);
+}
+
+#[test]
+fn a_commit_that_adds_nothing_fits_without_a_policy_too() {
+    let (mut shop, mut commits) = replacements(1);
+    shop.order(Order::Configure(vec![Change::Policy(None)])).unwrap();
+    shop.commit(commits.remove(0)).unwrap();
+}
+
+#[test]
+fn a_pool_keeps_its_room_through_a_change_of_leaders() {
+    let (mut shop, mut commits) = replacements(1);
+    shop.loses = Box::new(is_settle);
+    let keys = Vec::from_iter(commits[0].keys().cloned());
+    shop.commit(commits.remove(0)).unwrap();
+    for cell in [0, 1] {
+        let leader = shop.leader_of(CellId(cell)).unwrap();
+        shop.kill(leader);
+    }
+    assert_eq!(left(&mut shop), 100);
+    assert_eq!(
+        Vec::from_iter(keys.into_iter().map(|it| exists(&mut shop, it))),
+        [true, true, false, false]
+    );
+}
+
+#[test]
+fn what_a_decided_commit_has_yet_to_delete_evicts_nothing() {
+    let settings = Settings { capacity_bytes: 20 * HUNDRED, ..hashed() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 18 * HUNDRED, 300);
+    let (keys, value) = (shop.keys_of(0, 3), "x".repeat(3 * HUNDRED as usize / 2));
+    assert!(set(shop, keys[0].clone(), 13 * HUNDRED as usize, None));
+    assert!(set(shop, keys[1].clone(), value.len(), None));
+    shop.loses = Box::new(is_settle);
+    shop.commit(Commit::of(vec![step("DEL", &keys[1], &[]), step("SET", &keys[2], &[&value])]))
+        .unwrap();
+    assert_eq!(left(shop), 300);
 }

@@ -5,6 +5,9 @@
 //! its share, and records the outcome. That is the instant at which the commit takes effect. The other
 //! shares are then *settled*. Most commits have one share, and so take one entry.
 //!
+//! Each share reserves the room for what it adds. If one of several finds none, the next attempt is *pooled*: all its
+//! keys are prepared without room, and then each cell reserves what they add there, less what they free.
+//!
 //! Every request may be repeated, and may come late.
 
 use std::time::Duration;
@@ -110,7 +113,7 @@ pub enum CommitRequest {
     Mark,
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
     /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
-    Prepare { id: ShareId, share: Share, patience: Duration },
+    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool },
     /// Runs the last share, all the others being `prepared`, and records the outcome.
     Decide { id: CommitId, share: Share, prepared: Vec<Prepared> },
     /// Ends a prepared share.
@@ -119,6 +122,33 @@ pub enum CommitRequest {
     Cancel(CommitId),
     /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
     Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration },
+    /// Asks for the room of a pooled attempt.
+    Reserve(Reservation),
+}
+
+/// What a pooled attempt asks of each cell, before it is decided.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// The attempt.
+    pub id: CommitId,
+    /// All its shares in this cell, in order.
+    pub shares: Vec<Prepared>,
+    /// Whether all its cells can make the room, so that this one is to.
+    pub is_firm: bool,
+}
+
+/// The answer to a [`Reservation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Room {
+    /// It is the attempt's until that is settled.
+    Reserved,
+    /// It can be had by asking again.
+    Possible,
+    /// This attempt won't get it, but another may.
+    Lost,
+    /// No eviction would make it. Most is added at this position, of the share with this number.
+    Never { number: u32, position: u32 },
 }
 
 impl CommitRequest {
@@ -185,6 +215,8 @@ pub enum Outcome {
     /// It is at least so much work, which is more than its entry allowed. This is neither recorded nor sent: the
     /// leader weighs the share again.
     Underweighed { work_bytes: u64 },
+    /// The answer to a `Reserve`.
+    Room(Room),
 }
 
 impl Outcome {

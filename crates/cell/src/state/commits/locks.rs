@@ -18,6 +18,8 @@ pub(crate) enum Sharing {
     OldOverwriters(CellId),
     /// Shares that only overwrite, as this one does, and that this cell decides.
     Overwriters(CellId),
+    /// Nobody, and it reserves no room of its own.
+    Pool,
 }
 
 /// How many shares hold each key, and on what terms.
@@ -37,7 +39,9 @@ impl Locks {
     /// Whether somebody who would hold `key` on these terms must wait.
     pub fn excludes(&self, key: &[u8], sharing: Sharing) -> bool {
         !self.0.is_empty()
-            && self.0.get(key).is_some_and(|it| sharing == Sharing::Nobody || it.1 != sharing)
+            && self.0.get(key).is_some_and(|it| {
+                matches!(sharing, Sharing::Nobody | Sharing::Pool) || it.1 != sharing
+            })
     }
 
     pub fn add(&mut self, key: &Bytes, sharing: Sharing) {

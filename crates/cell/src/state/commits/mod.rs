@@ -9,10 +9,12 @@
 //! | `script_times` | keeps the times that scripts see in order |
 //! | `locks` | the keys of those shares |
 //! | `claims` | the room of those that hold keys together |
+//! | `pools` | the room of those that didn't find their own |
 
 mod claims;
 mod locks;
 mod outcomes;
+mod pools;
 mod running;
 mod script_times;
 mod shares;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::locks::{Locks, Sharing};
 pub(crate) use self::outcomes::Outcomes;
+pub(crate) use self::pools::Pool;
 pub(crate) use self::running::{SOUGHT_MILLIS, distinct_keys, expiry_behind};
 pub(crate) use self::shares::Shares;
 use super::{Applied, Applier};
@@ -81,6 +84,12 @@ pub(crate) enum CommitCommand {
         share: Share,
         sharing: Sharing,
         setting: Setting,
+    },
+    /// Reserves what these shares of a pool add together, if that fits.
+    Reserve {
+        id: CommitId,
+        shares: Vec<Prepared>,
+        room_bytes: u64,
     },
 }
 
@@ -149,8 +158,11 @@ impl Applier<'_> {
                 return applied(Some(self.prepare(id, share, sharing, setting)), command);
             }
             CommitCommand::Settle { id, verdict } => {
-                self.settle_share(id, verdict);
+                self.settle_with_pool(id, verdict);
                 Some(Outcome::Noted)
+            }
+            CommitCommand::Reserve { id, shares, room_bytes } => {
+                Some(Outcome::Room(self.reserve_pool(id, &shares, room_bytes)))
             }
             CommitCommand::Confirm(ids) => {
                 ids.into_iter().for_each(|id| self.confirm_share(id));

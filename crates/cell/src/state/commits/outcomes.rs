@@ -198,15 +198,9 @@ impl Applier<'_> {
         };
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
         let growth_bytes = run.keys.iter().map(growth).sum::<i64>().max(0) as u64;
-        let need = Need {
-            id,
-            rank: share.commit.rank,
-            is_last: true,
-            growth_bytes,
-            room_bytes: setting.room_bytes,
-        };
+        let need = Need { rank: share.commit.rank, growth_bytes, room_bytes: setting.room_bytes };
         let fits = self.check_room(&run, setting.room_bytes, growth);
-        self.or_await_room(fits, &run, need)?;
+        if has_other_shares { fits } else { self.or_await_room(fits, &run, need) }?;
         let changed_bytes = run.changed_bytes();
         let done = Outcome::Done { yielded: run.yielded, index: self.index, changed_bytes, times };
         if !self.has_room_for(id, &done) {

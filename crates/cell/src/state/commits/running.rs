@@ -406,7 +406,7 @@ impl Applier<'_> {
     ) -> Result<(), Outcome> {
         if fits.is_ok() {
             let first = run.keys.first().map(|key| key.key.hash);
-            self.state.removals.lacks.worst.take_if(|lack| Some(lack.item) == first);
+            self.state.removals.lack.take_if(|lack| Some(lack.item) == first);
             return fits;
         }
         let keys = run.keys.iter().map(|key| (key.key, key.old));

@@ -1,8 +1,8 @@
 //! Preparing and settling the shares of commits that another entry decides.
 //!
 //! Invariant: a prepared share can always be committed. Its keys are locked and stay in this cell,
-//! and what it may add is counted toward capacity already. It ends only by a Settle, or by being run
-//! again for a router that has found it too old to commit.
+//! and what it may add is counted toward capacity before it is decided. It ends only by a Settle, or by
+//! being run again for a router that has found it too old to commit.
 //!
 //! Invariant: of shares that hold a key together and change it, the one that was decided last has its
 //! way, in whatever order they are settled.
@@ -16,17 +16,17 @@ use huddle_base::{SeededSet, UnixMillis, probe};
 use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
 use huddle_store::Table;
-use huddle_wire::commit::shares::{CommitId, Outcome, Share, ShareId, Verdict};
+use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank, Times};
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::claims::Claims;
-use super::running::RunKey;
+use super::pools::{Growth, Pools};
+use super::running::{Run, RunKey};
 use super::timing::delayed;
 use super::{Locks, Setting, Sharing};
-use crate::state::lacks::Need;
 use crate::state::layout::{self, Header, ItemKey, Section, charge_bytes};
 use crate::state::{Applier, State, Totals};
 
@@ -86,6 +86,9 @@ pub(crate) struct Shares {
     /// Reading threads share it.
     locks: Arc<Locks>,
     pub claims: Claims,
+    pub pools: Pools,
+    /// What they would free, were they all committed.
+    freeing_bytes: u64,
     memory_bytes: usize,
     /// How many decided writes have found their key gone, since this was loaded.
     pub dropped_writes: u64,
@@ -106,6 +109,17 @@ impl PreparedShare {
         })
     }
 
+    fn freeing_bytes(&self) -> u64 {
+        let freed = |(key, change): &(Bytes, Option<Change>)| {
+            let Change { value, record_bytes, .. } = change.as_ref()?;
+            Some(
+                record_bytes
+                    .saturating_sub(value.as_deref().map_or(0, |it| charge_bytes(key, Some(it)))),
+            )
+        };
+        self.keys.iter().filter_map(freed).sum()
+    }
+
     pub fn outcome(&self) -> Outcome {
         let &Self { index, changed_bytes, times, .. } = self;
         Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes, times }
@@ -119,8 +133,11 @@ impl PreparedShare {
 
 impl Shares {
     pub fn load(table: &dyn Table) -> Self {
-        let mut shares =
-            Self { overwrites: layout::load_all(table, Section::Overwrites), ..Self::default() };
+        let mut shares = Self {
+            overwrites: layout::load_all(table, Section::Overwrites),
+            pools: Pools::load(table),
+            ..Self::default()
+        };
         let prepared: BTreeMap<_, PreparedShare> = layout::load_all(table, Section::Shares);
         let mut yields: BTreeMap<ShareId, _> = layout::load_all(table, Section::Yields);
         for (id, mut share) in prepared {
@@ -171,16 +188,11 @@ impl Shares {
     pub fn reserved_bytes(&self) -> u64 {
         self.prepared.values().map(|share| share.reserved_bytes).sum::<u64>()
             + self.claims.reserved_bytes()
+            + self.pools.reserved().map(|(_, pool)| pool.needed_bytes()).sum::<u64>()
     }
 
-    /// What those of one commit would count by themselves.
-    pub fn reserved_by(&self, commit: CommitId) -> u64 {
-        let reserved = |share: &PreparedShare| {
-            let claims =
-                share.claims().map(|(_, record_bytes, bytes)| bytes.saturating_sub(record_bytes));
-            share.reserved_bytes + claims.sum::<u64>()
-        };
-        self.prepared.iter().filter(|it| it.0.commit == commit).map(|it| reserved(it.1)).sum()
+    pub fn freeing_bytes(&self) -> u64 {
+        self.freeing_bytes
     }
 
     fn insert(&mut self, totals: &mut Totals, id: ShareId, share: PreparedShare) {
@@ -190,6 +202,7 @@ impl Shares {
         let locks = Arc::make_mut(&mut self.locks);
         share.keys().for_each(|key| locks.add(key, share.sharing));
         self.memory_bytes += share.memory_bytes();
+        self.freeing_bytes += share.freeing_bytes();
         self.prepared.insert(id, share);
     }
 }
@@ -210,18 +223,18 @@ impl Applier<'_> {
             probe::hit("cell: a share was run again as of a later time");
             // Its keys have been locked since before then, so they are as they were at that time.
             (sharing, setting.wall_time) = (prepared.sharing, setting.wall_time.min(others.from));
-            self.settle_share(id, Verdict::Abort);
+            self.settle_with_pool(id, Verdict::Abort);
         }
-        let share = match self.work_out(id, share, sharing, setting, is_first) {
-            Ok(share) => share,
+        let (share, growth) = match self.work_out(id, share, sharing, setting, is_first) {
+            Ok(both) => both,
             Err(refusal) => return refusal,
         };
         if self.state.shares.memory_bytes + share.memory_bytes() > PREPARED_BYTES_MAX {
             probe::hit("cell: too much was prepared already");
             return Outcome::Busy;
         }
-        self.state.totals.bytes += share.reserved_bytes;
-        self.state.totals.staged_bytes += share.reserved_bytes;
+        self.state.totals.stage(share.reserved_bytes);
+        growth.into_iter().for_each(|growth| self.save_growth(id, growth));
         layout::save(self.table, Section::Shares, id, &share);
         layout::save(self.table, Section::Yields, id, &share.yielded);
         let outcome = share.outcome();
@@ -236,14 +249,15 @@ impl Applier<'_> {
         sharing: Sharing,
         setting: Setting,
         is_first: bool,
-    ) -> Result<PreparedShare, Outcome> {
-        let mut run = self.run_share(id.commit, share, sharing, setting)?;
+    ) -> Result<(PreparedShare, Option<Growth>), Outcome> {
+        let holders = if sharing == Sharing::Pool { Sharing::Nobody } else { sharing };
+        let mut run = self.run_share(id.commit, share, holders, setting)?;
         match is_first {
             true => self.postpone(&mut run, setting.wall_time, false),
             false => self.limit_by_doubt(&mut run, setting.wall_time),
         }
         // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
-        let replaces = |key: &RunKey<'_>| key.has_value() && sharing == Sharing::Nobody;
+        let replaces = |key: &RunKey<'_>| key.has_value() && holders == Sharing::Nobody;
         let (claims, has_claims) =
             (&self.state.shares.claims, matches!(sharing, Sharing::Overwriters(_)));
         let growth = |key: &RunKey<'_>| match key.new {
@@ -256,17 +270,12 @@ impl Applier<'_> {
             None => 0,
         };
         let growth_bytes = run.keys.iter().map(growth).sum();
-        let need = Need {
-            id: id.commit,
-            rank: share.commit.rank,
-            is_last: false,
-            growth_bytes,
-            room_bytes: setting.room_bytes,
-        };
+        let pooled = (sharing == Sharing::Pool).then(|| self.growth_of(&run));
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
             Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
-            fits => self.or_await_room(fits, &run, need)?,
+            Err(_) if pooled.is_some_and(|it| it.bytes.max(0) as u64 <= setting.room_bytes) => {}
+            fits => fits?,
         }
         let change = |key: RunKey<'_>| {
             let (replaces, record_bytes) = (replaces(&key), key.old_bytes());
@@ -275,22 +284,39 @@ impl Applier<'_> {
                 |value| Change { value, version, replaces, is_expiry_relative, record_bytes };
             (name.clone(), new.map(change))
         };
-        Ok(PreparedShare {
+        let share = PreparedShare {
             rank: share.commit.rank.unwrap_or_default(),
             index: self.index,
             sharing,
             times: run.times,
-            reserved_bytes: if has_claims { 0 } else { growth_bytes },
+            reserved_bytes: if has_claims || pooled.is_some() { 0 } else { growth_bytes },
             changed_bytes: run.changed_bytes(),
             keys: run.keys.into_iter().map(change).collect(),
             yielded: run.yielded,
-        })
+        };
+        Ok((share, pooled))
+    }
+
+    fn growth_of(&self, run: &Run<'_>) -> Growth {
+        let growths = run.keys.iter().filter(|key| key.new.is_some()).map(|key| {
+            let old_bytes = if key.has_value() { key.old_bytes() } else { 0 };
+            (key.new_bytes() as i64 - old_bytes as i64, key.position)
+        });
+        Growth {
+            bytes: growths.clone().map(|it| it.0).sum(),
+            largest: growths.min_by_key(|it| -it.0).unwrap_or_default(),
+            evictable_bytes: self
+                .state
+                .evictable_bytes_of(run.keys.iter().map(|it| (it.key, it.old))),
+            is_reserved: false,
+        }
     }
 
     pub(super) fn settle_share(&mut self, id: ShareId, verdict: Verdict) {
         let shares = &mut self.state.shares;
         let Some(share) = shares.prepared.remove(&id) else { return };
         shares.memory_bytes -= share.memory_bytes();
+        shares.freeing_bytes -= share.freeing_bytes();
         self.state.work_bytes += share.memory_bytes();
         let locks = Arc::make_mut(&mut shares.locks);
         let counts_all = matches!(share.sharing, Sharing::OldOverwriters(_));

@@ -13,6 +13,7 @@ mod commits;
 mod crowded_slot;
 mod overwriters;
 mod pairs;
+mod pools;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

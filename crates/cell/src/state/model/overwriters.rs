@@ -27,14 +27,14 @@ enum Holder {
     IsAborted,
 }
 
-struct Cell {
-    state: State,
+pub(super) struct Cell {
+    pub state: State,
     table: Pairs,
-    index: u64,
+    pub index: u64,
 }
 
 impl Cell {
-    fn found(id: CellId) -> Self {
+    pub fn found(id: CellId) -> Self {
         let table = Pairs::default();
         let mut cell = Self { state: State::load(id, &table), table, index: 0 };
         let (slots, capacity) =
@@ -43,7 +43,7 @@ impl Cell {
         cell
     }
 
-    fn apply(&mut self, command: Command) -> Applied {
+    pub fn apply(&mut self, command: Command) -> Applied {
         self.index += 1;
         let applied = self.state.apply(&mut self.table, self.index, command, &mut Vec::new());
         let restarted = State::load(self.state.id, &self.table);

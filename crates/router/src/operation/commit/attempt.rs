@@ -14,6 +14,7 @@ use huddle_wire::{CellId, RequestId};
 use super::call::{Call, PROMPT};
 use super::closing::{Ending, OpenShare};
 use super::cutting::{Cut, Cutter};
+use super::reserving::Reserving;
 use crate::Contact;
 use crate::in_flight::{Part, Purpose};
 use crate::operation::Failure;
@@ -68,6 +69,7 @@ pub(super) struct Attempt {
     pub id: CommitId,
     /// The last is decided.
     pub shares: Vec<ShareCall>,
+    pub reserving: Reserving,
     cancel: Call,
     patience: Duration,
     /// When its first share was prepared.
@@ -82,13 +84,14 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(cuts: Vec<Cut>, bytes: usize, shared: &mut Shared) -> Self {
+    pub fn new(cuts: Vec<Cut>, cutter: &Cutter, shared: &mut Shared) -> Self {
         let decider = cuts.last().expect("a commit that is attempted has a key").cell;
         Self {
             id: shared.lanes.begin(decider),
+            reserving: Reserving::new(cuts.iter().filter(|_| cutter.is_pooled).map(|it| it.cell)),
             shares: cuts.into_iter().map(ShareCall::new).collect(),
             cancel: Call::new(decider, PROMPT),
-            patience: SILENCE_MAX + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
+            patience: SILENCE_MAX + Duration::from_secs_f64(cutter.bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
             is_far_ahead: false,
@@ -119,14 +122,24 @@ impl Attempt {
 
     /// The shares that it waits for now, with their numbers.
     fn awaited(&self) -> impl Iterator<Item = (usize, &ShareCall)> {
-        let (last, is_prepared) = (self.shares.len() - 1, self.is_prepared());
+        let (last, is_prepared) =
+            (self.shares.len() - 1, self.is_prepared() && self.reserving.is_done());
         let open =
             self.shares.iter().enumerate().filter(|(_, it)| matches!(it.progress, Progress::Open));
         open.filter(move |&(number, _)| number < last || is_prepared)
     }
 
+    fn awaited_calls(&self) -> impl Iterator<Item = &Call> {
+        let reserving = self.is_reserving().then(|| self.reserving.calls());
+        self.awaited().map(|(_, share)| &share.call).chain(reserving.into_iter().flatten())
+    }
+
+    fn is_reserving(&self) -> bool {
+        !self.reserving.is_done() && self.is_prepared()
+    }
+
     pub fn awaited_cells(&self) -> Vec<CellId> {
-        self.awaited().map(|(_, share)| share.cut.cell).collect()
+        self.awaited_calls().map(|call| call.cell).collect()
     }
 
     /// Whether it should be given up, and so free its keys. After a refusal it first hears its other
@@ -134,8 +147,8 @@ impl Attempt {
     pub fn has_failed(&self, now: Time) -> bool {
         !self.is_in_doubt()
             && (self.is_far_ahead
-                || self.awaited().next().is_none()
-                || self.awaited().any(|(_, share)| share.call.is_failing())
+                || self.awaited_calls().next().is_none()
+                || self.awaited_calls().any(Call::is_failing)
                 || self.locked_at.is_some_and(|at| now - at >= self.patience))
     }
 
@@ -181,6 +194,9 @@ impl Attempt {
                 shared.write_windows.note_sent(cell, id, bytes);
             }
         }
+        if self.is_reserving() {
+            self.reserving.send(now, (ticket, self.id), &self.prepared(), shared);
+        }
         if now - search.began_at >= REMINDER_INTERVAL {
             let Shared { lanes, cluster, in_flight, .. } = shared;
             for share in &self.shares[..last] {
@@ -200,15 +216,24 @@ impl Attempt {
         if number < self.shares.len() - 1 {
             let id = ShareId { commit: self.id, number: number as u32 };
             let share = share(cutter.commit.reply_bytes_max);
-            return CommitRequest::Prepare { id, share, patience: self.patience };
+            return CommitRequest::Prepare {
+                id,
+                share,
+                patience: self.patience,
+                is_pooled: cutter.is_pooled,
+            };
         }
-        let prepared =
-            |OpenShare { number, cell, index }| Some(Prepared { number, cell, index: index? });
         CommitRequest::Decide {
             id: self.id,
             share: share(cutter.commit.reply_bytes_max.saturating_sub(self.reply_bytes())),
-            prepared: self.open_shares().filter_map(prepared).collect(),
+            prepared: self.prepared(),
         }
+    }
+
+    fn prepared(&self) -> Vec<Prepared> {
+        let prepared =
+            |OpenShare { number, cell, index }| Some(Prepared { number, cell, index: index? });
+        self.open_shares().filter_map(prepared).collect()
     }
 
     /// Asks for an outcome at once, which is "cancelled" unless it has been decided.
@@ -248,10 +273,11 @@ impl Attempt {
         shared: &Shared,
     ) {
         let call = match part {
-            Part::Share(number) => &mut self.shares[number as usize].call,
-            Part::Cancel => &mut self.cancel,
+            Part::Share(number) => Some(&mut self.shares[number as usize].call),
+            Part::Reserve(cell) => self.reserving.call(cell),
+            Part::Cancel => Some(&mut self.cancel),
         };
-        call.handle_failure(now, id, failure, &shared.cluster);
+        call.into_iter().for_each(|it| it.handle_failure(now, id, failure, &shared.cluster));
     }
 
     /// The shares that are prepared, or may be.

@@ -29,6 +29,8 @@ pub(super) struct Cutter {
     pub bytes: usize,
     /// Whether all its keys are to be prepared, so that the last share has none.
     pub prepares_all: bool,
+    /// Whether each cell is to reserve room for all its shares at once.
+    pub is_pooled: bool,
 }
 
 /// The plan of one share.
@@ -62,7 +64,9 @@ impl Cutter {
         match (key_count > COMMIT_KEYS_MAX, bytes > COMMIT_BYTES_MAX) {
             (true, _) => Err(Rejected::TooManyKeys),
             (_, true) => Err(Rejected::CommitTooLarge),
-            _ => Ok(Self { commit, loads, key_count, bytes, prepares_all: false }),
+            _ => {
+                Ok(Self { commit, loads, key_count, bytes, prepares_all: false, is_pooled: false })
+            }
         }
     }
 

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `cutting` | cuts it into shares |
 //! | `attempt` | sends one attempt's shares |
+//! | `reserving` | gets room for an attempt whose shares didn't each find their own |
 //! | `call` | repeats one request |
 //! | `lanes` | makes ids and ranks |
 //! | `closing` | settles shares, and resolves unknown outcomes, in the background |
@@ -20,6 +21,7 @@ mod call;
 mod closing;
 mod cutting;
 mod lanes;
+mod reserving;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,7 +29,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, TimeSpan, backoff, probe};
 use huddle_commands::may_set_expiry;
-use huddle_wire::commit::shares::{CommitReply, MARK_LIFETIME, Outcome, SMALL_OUTCOME_BYTES_MAX};
+use huddle_wire::commit::shares::{
+    CommitReply, MARK_LIFETIME, Outcome, Room, SMALL_OUTCOME_BYTES_MAX,
+};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::keyspace::unmarked;
@@ -197,9 +201,7 @@ impl Committing {
             |&it: &CellId| !lanes.renew_mark(now, it, MARK_LIFETIME, (cluster, in_flight));
         let unmarked = Vec::from_iter(cells.filter(lacks_mark));
         match unmarked.is_empty() {
-            true => {
-                self.attempt = Some(Attempt::new(self.cutter.cut(&keys), self.cutter.bytes, shared))
-            }
+            true => self.attempt = Some(Attempt::new(self.cutter.cut(&keys), &self.cutter, shared)),
             false => self.blamed = unmarked,
         }
     }
@@ -215,6 +217,15 @@ impl Committing {
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.id.number == number) else {
             return;
         };
+        if let Part::Reserve(cell) = part {
+            return match reply.body {
+                _ if attempt.reserving.call(cell).is_none() => {}
+                ReplyBody::Commit(CommitReply { outcome: Outcome::Room(room), .. }) => {
+                    self.take_room(now, cell, room, shared)
+                }
+                _ => attempt.handle_failure(now, (reply.id, part), Failure::Lost, shared),
+            };
+        }
         let last = attempt.shares.len() - 1;
         let number = if let Part::Share(number) = part { number as usize } else { last };
         let (share, cutter) = (&attempt.shares[number], &self.cutter);
@@ -223,7 +234,7 @@ impl Committing {
             Outcome::Done { yielded, .. } => cutter.matches(&share.cut, yielded),
             Outcome::Limit { position, .. } | Outcome::Full { position } => is_inside(position),
             Outcome::Elsewhere(redirects) => redirects.iter().all(|it| is_inside(&it.0)),
-            Outcome::Noted | Outcome::Seen(_) => false,
+            Outcome::Noted | Outcome::Seen(_) | Outcome::Room(_) => false,
             _ => true,
         };
         match reply.body {
@@ -251,9 +262,32 @@ impl Committing {
         }
     }
 
+    fn take_room(&mut self, now: Time, cell: CellId, room: Room, shared: &mut Shared) {
+        let attempt = self.attempt.as_mut().expect("the answer is to its attempt");
+        match room {
+            Room::Reserved | Room::Possible => return attempt.reserving.hear(now, cell, room),
+            Room::Lost => self.pause(now, vec![cell]),
+            Room::Never { number, position } => {
+                let share = attempt.shares.get(number as usize);
+                let position = share.and_then(|it| it.cut.positions.get(position as usize));
+                let step = position
+                    .map(|&it| it as usize)
+                    .filter(|&it| it < self.cutter.commit.steps.len());
+                self.result = Some(Err(Uncommitted::Full { step }));
+            }
+        }
+        self.abort_attempt(shared);
+    }
+
+    fn abort_attempt(&mut self, shared: &mut Shared) {
+        self.attempt.take().map(|attempt| attempt.close(Ending::Aborted, shared));
+        shared.write_windows.leave(self.search.ticket);
+    }
+
     fn take_outcome(&mut self, now: Time, number: usize, reply: CommitReply, shared: &mut Shared) {
         let attempt = self.attempt.as_mut().expect("the outcome is of its attempt");
         let is_last = number == attempt.shares.len() - 1;
+        let may_pool = attempt.shares.len() > 1 && !self.cutter.is_pooled;
         let earlier_bytes = if is_last { attempt.reply_bytes() as u64 } else { 0 };
         let share = &mut attempt.shares[number];
         let (cut, steps) = (&share.cut, self.cutter.commit.steps.len());
@@ -303,6 +337,10 @@ impl Committing {
             Outcome::Limit { position, limit } => {
                 Some(Uncommitted::Limit { step: step_at(position), limit })
             }
+            Outcome::Full { .. } if may_pool => {
+                (self.cutter.prepares_all, self.cutter.is_pooled) = (true, true);
+                return self.abort_attempt(shared);
+            }
             Outcome::Full { position } => {
                 Some(Uncommitted::Full { step: Some(step_at(position)).filter(|&it| it < steps) })
             }
@@ -333,7 +371,7 @@ impl Committing {
             }
         };
         if let Some(refusal) = refusal {
-            self.attempt.take().map(|attempt| attempt.close(Ending::Aborted, shared));
+            self.abort_attempt(shared);
             self.result = Some(Err(refusal));
         }
     }

@@ -42,6 +42,7 @@ impl FakeCluster {
                 Outcome::Noted
             }
             CommitRequest::Lock { .. } => unimplemented!("locks"),
+            CommitRequest::Reserve(_) => unimplemented!("full cells"),
         }
     }
 
