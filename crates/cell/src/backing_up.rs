@@ -15,6 +15,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::dump::LOAD_ENTRIES_MAX;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
 
+use crate::announced_loads::AnnouncedLoads;
 use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::proposal::Requester;
@@ -41,6 +42,7 @@ pub(crate) struct BackingUp {
     due: Time,
     /// Each flush, with the entry that was applied when it first asked. The last has asked last.
     flushes: VecDeque<(BackupId, u64)>,
+    loads: AnnouncedLoads,
 }
 
 struct Waiting {
@@ -62,6 +64,7 @@ impl BackingUp {
             pause_ends_at: None,
             due: now,
             flushes: VecDeque::new(),
+            loads: AnnouncedLoads::default(),
         }
     }
 
@@ -151,6 +154,10 @@ impl BackingUp {
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
         Some(match (&*request, stage) {
             (Request::Standing, _) => BackupReply::Standing(standing(now, context, wall_time)),
+            (&Request::Announce { bytes }, _) => self
+                .loads
+                .announce(now, id, bytes)
+                .map_or(BackupReply::NotYet, |bytes| BackupReply::Ahead { bytes }),
             (Request::Origins(keys), _) => {
                 let origin = |&(key, index): &_| context.state.arrivals.origin(index, key);
                 BackupReply::Origins(keys.iter().take(LOAD_ENTRIES_MAX).map(origin).collect())

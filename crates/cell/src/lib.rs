@@ -89,6 +89,7 @@
 //! `expiry.md`.
 
 mod adopting;
+mod announced_loads;
 mod announcing;
 mod applying;
 mod backing_up;

@@ -144,6 +144,16 @@ impl Client {
         Ok(cells)
     }
 
+    /// Tells all tools that the write `id` may add so many bytes, or with zero that it has ended. It says what
+    /// those that were announced earlier may add.
+    pub async fn announce_load(&self, id: BackupId, bytes: u64) -> Result<u64, BackupError> {
+        let Some(&cell) = self.stocked_cells().first() else { return Ok(0) };
+        match self.ask_cell(id, cell, BackupRequest::Announce { bytes }).await? {
+            BackupReply::Ahead { bytes } => Ok(bytes),
+            _ => Err(BackupError::Unavailable(cell)),
+        }
+    }
+
     /// For each qualified key, the version that it had before a move gave it this one. None if it
     /// wasn't just a move, or if the cell no longer knows.
     pub(crate) async fn versions_before(

@@ -64,6 +64,8 @@ pub enum BackupRequest {
     /// Asks which of these qualified keys have been absent, or replaced whole, since this leader was first asked so
     /// under the same id. That names a flush, and no backup.
     FreshKeys(Vec<Bytes>),
+    /// A tool's write with this id may add so much to the cluster. With zero, it has ended.
+    Announce { bytes: u64 },
 }
 
 /// A leader's answer.
@@ -93,6 +95,8 @@ pub enum BackupReply {
     Origins(Vec<Option<(CellId, u64)>>),
     /// The last entry that it has `applied`, and which of the keys it knows to be fresh.
     FreshKeys { applied: u64, are_fresh: Vec<bool> },
+    /// What the writes that were announced earlier may add.
+    Ahead { bytes: u64 },
 }
 
 /// What a tool must know of a cell, to tell whether the items that it copies will stay.

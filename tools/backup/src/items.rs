@@ -10,6 +10,7 @@ use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;
 use redis::cmd;
 
+use crate::evicting::Announced;
 use crate::link::{Link, Tried};
 
 /// Large writes that share a narrow link all miss the gateway's deadline. So after one has, they go one
@@ -92,15 +93,14 @@ pub fn store(
     }
     let encoded = Vec::from_iter(entries.iter().map(|it| it.0)).concat();
     let growth = if mode == "delete" { &[][..] } else { &encoded };
-    let _room = link.cluster.evicting.reserve(growth, || link.rooms())?;
+    let announced = Announced::await_room(link, growth)?;
     command.arg(mode).arg(encoded);
     if entries.iter().any(|(_, version)| version.is_some()) {
         command.arg(encode_versions(entries.iter().map(|it| it.1)));
     }
     let jammed_at = || link.cluster.jammed_at.lock().expect("no thread panics");
     let turn = Some(jammed_at()).filter(|it| it.is_some_and(|at| at.elapsed() < SINGLE_FILE_FOR));
-    let tried = link.try_once(&command)?;
-    Ok(match tried {
+    let (outcomes, reason) = match link.try_once(&command)? {
         Tried::Done(bytes) => {
             let outcomes = decode_outcomes(bytes, count)?;
             if outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable)) {
@@ -110,7 +110,11 @@ pub fn store(
         }
         Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
         Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
-    })
+    };
+    if !outcomes.contains(&Loaded::Unknown) {
+        announced.withdraw(link);
+    }
+    Ok((outcomes, reason))
 }
 
 /// Reads what these keys hold.

@@ -8,6 +8,7 @@
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
 //! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
 //! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, may_evict, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`]. No room is more than what `maxmemory` leaves |
+//! | `HUDDLE.LOAD ANNOUNCE id bytes` | what all writes that were announced before the write `id` may add. With 0 bytes, that one has ended |
 //!
 //! [`huddle_wire::dump`] has the format of entries.
 
@@ -71,6 +72,13 @@ pub async fn standing(words: &[Bytes], client: &Client) -> Replied {
         }
         _ => Err(Error::Syntax),
     }
+}
+
+/// `HUDDLE.LOAD ANNOUNCE id bytes`
+pub async fn announce(id: &Bytes, bytes: &Bytes, client: &Client) -> Replied {
+    let ahead =
+        client.announce_load(BackupId(number(id)?), number(bytes)?).await.map_err(describe)?;
+    Ok(Reply::Integer(ahead.try_into().unwrap_or(i64::MAX)))
 }
 
 fn describe(error: BackupError) -> Error {

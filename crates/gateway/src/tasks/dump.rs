@@ -67,6 +67,9 @@ pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Do
         ([mode, entries], _) if is(mode, "watch") => {
             prepare_load(client, entries).await.map(Done::from)
         }
+        ([mode, id, bytes], _) if is(mode, "announce") => {
+            Ok(super::backup::announce(id, bytes, client).await.unwrap_or_else(Reply::Error).into())
+        }
         ([mode, entries], _) if is(mode, "digest") => {
             digests(setting, client, entries).await.map(Done::from)
         }
