@@ -5,14 +5,14 @@
 //! its keys that exists anywhere. So homes make the pages, in the order of the keys' hashes, which
 //! neither a move nor a handover changes.
 //!
-//! Invariants: a page covers only slots that this cell is home to; it ends among the keys of a
+//! Invariants: a page covers only keys that this cell is home to; it ends among the keys of a
 //! cursor only if it began there; its work is bounded; and the ledger doesn't see it.
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
+use huddle_wire::KeyHash;
 use huddle_wire::data::{Redirect, Refusal, ReplyBody};
 use huddle_wire::keyspace::{Cursor, Database, List, Page, is_within_limit};
-use huddle_wire::{KeyHash, SlotRange};
 
 use crate::context::Context;
 use crate::proposal::Requester;
@@ -37,17 +37,14 @@ fn listing(context: &Context, list: &List) -> Result<Result<Page, Redirect>, Ref
         return Err(Refusal::Invalid);
     }
     let slots = &context.state.slots;
-    let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
-    Ok(match (run, slots.role(from.slot())) {
-        (Some(run), _) => Ok(page(context, list, from, run)),
+    Ok(match (slots.end_of_home(list.from), slots.role(from.slot())) {
+        (Some(end), _) => Ok(page(context, list, from, end)),
         (None, Some(SlotRole::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
         (None, _) => Err(Redirect::AskHome),
     })
 }
 
-fn page(context: &Context, list: &List, from: KeyHash, run: SlotRange) -> Page {
-    let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
-    let next = Cursor(Cursor::of(last_hash).0 + 1);
+fn page(context: &Context, list: &List, from: KeyHash, next: Cursor) -> Page {
     let mut page = Page { keys: Vec::new(), next, after: None };
     let (mut records, mut previous, mut earlier_keys) = (0, None, 0);
     let (table, after) = (context.replica.table(), list.after.as_deref());

@@ -50,7 +50,13 @@ pub enum MoveMessage {
     /// Target to source: it holds the parts of the move's directory before this one.
     WantPart { number: u64, part: u32 },
     /// Source to target: that part.
-    Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
+    Part {
+        number: u64,
+        part: u32,
+        pointers: Vec<(Bytes, Pointer)>,
+        epoch_floor: u64,
+        expired_through: Option<UnixMillis>,
+    },
     /// Not a step of a move: it is about a prepared share of a commit.
     Share(ShareMessage),
     /// Nor is this: it is about a holder of copies.

@@ -162,8 +162,15 @@ impl Leader {
             MoveMessage::WantPart { number, part } => {
                 outgoing::send_part(now, context, MoveId { target: from, number }, part)
             }
-            MoveMessage::Part { number, part, pointers } => {
-                self.arrivals.keep_part(now, context, from, (number, part), pointers)
+            MoveMessage::Part { number, part, pointers, epoch_floor, expired_through } => {
+                self.arrivals.keep_part(
+                    now,
+                    context,
+                    from,
+                    (number, part),
+                    pointers,
+                    (epoch_floor, expired_through),
+                )
             }
             MoveMessage::Settled { number } => {
                 self.closing.settled(now, context, MoveId { target: from, number })

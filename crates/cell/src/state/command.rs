@@ -62,12 +62,16 @@ pub(crate) enum Step {
     Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: forgets moves that the target and the homes have confirmed.
     Close(Vec<MoveId>),
-    /// At the target: installs the next part of a directory.
-    KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
-    /// At the source: gives up the next part of a directory.
-    ReleasePart { id: MoveId, part: u32 },
+    /// Only logs of formats 7 and 8 hold this. It leaves the part's keys without a home.
+    OldKeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
+    /// Likewise, and so it leaves those of later parts.
+    OldReleasePart { id: MoveId, part: u32 },
     /// At the target: adopts these items ahead of their moves' Settles, on a reader's proof.
     Adopt(Vec<(MoveId, Bytes)>),
+    /// At the target: installs the next part of a directory.
+    KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)>, epoch_floor: u64 },
+    /// At the source: gives up the next part of a directory.
+    ReleasePart { id: MoveId, part: u32 },
 }
 
 impl Step {
@@ -92,8 +96,10 @@ impl Step {
             Self::Settle { decision: Decision::Items(positions), .. } => positions.len().max(1),
             Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
             Self::Settle { decision: Decision::SlotsInParts { .. }, .. } => 1,
-            Self::ReleasePart { .. } => PART_KEYS_MAX,
-            Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => pointers.len(),
+            Self::ReleasePart { .. } | Self::OldReleasePart { .. } => PART_KEYS_MAX,
+            Self::Repoint { pointers, .. }
+            | Self::KeepPart { pointers, .. }
+            | Self::OldKeepPart { pointers, .. } => pointers.len(),
             Self::Close(ids) => ids.len(),
             Self::Adopt(items) => items.len(),
         }
@@ -104,14 +110,17 @@ impl Step {
         match self {
             Self::Stage { payload, .. } => payload.rough_bytes(),
             Self::Release { items, .. } => keys_bytes(items),
-            Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => {
-                keys_bytes(pointers)
-            }
+            Self::Repoint { pointers, .. }
+            | Self::KeepPart { pointers, .. }
+            | Self::OldKeepPart { pointers, .. } => keys_bytes(pointers),
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
             Self::Adopt(items) => items.iter().map(|(_, key)| key.len()).sum(),
-            Self::Settle { .. } | Self::Close(_) | Self::ReleasePart { .. } => 0,
+            Self::Settle { .. }
+            | Self::Close(_)
+            | Self::ReleasePart { .. }
+            | Self::OldReleasePart { .. } => 0,
         }
     }
 }
@@ -178,6 +187,9 @@ impl Command {
             Self::Commit(command) => {
                 let items = Vec::from_iter(command.keys().into_iter().map(KeyHash::of));
                 (!items.is_empty()).then_some(Touched::Items(items))
+            }
+            Self::Round(steps) if steps.iter().any(|it| matches!(it, Step::ReleasePart { .. })) => {
+                Some(Touched::Slots)
             }
             Self::Round(steps) => {
                 let released = steps.iter().flat_map(|step| match step {

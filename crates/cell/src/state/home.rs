@@ -157,7 +157,7 @@ impl Applier<'_> {
         let Handover { slots, reserve_bytes } = handover;
         let is_in_parts = reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {
-            let pointers = if !applier.pin_locked_keys(slots) {
+            let pointers = if !applier.pin_locked_keys(|key| slots.contains(key.hash.slot())) {
                 None
             } else if is_in_parts {
                 Some(Vec::new())

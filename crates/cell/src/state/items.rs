@@ -116,9 +116,9 @@ impl<'t> Location<'t> {
         }
         Self::Elsewhere(match (pointer, slots.role(key.hash.slot())) {
             (Some(pointer), _) => Redirect::Moved { cell: pointer.cell, proof: pointer.proof },
-            (None, Some(SlotRole::Home { .. })) => return Self::Absent,
+            (None, _) if slots.is_home_of(key) => return Self::Absent,
             (None, Some(SlotRole::GoneTo(cell))) => Redirect::HomeMoved(cell),
-            (None, None) => Redirect::AskHome,
+            (None, _) => Redirect::AskHome,
         })
     }
 }

@@ -49,6 +49,8 @@ pub(crate) enum Section {
     /// Its borders in the directories that it sweeps, and in the one that it rebuilds.
     Sweeps = 21,
     Rebuilding = 22,
+    /// The keys that it is home to, of slots that are changing hands.
+    Sides = 23,
     /// The latest outcome in each lane of commits, and the entry up to which some are forgotten.
     Outcomes = 32,
     Forgotten = 33,

@@ -33,6 +33,7 @@ mod reconciling;
 mod recovery;
 mod removals;
 mod roster;
+mod sides;
 mod slots;
 mod source;
 mod sweeps;
@@ -177,7 +178,7 @@ impl State {
         Self {
             id,
             totals: Totals::load(table),
-            slots: layout::load(table, Section::Slots, ()).unwrap_or_default(),
+            slots: Slots::load(table),
             reconciling: layout::load(table, Section::Reconciling, ()).unwrap_or_default(),
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
@@ -295,6 +296,7 @@ impl Applier<'_> {
             Command::SetRules(rules) => self.set_rules(rules),
             Command::Recover(command) => {
                 self.end_backup(Lapse::Recovering);
+                self.give_up_sides();
                 self.recover(command);
             }
             Command::Backup(id, command) => self.back_up(id, command),
@@ -314,8 +316,14 @@ impl Applier<'_> {
             }
             Step::Settle { number, decision } => self.settle(number, decision),
             Step::Repoint { source, pointers } => self.repoint(source, pointers),
-            Step::KeepPart { number, part, pointers } => self.keep_part(number, part, &pointers),
-            Step::ReleasePart { id, part } => self.release_part(id, part),
+            Step::OldKeepPart { number, part, pointers } => {
+                self.keep_part(number, part, &pointers, None)
+            }
+            Step::OldReleasePart { id, part } => self.release_part(id, part, false),
+            Step::KeepPart { number, part, pointers, epoch_floor } => {
+                self.keep_part(number, part, &pointers, Some(epoch_floor))
+            }
+            Step::ReleasePart { id, part } => self.release_part(id, part, true),
             Step::Adopt(items) => self.adopt_for_readers(&items),
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));

@@ -1,9 +1,8 @@
 //! The directory of a crowded slot, which is given up, sent and installed in *parts*.
 //!
-//! The slot loses its home at the source's Release, and has one again at the target's Settle, as in
-//! any handover. Between them, each cell has a *border* that passes the slot's keys a part at a time.
+//! Between the source's Release and the target's Settle, each cell has a *border* that passes the slot's keys.
 //! The source still *keeps the directory* of the keys beyond its border, and the target already keeps
-//! that of the keys before its own: each treats their records as a home does, but never says "absent".
+//! that of the keys before its own: each treats their records as a home does, and answers for them (`sides`).
 //!
 //! Invariants: a move's parts are numbered from zero without a gap, and end with the move; the
 //! target's border never passes the source's; a cell that announces its items has no border.
@@ -25,7 +24,7 @@ pub(crate) const PART_KEYS_MAX: usize = 2048;
 type Part = Vec<(Bytes, Pointer)>;
 
 /// How far one cell has got with a directory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Border {
     pub slots: SlotRange,
     pub parts: u32,
@@ -39,7 +38,7 @@ impl Border {
     }
 
     /// None for a key of another slot.
-    fn has_passed(&self, key: ItemKey<'_>) -> Option<bool> {
+    pub fn has_passed(&self, key: ItemKey<'_>) -> Option<bool> {
         let is_passed = || self.last.as_deref().is_some_and(|last| !key.follows(last));
         self.slots.contains(key.hash.slot()).then(is_passed)
     }
@@ -91,17 +90,29 @@ impl Applier<'_> {
         self.state.leaving.insert(id, border);
     }
 
-    pub(super) fn release_part(&mut self, id: MoveId, part: u32) -> Applied {
-        let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part) else {
+    pub(super) fn release_part(&mut self, id: MoveId, part: u32, takes_side: bool) -> Applied {
+        let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part).cloned()
+        else {
             return Applied::Done;
         };
-        let pointers = self.part_beyond(border);
+        let pointers = self.part_beyond(&border);
+        let last = pointers.get(PART_KEYS_MAX - 1).map(|(key, _)| key);
+        let leaves = |key: ItemKey<'_>| {
+            border.has_passed(key) == Some(false) && last.is_none_or(|it| !key.follows(it))
+        };
+        if takes_side && !self.pin_locked_keys(leaves) {
+            return Applied::Done;
+        }
         if let Some(border) = border.after(&pointers) {
             layout::save(self.table, Section::OutgoingParts, (id, part), &pointers);
+            if takes_side {
+                self.take_side(border.clone(), false);
+            }
             self.set_leaving(id, border);
             pointers.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
         }
         if pointers.len() < PART_KEYS_MAX {
+            self.set_side(border.slots, None);
             self.complete_decision(id);
         }
         Applied::PartReleased(id, part)
@@ -133,6 +144,7 @@ impl Applier<'_> {
             .for_each(|part| layout::remove(self.table, Section::OutgoingParts, (id, part)));
         if let Some(border) = border {
             layout::remove(self.table, Section::Leaving, id);
+            self.give_up_side(border.slots);
             self.sweep_beyond(border);
         }
     }
@@ -149,8 +161,19 @@ impl Applier<'_> {
         }
     }
 
-    pub(super) fn keep_part(&mut self, number: u64, part: u32, pointers: &Part) -> Applied {
+    /// Without the source's `epoch_floor`, it doesn't become the home of the part's keys.
+    pub(super) fn keep_part(
+        &mut self,
+        number: u64,
+        part: u32,
+        pointers: &Part,
+        epoch_floor: Option<u64>,
+    ) -> Applied {
         let is_kept = self.try_keep_part(number, part, pointers).is_some();
+        if let Some(epoch_floor) = epoch_floor.filter(|_| is_kept) {
+            self.state.totals.epoch_floor = self.state.totals.epoch_floor.max(epoch_floor);
+            self.take_side(self.state.arriving[&number].clone(), true);
+        }
         Applied::PartKept { number, is_kept }
     }
 

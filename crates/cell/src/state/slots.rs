@@ -3,8 +3,13 @@
 //! Only log entries change it. For this cell's own slots it is the authority, and the cluster map
 //! may lag behind it.
 
+use huddle_store::Table;
+use huddle_wire::keyspace::Cursor;
 use huddle_wire::{CellId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
+
+use super::layout::{self, ItemKey, Section};
+use super::sides::{Side, cursor_after};
 
 /// A cell's role for a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,9 +24,33 @@ pub(crate) enum SlotRole {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Slots {
     runs: Vec<(SlotRange, SlotRole)>,
+    /// They are stored apart.
+    #[serde(skip)]
+    pub(super) sides: Vec<Side>,
 }
 
 impl Slots {
+    pub(super) fn load(table: &dyn Table) -> Self {
+        let sides = layout::load(table, Section::Sides, ()).unwrap_or_default();
+        Self { sides, ..layout::load(table, Section::Slots, ()).unwrap_or_default() }
+    }
+
+    /// Whether this cell is the one to say that the key is absent.
+    pub fn is_home_of(&self, key: ItemKey<'_>) -> bool {
+        self.is_home(key.hash.slot()) || self.sides.iter().any(|side| side.has(key))
+    }
+
+    pub(super) fn is_arriving(&self, key: ItemKey<'_>) -> bool {
+        self.sides.iter().any(|side| side.is_arriving && side.has(key))
+    }
+
+    /// Where the cursors end, from `from` on, of whose keys this cell is the home.
+    pub fn end_of_home(&self, from: Cursor) -> Option<Cursor> {
+        let slot = from.first_hash()?.slot();
+        let run = self.held().map(|(run, _)| run).find(|run| run.contains(slot));
+        run.map(cursor_after).or_else(|| self.sides.iter().find_map(|side| side.end_after(from)))
+    }
+
     pub fn role(&self, slot: Slot) -> Option<SlotRole> {
         let position = self.runs.partition_point(|(run, _)| run.last < slot);
         self.runs.get(position).filter(|(run, _)| run.contains(slot)).map(|&(_, role)| role)

@@ -109,7 +109,8 @@ impl Applier<'_> {
             return None;
         }
         let (is_cut, permits) = (self.state.awaits_confirmation(), &mut self.state.totals.permits);
-        if is_cut || permits.free(0) == 0 {
+        // A target that is salvaged may install that key's part again, and would then have no pointer to it.
+        if is_cut || self.state.slots.is_arriving(key) || permits.free(0) == 0 {
             return None;
         }
         permits.moved_total += 1;

@@ -48,7 +48,7 @@ impl Applier<'_> {
         if let Some(border) = self.state.sweeps.pop() {
             self.sweep_beyond(border);
         } else if let Some((&id, border)) = self.state.leaving.first_key_value() {
-            self.release_part(id, border.parts);
+            self.release_part(id, border.parts, false);
         }
     }
 }

@@ -146,6 +146,7 @@ impl Applier<'_> {
         match (incoming.staged, decision) {
             (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory, None),
             (Staged::Slots(_), Decision::SlotsInParts { directory, .. }) => {
+                self.set_side(directory.slots, None);
                 self.install(directory, border.and_then(|it| it.last).as_deref());
             }
             (Staged::Items(mut offered_items), Decision::Items(positions)) => {
@@ -154,7 +155,10 @@ impl Applier<'_> {
                 released.for_each(|offered| self.own(&offered, incoming.source));
             }
             // Only a source that was lost or salvaged leaves parts behind, so a recovery follows.
-            _ => border.iter().for_each(|border| self.sweep_slots(border.slots)),
+            _ => border.iter().for_each(|border| {
+                self.give_up_side(border.slots);
+                self.sweep_slots(border.slots);
+            }),
         }
         Applied::Settled(number)
     }

@@ -1,14 +1,20 @@
 //! Keys with one `{tag}` start in one cell, and are separate items all the same.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use huddle_router::{Found, Uncommitted, Want};
+use huddle_wire::commit::Commit;
+use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::Database;
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, Settings};
 
 use crate::commits::on_all;
 use crate::harness::Cluster;
+use crate::moves::carries;
 use crate::seconds;
 use crate::shop::{Shop, hashed};
 
@@ -83,4 +89,40 @@ fn a_tag_can_outgrow_its_cell_in_a_bulk_load() {
         assert!(outcome.is_ok(), "a key was refused, though the cluster has room");
         shop.run(seconds(1) / 10);
     }
+}
+
+#[test]
+fn a_large_tag_has_a_home_while_its_directory_travels() {
+    let mut shop = open(Settings { move_budget: 3_000_000.into(), ..hashed() });
+    let name = |number: usize| Bytes::from(format!("{{shop}}{number:200}"));
+    let mut keys = Vec::from_iter((0..60_000).map(name));
+    keys.chunks(1000).for_each(|some| _ = shop.commit(on_all("set", some, &["old"])).unwrap());
+    let home = owners(&mut shop, &keys[..1]).pop_first().unwrap();
+    // Each part is lost at first, so that they take longer than a deadline.
+    let parts = Rc::new(Cell::new(0));
+    let counted = parts.clone();
+    shop.loses = Box::new(move |packet| {
+        carries(packet, |it| matches!(it, MoveMessage::Part { .. }))
+            && counted.replace(counted.get() + 1) % 3 < 2
+    });
+    shop.order(Order::DrainCell(home)).unwrap();
+    shop.wait_until("a part is sent", |_| parts.get() > 0);
+    let (began, mut next) = (shop.now, keys.len());
+    while parts.get() < 3 * 29 {
+        let [new, absent] =
+            [next, next + 4].map(|first| Vec::from_iter((first..first + 4).map(name)));
+        let old = keys.split_off(keys.len() - 2);
+        let other = shop.keys_of(1, 1);
+        let steps =
+            [on_all("set", &new, &["new"]), on_all("del", &old, &[]), on_all("incr", &other, &[])];
+        shop.commit(Commit::of(steps.map(|it| it.steps).concat())).unwrap();
+        assert_eq!(shop.values(&new), ["new"; 4]);
+        assert_eq!(shop.values(&[absent, old].concat()), [""; 6]);
+        keys.splice(..0, new);
+        next += 8;
+        shop.run(seconds(1) / 50);
+    }
+    assert!(shop.now - began > seconds(4));
+    shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 2);
+    assert!(keys.chunks(1000).all(|some| !shop.values(some).contains(&String::new())));
 }

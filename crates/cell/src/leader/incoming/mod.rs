@@ -48,8 +48,30 @@ struct Arrival {
     pace: Pace,
     /// When to ask for the decision again. None while a part or the Settle is on its way through the log.
     retry: Option<Retry>,
-    /// When its `clocks` let it settle. The first word of its decision says, since other keys go on expiring.
+    /// When its `clocks` let it settle, or keep a part. The first word of that says, since other keys go on expiring.
     settles_at: Option<Time>,
+}
+
+impl Arrival {
+    /// Whether the entry that makes its next keys this cell's own is to be proposed now.
+    fn takes_keys(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        expired_through: Option<UnixMillis>,
+        timer: &mut RetryTimer,
+    ) -> bool {
+        let at = *self
+            .settles_at
+            .get_or_insert_with(|| clocks::passed_at(now, context, expired_through));
+        if now < at {
+            self.retry.insert(Retry::default()).put_off(at);
+            timer.fire_by(at);
+        } else if expired_through.is_none_or(|it| context.inherit_expiry(now, it).is_ok()) {
+            (self.retry, self.settles_at) = (None, None);
+        }
+        self.retry.is_none()
+    }
 }
 
 impl Arrivals {
@@ -120,23 +142,14 @@ impl Arrivals {
         if arrival.source != source || !is_well_formed(&decision) || arrival.retry.is_none() {
             return;
         }
-        let settles_at = *arrival
-            .settles_at
-            .get_or_insert_with(|| clocks::passed_at(now, context, expired_through));
         if let Decision::SlotsInParts { parts, .. } = decision
             && parts != Some(context.state.parts_kept(number))
         {
             return ask_for_part(context, source, number);
         }
-        if now < settles_at {
-            arrival.retry.insert(Retry::default()).put_off(settles_at);
-            return self.retry_timer.fire_by(settles_at);
+        if arrival.takes_keys(now, context, expired_through, &mut self.retry_timer) {
+            context.add_step(now, Step::Settle { number, decision }, arrival.pace);
         }
-        if expired_through.is_some_and(|it| context.inherit_expiry(now, it).is_err()) {
-            return;
-        }
-        arrival.retry = None;
-        context.add_step(now, Step::Settle { number, decision }, arrival.pace);
     }
 
     /// Takes a part of a directory, if it is the next one.
@@ -147,6 +160,7 @@ impl Arrivals {
         source: CellId,
         (number, part): (u64, u32),
         pointers: Vec<(Bytes, Pointer)>,
+        (epoch_floor, expired_through): (u64, Option<UnixMillis>),
     ) {
         let staged = context.state.incoming.get(&number).map(|incoming| &incoming.staged);
         if let Some(&Staged::Slots(Handover { slots, .. })) = staged
@@ -154,9 +168,15 @@ impl Arrivals {
             && pointers.len() <= PART_KEYS_MAX
             && all_belong(slots, &pointers)
             && part == context.state.parts_kept(number)
-            && arrival.retry.take().is_some()
+            && epoch_floor <= EPOCH_MAX
+            && arrival.retry.is_some()
+            && arrival.takes_keys(now, context, expired_through, &mut self.retry_timer)
         {
-            context.add_step(now, Step::KeepPart { number, part, pointers }, Pace::Now);
+            context.add_step(
+                now,
+                Step::KeepPart { number, part, pointers, epoch_floor },
+                Pace::Now,
+            );
         }
     }
 

@@ -16,10 +16,10 @@ use huddle_base::{SeededSet, UnixMillis, probe};
 use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
 use huddle_store::Table;
+use huddle_wire::CellId;
 use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank, Times};
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
-use huddle_wire::{CellId, KeyHash, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::claims::Claims;
@@ -406,18 +406,21 @@ impl Applier<'_> {
         }
     }
 
-    /// Gives each locked key of `slots` that doesn't exist a placeholder, so that it stays in this cell
-    /// when they get a new home. Says whether there was room.
-    pub(in crate::state) fn pin_locked_keys(&mut self, slots: SlotRange) -> bool {
+    /// Gives each such key that is locked and doesn't exist a placeholder, so that it stays in this cell
+    /// when it gets a new home. Says whether there was room.
+    pub(in crate::state) fn pin_locked_keys(
+        &mut self,
+        leaves: impl Fn(ItemKey<'_>) -> bool,
+    ) -> bool {
         let mut locked = Vec::new();
         for share in self.state.shares.prepared.values() {
-            let inside = share.keys().filter(|key| slots.contains(KeyHash::of(key).slot()));
+            let inside = share.keys().filter(|key| leaves(ItemKey::new(key)));
             locked.extend(inside.map(|key| (key.clone(), share.times.from)));
         }
         locked.iter().all(|(name, wall_time)| {
             let key = ItemKey::new(name);
             let old = State::header(self.table, key);
-            if old.is_some() || !self.state.slots.is_home(key.hash.slot()) {
+            if old.is_some() || !self.state.slots.is_home_of(key) {
                 return true;
             }
             probe::hit("cell: a locked key stayed behind its slot");

@@ -176,7 +176,11 @@ impl Cluster {
         {
             return match State::released_part(self.state(source).1, id, part) {
                 Some(pointers) => {
-                    self.may_propose(id.target, Step::KeepPart { number, part, pointers })
+                    let epoch_floor = self.state(source).0.totals.epoch_floor;
+                    self.may_propose(
+                        id.target,
+                        Step::KeepPart { number, part, pointers, epoch_floor },
+                    )
                 }
                 None => self.may_propose(source, Step::ReleasePart { id, part }),
             };

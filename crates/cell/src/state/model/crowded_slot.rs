@@ -126,7 +126,12 @@ fn pass_parts(source: &mut Cell, target: &mut Cell) -> bool {
         let (number, part) = (ID.number, target.state.parts_kept(ID.number));
         source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part }]));
         let Some(pointers) = State::released_part(&source.table, ID, part) else { return true };
-        target.apply(Command::Round(vec![Step::KeepPart { number, part, pointers }]));
+        target.apply(Command::Round(vec![Step::KeepPart {
+            number,
+            part,
+            pointers,
+            epoch_floor: 0,
+        }]));
         if target.state.parts_kept(number) == part {
             return false;
         }
@@ -156,7 +161,12 @@ fn an_overridden_source_cancels_so_that_parts_of_two_histories_are_never_joined(
     let [mut source, mut target] = release();
     source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part: 0 }]));
     let (number, pointers) = (ID.number, State::released_part(&source.table, ID, 0).unwrap());
-    target.apply(Command::Round(vec![Step::KeepPart { number, part: 0, pointers }]));
+    target.apply(Command::Round(vec![Step::KeepPart {
+        number,
+        part: 0,
+        pointers,
+        epoch_floor: 0,
+    }]));
     let mark = ReconcileCommand::Mark { override_count: 1, mark: 1, is_cleared: false };
     source.apply(Command::Recover(RecoveryCommand::Reconcile(mark)));
     let decision = source.state.decision(ID).unwrap();
