@@ -62,8 +62,9 @@ pub(super) fn missed_keys(read: &Read, answers: &[Answer]) -> Keys {
     missed.map(|(key, _)| key).collect()
 }
 
+/// The other half is for the pointers to those that have moved away.
 fn sought_bytes_max(context: &Context) -> u64 {
-    context.capacity_bytes() / 100 * CAPACITY_PERCENT_MAX
+    context.capacity_bytes() / 100 * CAPACITY_PERCENT_MAX / 2
 }
 
 fn unapplied_bytes(context: &Context) -> u64 {

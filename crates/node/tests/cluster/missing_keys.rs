@@ -71,5 +71,33 @@ fn placeholders_keep_to_their_share_through_elections_and_moves() {
         }
         shop.run(Duration::from_secs(3));
     }
-    assert!(shop.status_of(CellId(0)).bytes > CAPACITY_BYTES / 100, "set-up: it makes some");
+    assert!(shop.status_of(CellId(0)).bytes > CAPACITY_BYTES / 200, "set-up: it makes some");
+}
+
+#[test]
+fn placeholders_keep_to_their_share_with_their_pointers_and_after_drains() {
+    const CAPACITY_BYTES: u64 = 1 << 20;
+    let settings = Settings { capacity_bytes: CAPACITY_BYTES, ..Settings::default() };
+    let mut shop = Shop::empty(crate::harness::Cluster::new(12, 12, settings));
+    let keys = Vec::from_iter((0..1000).map(|number| format!("{number:75}").into()));
+    for page in keys.chunks(20).cycle().take(4000) {
+        shop.values(page);
+        shop.run(Duration::from_millis(5));
+    }
+    assert!(shop.overview().unwrap().moved_total > 50, "set-up: some move");
+    for left in (1..=4).rev() {
+        assert!(
+            (0..left).all(|cell| shop.status_of(CellId(cell)).bytes <= CAPACITY_BYTES / 50),
+            "{left}"
+        );
+        if left > 1 {
+            crate::recovery::order(
+                &mut shop,
+                huddle_wire::coordination::Order::DrainCell(CellId(left - 1)),
+            )
+            .unwrap();
+            shop.wait_until("it is gone", |it| it.map().live_cells().count() < left.into());
+            shop.run(Duration::from_secs(3));
+        }
+    }
 }

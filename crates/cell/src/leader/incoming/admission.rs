@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;
-use crate::state::{Header, ItemKey, SlotRole, State, Step, offered_bytes};
+use crate::state::{Header, ItemKey, SlotRole, State, Step, expiry_behind, offered_bytes};
 
 /// The inbound rate is a token bucket that holds the bytes of this much time, plus one move.
 /// Guessed.
@@ -126,9 +126,16 @@ impl Leader {
         if let Payload::Items(offered_items) = &mut payload {
             offered_items.retain(|offered| !is_outdone(context, offered));
             sought_bytes = offered_items.iter().map(super::sought_bytes).sum();
-            // A drain must not wait for its placeholders to expire.
-            let may_wait = context.stage_of(source) != Some(CellStage::Draining);
-            if sought_bytes > 0 && may_wait && sought_bytes > self.sought_room_bytes(context) {
+            if sought_bytes > 0 && sought_bytes > self.sought_room_bytes(context) {
+                // A drain must not wait for its placeholders to expire, so they arrive as tombstones.
+                if context.stage_of(source) == Some(CellStage::Draining) {
+                    let is_spent = |it: &&mut OfferedItem| {
+                        let expiry = it.value.as_deref().and_then(expiry_behind);
+                        super::sought_bytes(it) > 0
+                            && super::clocks::passed_at(now, context, expiry) <= now
+                    };
+                    offered_items.iter_mut().filter(is_spent).for_each(|it| it.value = None);
+                }
                 offered_items.retain(|offered| super::sought_bytes(offered) == 0);
                 sought_bytes = 0;
             }
