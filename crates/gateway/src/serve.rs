@@ -93,9 +93,9 @@ async fn serve(
     if gateway.args.cluster_mode {
         tokio::spawn(standbys::keep_current(gateway.clone(), socket.local_addr()?));
     }
-    let own = gateway.clone();
+    let (own, security) = (gateway.clone(), options.security.clone());
     tokio::spawn(async move {
-        channels::keep_linked(&own.channels, &own.first_client, own.deadline()).await
+        channels::keep_linked(&own.channels, &own.first_client, &security, own.deadline()).await
     });
     let listener = Listener::new(socket, tls.clone(), limits)?;
     if let Some(address) = http {

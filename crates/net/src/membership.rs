@@ -22,6 +22,8 @@ pub struct Accepting {
     pub(crate) tls: TlsAcceptor,
     /// Judges members' certificates, unless callers show none.
     pub(crate) members: Option<Arc<dyn ClientCertVerifier>>,
+    /// How many authorities that trusts.
+    pub(crate) authorities: usize,
 }
 
 /// What the other end showed in its handshake.

@@ -72,6 +72,11 @@ impl Security {
         connector.reload().and_then(|()| acceptor.reload())
     }
 
+    /// Whether a reload has left it with several authorities, so that the next may end its older connections.
+    pub fn is_changing_authority(&self) -> bool {
+        self.acceptor().is_some_and(|it| it.reloads() > 0 && it.get().authorities > 1)
+    }
+
     pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
         tune(&socket)?;
         let Self::Mutual { connector, acceptor } = self else {
@@ -116,6 +121,7 @@ impl fmt::Debug for Security {
 
 fn mutual(folder: &Path) -> io::Result<(TlsConnector, Accepting)> {
     let roots = roots(&folder.join(AUTHORITY_FILE))?;
+    let authorities = roots.len();
     let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
     let key = private_key(&folder.join(KEY_FILE))?;
 
@@ -139,7 +145,7 @@ fn mutual(folder: &Path) -> io::Result<(TlsConnector, Accepting)> {
         .map_err(unusable(folder))?;
     Ok((
         Arc::new(client).into(),
-        Accepting { tls: Arc::new(server).into(), members: Some(verifier) },
+        Accepting { tls: Arc::new(server).into(), members: Some(verifier), authorities },
     ))
 }
 
@@ -156,7 +162,7 @@ fn public(certificate: &Path, key: &Path) -> io::Result<Accepting> {
         .with_no_client_auth()
         .with_single_cert(certificates(certificate)?, private_key(key)?)
         .map_err(unusable(certificate))?;
-    Ok(Accepting { tls: Arc::new(server).into(), members: None })
+    Ok(Accepting { tls: Arc::new(server).into(), members: None, authorities: 0 })
 }
 
 /// The cryptography that every TLS connection uses.

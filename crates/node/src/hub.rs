@@ -30,6 +30,8 @@ pub(crate) struct Hub {
     bytes: usize,
     /// Those that have ever subscribed.
     gateways: BTreeSet<ConnectionId>,
+    /// Those that have ever asked anything.
+    links: BTreeSet<ConnectionId>,
     /// The place up to which each cell's events have been published, or called lost.
     heard: BTreeMap<CellId, EventPlace>,
     /// When somebody first subscribed to events.
@@ -48,7 +50,8 @@ impl Hub {
     }
 
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: ToHub) {
-        let mut answer = HubAnswer { term: self.term, ..HubAnswer::default() };
+        let mut answer = HubAnswer { term: self.term, link: from.0, ..HubAnswer::default() };
+        self.links.insert(from);
         match request {
             ToHub::Subscribe(all) => {
                 if all.iter().any(|(topic, _)| may_hear_events(topic)) {
@@ -59,6 +62,11 @@ impl Hub {
             }
             ToHub::Publish(publication) => answer.counts.push(self.publish(publication)),
             ToHub::Count(topics) => answer.counts.extend(topics.iter().map(|it| self.count(it))),
+            ToHub::MoveTo(link) if self.links.contains(&ConnectionId(link)) => {
+                self.end_link(from, Some(ConnectionId(link)));
+                answer.link = link;
+            }
+            ToHub::MoveTo(_) => {}
             ToHub::List(kind) => {
                 let (topics, mut bytes) = (self.topics.range((kind, Bytes::new())..), 0);
                 for ((_, name), _) in topics.take_while(|(topic, _)| topic.0 == kind) {
@@ -121,12 +129,19 @@ impl Hub {
     }
 
     pub fn forget(&mut self, gateway: ConnectionId) {
+        self.end_link(gateway, None);
+    }
+
+    fn end_link(&mut self, gateway: ConnectionId, heir: Option<ConnectionId>) {
+        self.links.remove(&gateway);
         if !self.gateways.remove(&gateway) {
             return;
         }
         let own = self.topics.iter().filter(|(_, gateways)| gateways.contains_key(&gateway));
-        for topic in Vec::from_iter(own.map(|(topic, _)| topic.clone())) {
+        for (topic, count) in Vec::from_iter(own.map(|(topic, all)| (topic.clone(), all[&gateway])))
+        {
             self.set(gateway, &topic, 0);
+            heir.map(|heir| self.set(heir, &topic, count));
         }
     }
 

@@ -92,6 +92,9 @@ pub enum ToHub {
     Count(Vec<Topic>),
     /// The answer names the topics of this kind that have a subscriber.
     List(TopicKind),
+    /// Its subscriptions go over to its other connection with this [id](HubAnswer::link). The answer is the last
+    /// message on this one.
+    MoveTo(u64),
 }
 
 /// From the hub to a gateway.
@@ -110,6 +113,8 @@ pub enum FromHub {
 pub struct HubAnswer {
     /// That in which the hub leads.
     pub term: u64,
+    /// The hub's id for the connection that now has the gateway's subscriptions.
+    pub link: u64,
     /// What was asked for, if it is numbers.
     pub counts: Vec<u32>,
     /// The same, if it is names.

@@ -1,18 +1,22 @@
 //! The gateway's one connection to the hub. It is made when a client first needs it.
+//!
+//! While certificates are being replaced, it keeps moving to a new connection, without a gap. So it has the new ones
+//! at both ends by the time that the old ones are refused.
 
 use std::collections::VecDeque;
 
+use std::future::pending;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_ok;
 use huddle_client::Client;
-use huddle_net::Connection;
+use huddle_net::{Connection, Security};
 use huddle_wire::ServerEntry;
-use huddle_wire::channels::{FromHub, ToHub};
+use huddle_wire::channels::{FromHub, HubAnswer, ToHub};
 use huddle_wire::control::{Control, Notice};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{Channels, lock};
@@ -21,10 +25,17 @@ use super::{Channels, lock};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause before a host that doesn't lead is asked again. Guessed.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+/// How often it moves, while it does. Guessed: an operator's steps are further apart.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK: ToHub = ToHub::Subscribe(Vec::new());
 
 /// Runs for as long as the process lives.
-pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience: Duration) {
+pub async fn keep_linked(
+    channels: &Channels,
+    client: &SetOnce<Client>,
+    security: &Security,
+    patience: Duration,
+) {
     // A search ends a little sooner than its first asker's wait, who then learns that nothing was sent.
     let (search_span, mut has_no_hub) = (patience - patience / 10, false);
     loop {
@@ -42,7 +53,7 @@ pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience
         let was_missing = std::mem::replace(&mut has_no_hub, found.is_err());
         lock(&channels.state).has_no_hub = has_no_hub;
         let ended = match found {
-            Ok((connection, term)) => serve(channels, connection, term, patience).await,
+            Ok(link) => follow(channels, (client.wait().await, security), link, patience).await,
             Err(error) => Err(error),
         };
         if !(was_missing && has_no_hub) {
@@ -55,13 +66,41 @@ pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience
     }
 }
 
-/// A connection to `host`, once it leads, and its term.
-async fn await_leader(client: &Client, host: ServerEntry) -> Result<(Connection, u64)> {
+/// A connection to the hub, with the first answer on it.
+struct Link {
+    host: ServerEntry,
+    connection: Connection,
+    first: HubAnswer,
+}
+
+/// Ends once the hub has failed, has left its term, or has been silent for `patience`.
+async fn follow(
+    channels: &Channels,
+    (client, security): (&Client, &Security),
+    mut link: Link,
+    patience: Duration,
+) -> Result<()> {
+    loop {
+        let host = link.host.clone();
+        let successor = async {
+            sleep(RENEWAL_INTERVAL).await;
+            while !security.is_changing_authority() {
+                sleep(RENEWAL_INTERVAL).await;
+            }
+            await_leader(client, host).await
+        };
+        link = serve(channels, link, successor, patience).await?;
+    }
+}
+
+async fn await_leader(client: &Client, host: ServerEntry) -> Result<Link> {
     let ask = async || {
         let mut connection = client.dial(host.clone()).await?;
         connection.writer.send(&Control::Channels(CHECK)).await.ok()?;
         match connection.reader.receive().await {
-            Ok(Notice::Channels(FromHub::Answer(answer))) => Some((connection, answer.term)),
+            Ok(Notice::Channels(FromHub::Answer(first))) => {
+                Some(Link { host: host.clone(), connection, first })
+            }
             _ => None,
         }
     };
@@ -73,17 +112,35 @@ async fn await_leader(client: &Client, host: ServerEntry) -> Result<(Connection,
     }
 }
 
-/// Ends once the hub has failed, has left `term`, or has been silent for `patience`.
+/// Returns the `successor`, once the subscriptions have gone over to it.
 async fn serve(
     channels: &Channels,
-    connection: Connection,
-    term: u64,
+    Link { connection, first: HubAnswer { term, .. }, .. }: Link,
+    successor: impl Future<Output = Result<Link>>,
     patience: Duration,
-) -> Result<()> {
+) -> Result<Link> {
+    let next = Mutex::new(None);
+    let renewing = async {
+        *lock(&next) = Some(successor.await?);
+        channels.has_requests.notify_one();
+        pending().await
+    };
     let (Connection { mut reader, mut writer, .. }, waiting) =
         (connection, Mutex::new(VecDeque::new()));
     let sending = async {
         loop {
+            let ready = lock(&next).take();
+            if let Some(link) = ready {
+                let (asker, answer) = oneshot::channel();
+                lock(&waiting).push_back(asker);
+                timeout(patience, writer.send(&Control::Channels(ToHub::MoveTo(link.first.link))))
+                    .await??;
+                ensure!(
+                    answer.await? == Some(link.first.clone()),
+                    "the hub has lost the new connection"
+                );
+                return Ok(link);
+            }
             let unsent = std::mem::take(&mut lock(&channels.state).unsent);
             for (request, asker) in unsent {
                 lock(&waiting).push_back(asker);
@@ -109,5 +166,5 @@ async fn serve(
             }
         }
     };
-    tokio::select! { ended = sending => ended, ended = receiving => ended }
+    tokio::select! { ended = sending => ended, ended = receiving => ended, ended = renewing => ended }
 }
