@@ -41,6 +41,8 @@ const BACKOFF_FIRST: Duration = Duration::from_millis(200);
 const BACKOFF_MAX: Duration = Duration::from_secs(25);
 /// While no cell has room, one try in this many goes to any cell rather than the roomiest. Guessed.
 const TRIES_PER_DRAW: u32 = 3;
+/// A slot for which no cell has room is offered so often to one. Derived: that takes over a minute.
+const TRIES_FOR_ROOM: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Homing {
@@ -176,6 +178,11 @@ impl Homing {
     }
 }
 
+/// Whether its directory may fit in no cell, though a drain leaves a tenth of all capacity free.
+pub(super) fn is_bulky(context: &Context, handover: Handover) -> bool {
+    (context.capacity_bytes() / 10..context.capacity_bytes()).contains(&handover.reserve_bytes)
+}
+
 /// Whether `cell` is another cell, and takes things in.
 fn is_open(context: &Context, cell: CellId) -> bool {
     cell != context.state.id && context.stage_of(cell) == Some(CellStage::Active)
@@ -241,7 +248,11 @@ impl Leader {
         let (failures, reserve_bytes) = (self.homing.slots.failures, handover.reserve_bytes);
         // A draining cell can't wait for one target, so after a failure it tries another. The
         // coordinator later has that cell pass the slots on.
-        let other = (context.is_draining() && !failures.is_multiple_of(2))
+        // If none has the room, that target is making it, and has a while for that.
+        let has_choice = failures >= TRIES_FOR_ROOM
+            || self.homing.drain.rooms.iter().any(|it| it.1 >= reserve_bytes)
+            || !is_bulky(context, handover);
+        let other = (context.is_draining() && has_choice && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(context, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);
         self.homing.is_offering_slots = true;

@@ -79,9 +79,7 @@ fn a_tag_can_outgrow_its_cell_as_its_items_cool() {
     assert!(shop.values(&keys).iter().all(|it| *it == value));
 }
 
-// Expected to fail: bug 208.
 #[test]
-#[should_panic(expected = "the cluster has room")]
 fn a_tag_can_outgrow_its_cell_in_a_bulk_load() {
     let mut shop = open(Settings { capacity_bytes: 400_000, ..Settings::default() });
     for some in tagged(1, 600).chunks(1) {
@@ -103,12 +101,12 @@ fn a_large_tag_has_a_home_while_its_directory_travels() {
     let counted = parts.clone();
     shop.loses = Box::new(move |packet| {
         carries(packet, |it| matches!(it, MoveMessage::Part { .. }))
-            && counted.replace(counted.get() + 1) % 3 < 2
+            && counted.replace(counted.get() + 1) % 8 < 7
     });
     shop.order(Order::DrainCell(home)).unwrap();
     shop.wait_until("a part is sent", |_| parts.get() > 0);
     let (began, mut next) = (shop.now, keys.len());
-    while parts.get() < 3 * 29 {
+    while parts.get() < 8 * 29 {
         let [new, absent] =
             [next, next + 4].map(|first| Vec::from_iter((first..first + 4).map(name)));
         let old = keys.split_off(keys.len() - 2);
@@ -117,12 +115,57 @@ fn a_large_tag_has_a_home_while_its_directory_travels() {
             [on_all("set", &new, &["new"]), on_all("del", &old, &[]), on_all("incr", &other, &[])];
         shop.commit(Commit::of(steps.map(|it| it.steps).concat())).unwrap();
         assert_eq!(shop.values(&new), ["new"; 4]);
-        assert_eq!(shop.values(&[absent, old].concat()), [""; 6]);
+        assert_eq!(shop.values(&[absent, old].concat()), ["-"; 6]);
         keys.splice(..0, new);
         next += 8;
         shop.run(seconds(1) / 50);
     }
-    assert!(shop.now - began > seconds(4));
+    assert!(shop.now - began > seconds(4), "set-up: it took {:?}", shop.now - began);
     shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 2);
-    assert!(keys.chunks(1000).all(|some| !shop.values(some).contains(&String::new())));
+    assert!(keys.chunks(1000).all(|some| !shop.values(some).contains(&"-".into())));
+}
+
+// Expected to fail: bug 208.
+#[test]
+#[should_panic(expected = "the cluster has room")]
+fn so_can_a_tag_of_tiny_items() {
+    let mut shop = open(Settings { capacity_bytes: 40_000, ..Settings::default() });
+    for some in tagged(1, 1800).chunks(3) {
+        let outcome = shop.commit(on_all("set", some, &["x"]));
+        assert!(outcome.is_ok(), "a key was refused, though the cluster has room");
+        shop.run(seconds(1) / 10);
+    }
+}
+
+/// Three cells are a little over half full. The one that is drained has only names, and all of one tag.
+fn drain_a_tag_beside(other_item_bytes: usize) {
+    let mut shop = open(Settings { capacity_bytes: 400_000, ..Settings::default() });
+    let keys = tagged(1, 6400);
+    shop.commit(on_all("set", &keys, &["x"])).unwrap();
+    let home = owners(&mut shop, &keys[..1]).pop_first().unwrap();
+    for cell in (0..3).filter(|&it| it != home.0) {
+        let others = shop.keys_of(cell, 220_000 / (other_item_bytes + 30));
+        shop.commit(on_all("set", &others, &[&"x".repeat(other_item_bytes)])).unwrap();
+    }
+    shop.run(seconds(2));
+    shop.order(Order::DrainCell(home)).unwrap();
+    shop.run(seconds(90));
+    assert!(
+        shop.is_removed(home),
+        "the drain stands still: {:?}",
+        [0, 1, 2].map(|it| shop.status_of(CellId(it)).bytes)
+    );
+    assert_eq!(shop.values(&keys), ["x"; 6400]);
+}
+
+#[test]
+fn a_cell_makes_room_for_the_names_of_a_tag_that_is_drained() {
+    drain_a_tag_beside(4000);
+}
+
+// Expected to fail: bug 328.
+#[test]
+#[should_panic(expected = "the drain stands still")]
+fn so_does_a_cell_of_tiny_items() {
+    drain_a_tag_beside(1);
 }

@@ -13,6 +13,7 @@ impl Ledger {
     /// Whether the cell has enough spare load to stage the items of a move, given their tags. The
     /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
     pub fn admits(&mut self, now: Time, reason: Reason, tags: &[PlacementTag]) -> bool {
+        self.room.reported_bytes = None;
         let is_relief = tags.iter().any(|&tag| MoveHistory::of(tag).is_read());
         let is_bounded = reason == Reason::Gather || (reason == Reason::Evict && !is_relief);
         // One move may pass the share by a little, or a cell could never take the last of a set.

@@ -364,6 +364,7 @@ impl Ledger {
         if !self.is_adaptive {
             return demand;
         }
+        self.foresee_room(now, holdings);
         self.recency.age(now);
         self.room.share.count(now, holdings.items(), self.load.visit_items());
         self.survey(now, holdings);

@@ -3,6 +3,8 @@
 //! A cell makes room only for as many items as have come or are waiting, or when writes have taken
 //! it past the fill at which gathering stops. A cell with no cold items evicts nothing. The price
 //! of its space rises instead, until some item's rent takes it elsewhere.
+//!
+//! Only a cell that is *pressed* sends warm items away too: writes are about to fill it, or a drain needs its room.
 
 use std::time::Duration;
 
@@ -36,6 +38,14 @@ const SAMPLE_ITEMS: (usize, usize) = (4, 16);
 /// A gathered item is not cold until it has missed this many of its usual reads.
 const MISSED_READS_MIN: f32 = 4.0;
 
+/// A cell is pressed if what writes added since its last report would fill it in so many more. Derived: it bids
+/// at one, and has moved the items by the second after that.
+const REPORTS_AHEAD: u64 = 3;
+/// How long it makes room for a drain that has asked. Derived: longer than the pauses between a drain's offers.
+const ASKED_FOR: Duration = Duration::from_secs(60);
+/// A pressed cell keeps smaller items of its own, since their pointers would take nearly as much. Guessed.
+const PRESSED_ITEM_BYTES_MIN: u64 = 256;
+
 #[derive(Debug, Default)]
 pub(super) struct Room {
     /// Items admitted, or kept out by its share, since room was last made.
@@ -48,9 +58,29 @@ pub(super) struct Room {
     /// Where the next sample of natives starts.
     sweep: KeyHash,
     surveyed_at: Option<Time>,
+    /// The room that a drain has asked for, and when.
+    asked: Option<(u64, Time)>,
+    /// What the cell held at its last report, unless items have been admitted since.
+    pub reported_bytes: Option<u64>,
+    /// The room that it keeps free for the next writes, and for that drain.
+    kept_bytes: u64,
 }
 
 impl Ledger {
+    /// A draining cell has slots whose directory needs so much room, and can't be split.
+    pub fn ask_for_room(&mut self, now: Time, bytes: u64) {
+        self.room.asked = Some((bytes, now));
+    }
+
+    pub(super) fn foresee_room(&mut self, now: Time, holdings: &impl Holdings) {
+        let Room { asked, reported_bytes, kept_bytes, .. } = &mut self.room;
+        let earlier_bytes = reported_bytes.replace(holdings.bytes());
+        let written_bytes = earlier_bytes.map_or(0, |it| holdings.bytes().saturating_sub(it));
+        asked.take_if(|(_, at)| now - *at >= ASKED_FOR);
+        *kept_bytes = (REPORTS_AHEAD * written_bytes).min(holdings.capacity_bytes() / 16)
+            + asked.map_or(0, |it| it.0);
+    }
+
     /// How many more items the cell could gather; less than zero if it is past that fill.
     pub(super) fn room_items(&self, holdings: &impl Holdings) -> i64 {
         self.capacity_room_items(holdings).min(self.room.share.room_items())
@@ -58,7 +88,8 @@ impl Ledger {
 
     fn capacity_room_items(&self, holdings: &impl Holdings) -> i64 {
         let limit_bytes = room_bytes(holdings.capacity_bytes(), Some(Reason::Gather));
-        let free_bytes = i128::from(limit_bytes) - i128::from(holdings.bytes());
+        let free_bytes =
+            i128::from(limit_bytes) - i128::from(holdings.bytes() + self.room.kept_bytes);
         let items = free_bytes.div_euclid(self.room.mean_item_bytes.max(1).into());
         i64::try_from(items).unwrap_or(i64::MAX)
     }
@@ -95,9 +126,13 @@ impl Ledger {
             0 => (owed.min(lacking.unsigned_abs()), headroom.min(SHARE_HEADROOM_ITEMS as u64)),
             _ => (wanted, headroom),
         };
-        if wanted > 0 && self.room.holds_cold_items {
+        if wanted > 0 && (self.room.holds_cold_items || self.is_pressed(holdings)) {
             self.evict_cold(now, wanted.min(BATCH_ITEMS_MAX) as usize, headroom, holdings);
         }
+    }
+
+    fn is_pressed(&self, holdings: &impl Holdings) -> bool {
+        self.room.kept_bytes > 0 && self.capacity_room_items(holdings) < 0
     }
 
     /// Only cells with more than `headroom` take evictions, so that none sets off another.
@@ -111,7 +146,12 @@ impl Ledger {
         let noisy = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
         let Some((1.., emptiest)) = noisy.zip(0..).max() else { return };
         let mut cold = self.sample(holdings, wanted * SAMPLE_ITEMS.0 + SAMPLE_ITEMS.1);
-        cold.retain(|held| self.is_cold(now, held));
+        let is_pressed = self.is_pressed(holdings);
+        let frees_room = |held: &Held| held.home != self.me || held.bytes >= PRESSED_ITEM_BYTES_MIN;
+        cold.retain(|held| self.is_cold(now, held) || is_pressed && frees_room(held));
+        cold.sort_by_key(|held| {
+            (!self.is_cold(now, held)).then(|| MoveHistory::of(held.tag).recent_moves)
+        });
         for held in cold.iter().take(wanted) {
             let home = usize::from(held.home.0);
             let target =

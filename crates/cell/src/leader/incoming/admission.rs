@@ -20,6 +20,7 @@ use super::EPOCH_MAX;
 use super::invitations::Invitations;
 use crate::context::Context;
 use crate::leader::Leader;
+use crate::leader::homing::is_bulky;
 use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;
 use crate::state::{Header, ItemKey, SlotRole, State, Step, expiry_behind, offered_bytes};
@@ -149,6 +150,13 @@ impl Leader {
             ),
         };
         let has_disk = context.may_grow(now) || gets_slots_back(context, source, &payload);
+        if let Payload::Slots(handover) = payload
+            && is_bulky(context, handover)
+            && context.stage_of(source) == Some(CellStage::Draining)
+        {
+            let lacks_room = !has_room(context, reason, size);
+            self.ledger.ask_for_room(now, u64::from(lacks_room) * handover.reserve_bytes);
+        }
         if !is_accepted || !has_disk || !has_room(context, reason, size) {
             return decline(context, source, offer);
         }
