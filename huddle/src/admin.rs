@@ -34,7 +34,7 @@ enum Order {
     },
     /// Set what one server may hold, such as 30GB; it can't be less than any cell has ever held
     Capacity {
-        #[arg(value_parser = huddle_base::bytes_from::<u64, 1>)]
+        #[arg(value_parser = huddle_base::parse_capacity)]
         bytes: u64,
     },
     /// Set the load that gathering may put on one server: auto, off, items a second, or a

@@ -18,6 +18,6 @@ pub use addresses::parse_address;
 pub use averages::{DecayingAverage, RunningMedian, decay};
 pub use prefetching::{prefetch, prefetch_all};
 pub use seeded::{Seeded, SeededMap, SeededSet};
-pub use sizes::{bytes_from, parse_bytes};
+pub use sizes::{bytes_from, parse_bytes, parse_capacity};
 pub use time::*;
 pub use token_bucket::TokenBucket;

@@ -28,3 +28,21 @@ pub fn parse_bytes<T: TryFrom<u64>>(text: &str, range: RangeInclusive<u64>) -> R
 pub fn bytes_from<T: TryFrom<u64>, const LEAST: u64>(text: &str) -> Result<T, String> {
     parse_bytes(text, LEAST..=u64::MAX)
 }
+
+/// [`parse_bytes`], for a capacity. A small number needs a unit, since it can hardly mean bytes.
+///
+/// ```
+/// use huddle_base::parse_capacity;
+///
+/// assert!(parse_capacity("20").is_err_and(|error| error.contains("20GB")));
+/// assert_eq!((parse_capacity("20B"), parse_capacity("60000")), (Ok(20), Ok(60_000)));
+/// ```
+pub fn parse_capacity(text: &str) -> Result<u64, String> {
+    const BARE_BYTES_MIN: u64 = 10_000;
+    match bytes_from::<u64, 1>(text)? {
+        ..BARE_BYTES_MIN if !text.contains(char::is_alphabetic) => {
+            Err(format!("that would be {text} bytes: give a unit, as in {text}MB or {text}GB"))
+        }
+        bytes => Ok(bytes),
+    }
+}

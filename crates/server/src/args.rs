@@ -92,7 +92,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// The capacity of a cluster that this server founds; unlike --capacity, it is no limit of its own
-    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
+    #[arg(long, value_parser = huddle_base::parse_capacity, value_name = "BYTES")]
     pub founding_capacity: Option<u64>,
     /// Memory for bundles, which are cached copies of other cells' items; they also count toward the capacity
     #[arg(long, default_value = "1GiB", value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
@@ -117,7 +117,7 @@ pub struct SettingsArgs {
     #[arg(long, value_parser = parse_placement, value_name = "adaptive|hash")]
     pub placement: Option<Placement>,
     /// The most data that one server may hold, such as 20GB; its disk needs three times that or more [default: 4GiB]
-    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
+    #[arg(long, value_parser = huddle_base::parse_capacity, value_name = "BYTES")]
     pub capacity: Option<u64>,
     /// Items that the whole cluster may move in any 60 seconds: auto (7500 for each server in a
     /// cell, and at least 60000) or a number [default: auto]
@@ -164,7 +164,7 @@ impl SettingsArgs {
         let text = |number: Option<u64>| number.map(|number| number.to_string());
         let options = [
             ("--placement", placement),
-            ("--capacity", text(self.capacity)),
+            ("--capacity", self.capacity.map(|bytes| format!("{bytes}B"))),
             ("--move-budget", self.move_budget.map(|budget| budget.to_string())),
             ("--move-price", self.move_price.map(String::from)),
             ("--read-limit", self.read_limit.map(String::from)),

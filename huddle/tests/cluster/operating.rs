@@ -135,7 +135,8 @@ fn settings_change_while_the_cluster_runs() {
     wait_until("the capacity is in force", || {
         cluster.servers().iter().all(|server| server["capacity"] == 50_000_000)
     });
-    fails_saying(cluster.command("admin capacity 1000"), "more than a capacity of 1000");
+    fails_saying(cluster.command("admin capacity 20"), "give a unit");
+    fails_saying(cluster.command("admin capacity 1000B"), "more than a capacity of 1000");
     assert!(succeeds(cluster.command("admin move-budget 1")).starts_with("pending"));
     wait_until("the old budget is shown, with the new one beside it", || {
         let status = cluster.status();
