@@ -22,7 +22,7 @@ Backups hold keys as their users wrote them, so they go from either kind of clus
 ## A huge or a hot tag
 
 Its items move like any others: a busy cell sheds sets, and a full one evicts. We expected that to be enough, and it is only in part.
-`tags::a_tag_can_outgrow_its_cell_as_its_items_cool` stores one and a half cells' capacity under one tag, but a written item counts as warm, so each cell's worth takes ten minutes. A bulk load therefore meets `FULL`.
+A written item counts as warm, so at first each cell's worth took ten minutes. A cell that is about to fill now [sends warm items away too](bugs/208-huge-tag-fills-its-cell.md), but a fast load still meets `FULL`.
 The home also keeps a pointer for each item, and a router keeps at most 2,048 hints for one slot.
 
 A full cell could instead close the slot, and have routers store new keys without the mark. That is sound, since "absent and closed" never changes back. But every such key would then cost two visits, the first always at the hot cell,

@@ -6,7 +6,7 @@
 
 **Cause.** Each leader kept an allowance in its memory, which began anew at every election. Placeholders that moved in counted for nothing.
 
-**Fix.** A cell stores what they take. Its leader adds those that are staged or unapplied, makes new ones up to 1.5%, and takes them from other cells up to 2%. Only those from a draining cell are always taken, or the drain would wait ten minutes for them.
+**Fix.** A cell stores what they take. Its leader adds those that are staged or unapplied, and makes or takes no more than its share. [Bug 375](375-placeholders-pointers-pass-their-share.md) has what that left out.
 
 **Test.** `missing_keys::placeholders_keep_to_their_share_through_elections_and_moves`.
 

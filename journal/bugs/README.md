@@ -377,3 +377,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
 | [373](373-caught-unpack-stops-a-script.md) | A script can't catch an error of `unpack` | fixed |
 | [374](374-upgrade-wedges-a-recovery.md) | A recovery that 0.6 left half committed can't be finished after the upgrade | fixed |
+| [375](375-placeholders-pointers-pass-their-share.md) | Placeholders take more than 2% with their pointers, or after a drain | fixed |
+| [376](376-restores-at-once-evict.md) | Restores that run at once push earlier keys out | fixed |

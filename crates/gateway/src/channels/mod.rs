@@ -248,7 +248,7 @@ mod tests {
         let (no_client, mut replies) = (tokio::sync::SetOnce::new(), String::new());
         tokio::select! {
             _ = connection::serve(near, |_| None, Record::without_socket(), login, &worker) => {}
-            () = keep_linked(&gateway.channels, &no_client, gateway.deadline()) => {}
+            () = keep_linked(&gateway.channels, &no_client, &huddle_net::Security::Plain, gateway.deadline()) => {}
         }
         far.read_to_string(&mut replies).await.unwrap();
         (replies, began.elapsed().as_millis() / gateway.deadline().as_millis())
