@@ -31,3 +31,4 @@ A third found that this rule stopped two sound disks ([bug 126](126-one-seat-mov
 
 **After 0.6.** Running servers of other cells now [notice a cell whose disks have all gone back](../roll-calls.md#disks-that-have-all-gone-back), and it waits for a recovery. The tests are in `unseen_rollbacks.rs`.
 One of them then showed more harm: a cell that went back unseen sent an item home a second time, and so replaced a sound cell's later write. A target now refuses an item that it owns, or that its directory shows to have left the source.
+`unseen_rollbacks::old_disks_give_no_old_value_even_if_every_server_has_restarted` shows what is left, and is expected to fail.

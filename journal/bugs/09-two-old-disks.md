@@ -56,3 +56,5 @@ A tester of the rules for old programs found two holes on real processes, which 
 And it told an upgraded one of its readmission, which passed that on (`old_programs::the_third_stops_a_pair_of_which_…`). The same tester found the deleted disk.
 We also tried to give both peers 9 s after a start to show what they run. The next tester found that a pair of 0.5 then never saw the record that stops it, and writes were lost in six runs of eight.
 That part is undone (`a_pair_that_went_on_under_this_program_stops_…`).
+
+**What the fix costs.** Two sound disks wait too. `unseen_rollbacks::two_sound_disks_that_restart_beside_a_dead_server_serve` is expected to fail.

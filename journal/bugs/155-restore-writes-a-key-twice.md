@@ -47,3 +47,4 @@ So each replica remembers, in memory, the source and version of its last 65,536 
 `HUDDLE.LOAD ORIGIN` traces a key in doubt back through its moves. If that ends at the version that was sent, nothing was written, and the write is sent again.
 `a_restore_goes_on_if_a_key_in_doubt_has_only_moved` now passes. It costs 32 bytes for each arrival, and one comparison for each write.
 A leader that has restarted since, or a cell that was removed, can't tell. The tool then still fails, and names the key.
+`so_it_does_if_a_cell_that_the_key_passed_through_is_gone` shows that, and is expected to fail.

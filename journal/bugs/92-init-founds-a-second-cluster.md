@@ -30,3 +30,4 @@ A second review agrees with the proof, which reaches up to the first call. It fo
 A third review found that a host which died while contested kept the gateway stopped for good. The other hosts' word now ends that (`it_goes_on_also_if_a_host_has_died_meanwhile`).
 
 **Closed.** A gateway and the library now [require the cluster's id](../cluster-id.md), so they refuse any other cluster. The test is `founding::a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back`.
+`init` itself still founds that cluster, so `founding::init_founds_no_second_cluster_while_the_first_is_down` is expected to fail.

@@ -276,3 +276,12 @@ fn init_makes_up_no_map_for_disks_that_have_lost_theirs() {
     let (cluster, _) = lose_identities_after_a_drain(&["map", "synced-map"]);
     fails_saying(init_command(&cluster).output().unwrap(), "has lost its identity");
 }
+
+/// Bug 92.
+#[test]
+#[should_panic(expected = "init founded")]
+fn init_founds_no_second_cluster_while_the_first_is_down() {
+    let (cluster, second) = found_a_second_cluster();
+    let command = &cluster.manifest.gateways[0].command;
+    assert!(command.contains(&second), "init founded the second cluster {second}");
+}

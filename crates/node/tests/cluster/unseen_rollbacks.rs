@@ -143,3 +143,38 @@ fn one_server_that_reaches_another_cell_is_enough_to_notice() {
         assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
     }
 }
+
+/// Bug 3.
+#[test]
+#[should_panic(expected = "not Some")]
+fn old_disks_give_no_old_value_even_if_every_server_has_restarted() {
+    let mut shop = Shop::open(6, 6);
+    let backups = [3, 4, 5].map(|server| back_up(&shop, server));
+    shop.write(ITEMS);
+    shop.run(seconds(3));
+    (0..6).for_each(|server| shop.kill(server));
+    for (server, backup) in (3..).zip(backups) {
+        shop.servers[server].folder.replace(backup);
+    }
+    (0..6).for_each(|server| shop.start(server));
+    shop.restart_router(Default::default());
+    shop.run(seconds(20));
+    let item = shop.native_of(CELL);
+    if shop.query(item..item + 1, Want::Values).found != [Found::Unreachable] {
+        shop.read(item..item + 1);
+    }
+}
+
+/// The price of bug 9's fix: the two can't tell that their disks aren't old.
+#[test]
+#[should_panic(expected = "the pair waits")]
+fn two_sound_disks_that_restart_beside_a_dead_server_serve() {
+    let mut shop = Shop::open(6, 6);
+    shop.kill(3);
+    shop.trade_for(seconds(15));
+    (4..6).for_each(|server| shop.kill(server));
+    (4..6).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    let found = shop.query(ITEMS, Want::Values).found;
+    assert!(!found.contains(&Found::Unreachable), "the pair waits");
+}

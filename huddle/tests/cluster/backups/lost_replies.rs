@@ -146,3 +146,19 @@ fn a_restore_goes_on_if_a_key_in_doubt_has_only_moved() {
     let (output, value) = restore(&cluster, REPLACE, Some(5), false, |it| move_away(&cluster, it));
     assert!(output.status.success() && value == Some(100), "the restore gave up");
 }
+
+/// Bug 155.
+#[test]
+#[should_panic(expected = "the restore gave up")]
+fn so_it_does_if_a_cell_that_the_key_passed_through_is_gone() {
+    let cluster = TestCluster::start(9);
+    let (output, value) = restore(&cluster, REPLACE, Some(5), false, |redis| {
+        for cells in [2, 1] {
+            move_away(&cluster, redis);
+            wait_until("the drain ends", || {
+                cluster.status()["cells"].as_array().unwrap().len() == cells
+            });
+        }
+    });
+    assert!(output.status.success() && value == Some(100), "the restore gave up");
+}
