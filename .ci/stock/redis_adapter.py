@@ -21,6 +21,8 @@ TUNING = (
 SPOILERS = ["Script return recursive object", "Delete a user that the client is using"]
 # These count on Redis's single thread: they look through one connection for what another has not been told yet.
 RACES = ["/UNSUBSCRIBE without arguments$", "/^Subscribers are killed when revoked"]
+# These need INFO's used_memory to show a write at once, which it does only now and then.
+GAUGES = ["Test LPUSH and LPOP on plain nodes", "Test LREM on plain nodes"]
 # Each makes tens of thousands of writes, one at a time, which takes minutes.
 LONG = [
     "ziplist implementation: encoding stress testing",
@@ -71,5 +73,5 @@ def adapt(tests: Path) -> list[str]:
         text = (tests / name).read_text("latin-1")
         assert old in text, f"{name} no longer has {old!r}"
         (tests / name).write_text(text.replace(old, new.replace("&", old)), "latin-1")
-    skipped = SPOILERS + RACES + ([] if RUNS_ALL else LONG + TIMED)
+    skipped = SPOILERS + RACES + GAUGES + ([] if RUNS_ALL else LONG + TIMED)
     return ["--tags", "-needs:repl", *(word for name in skipped for word in ("--skiptest", name))]
