@@ -6,6 +6,9 @@
 //! turn. But when several lag badly, the gateway is offered more than it can do, and their backlog
 //! would outlast the surge many times over. So their old reads are refused.
 //!
+//! A connection also falls behind while one batch *stalls*: it waits for an election, a lock or a dead cell, and
+//! for no queue. Refusing reads wouldn't shorten that. So only the lag since the last stall shows overload.
+//!
 //! A slow link spreads a pipeline's arrivals out. Then it is known by its client reading nothing.
 //!
 //! Invariants: a write is never refused here, and nothing is while few connections lag. This module
@@ -42,6 +45,9 @@ const UNREAD_FOR: Duration = Duration::from_millis(100);
 const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
 /// Input is left in its socket for this long. Guessed: far less than any client waits to send.
 const HELD_BACK_FOR: Duration = Duration::from_millis(250);
+/// A batch that takes this long has stalled, unless others wait for memory or their turn. Derived: less than
+/// the router gives a dead cell, and far more than it lets a query queue at the servers.
+const STALL_MIN: Duration = Duration::from_millis(250);
 
 /// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
@@ -65,6 +71,7 @@ pub struct Backlog {
     /// Whether a read has been refused since the client last had every reply.
     was_refused: bool,
     refusals_in_a_row: u32,
+    stalled_until: Time,
 }
 
 impl Backlog {
@@ -121,6 +128,13 @@ impl Backlog {
         self.unread_since = None;
     }
 
+    /// A batch has ended. A client that is being refused gets no allowance for a stall.
+    pub fn note_batch(&mut self, took: Duration, others_wait: impl FnOnce() -> bool) {
+        if took >= STALL_MIN && !self.was_refused && !others_wait() {
+            self.stalled_until = self.latest_at;
+        }
+    }
+
     /// False if the next read will certainly not be refused.
     #[inline]
     pub fn may_refuse(&self) -> bool {
@@ -145,7 +159,8 @@ impl Backlog {
     /// The same for one that came at this time.
     #[inline]
     pub fn refuse_at(&mut self, overload: &Overload, arrived_at: Time) -> bool {
-        let (now, id, lag) = (self.latest_at, self.connection_id, self.latest_at - arrived_at);
+        let (now, id) = (self.latest_at, self.connection_id);
+        let lag = now - arrived_at.max(self.stalled_until);
         let is_refused = self.may_refuse_at(arrived_at)
             && *self.is_shedding.get_or_insert_with(|| overload.should_shed(now, id, lag))
             && self.refusals_in_a_row < REFUSALS_IN_A_ROW_MAX;
@@ -277,6 +292,24 @@ mod tests {
     #[should_panic(expected = "a slow pipeline is shed")]
     fn a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused() {
         assert!(!refused(&[(0, 1448, false), (700, 1448, false)])[0], "a slow pipeline is shed");
+    }
+
+    /// Whether any of six streams is refused, which have each had a batch of a second and are still behind after `later`.
+    fn is_refused_after_long_batch(others_wait: bool, later_millis: u64) -> bool {
+        let overload = Overload::default();
+        (0..6).map(Backlog::new).any(|mut backlog| {
+            (0..=100).for_each(|turn| backlog.note_read(at(turn * 10), 9));
+            backlog.note_batch(Duration::from_secs(1), || others_wait);
+            backlog.note_read(at(1000 + later_millis), 9);
+            backlog.refuse_at(&overload, at(10))
+        })
+    }
+
+    #[test]
+    fn a_stall_is_no_overload_unless_queries_queue_or_the_backlog_stays() {
+        assert!(!is_refused_after_long_batch(false, 100));
+        assert!(is_refused_after_long_batch(true, 100));
+        assert!(is_refused_after_long_batch(false, 700));
     }
 
     #[test]
