@@ -1,6 +1,6 @@
 # 125. Offered twice its capacity, a cluster answers less than two thirds of that capacity
 
-**Open.** Found by the cases of earlier releases.
+**Partly fixed.** The surges are open. Found by the cases of earlier releases.
 
 **How it showed.** `gateway_surge` and `server_surge` of `checks/faults/overload.py` ask for 80%, and `c2a76fd` gave 57% and 66%. Both recovered within 2 s, and no answer was wrong.
 0.4 gave 75% in the first, and its second was void. Each ran once, on 8 cores of a crowded machine.
@@ -17,9 +17,21 @@ Another load gets [87% or more](../faults-at-the-peak.md) at twice and five time
 
 **A light load can be taken for a surge.** At `46fed098`, seeds 64009616 (`--workload strings`) and 64009973 (`commands`) of `--bundles --freezes --ambushes --panels` refuse a query under a light load.
 In the first, a router had been frozen and then deaf for 400 ms. It seems to have taken the late replies for a jam, and cut its limit to two queries. We didn't trace the second.
-The 1,050 seeds of that mode at `12574592` had no such refusal, so the pacing of crowds may be to blame. This is open.
+The 1,050 seeds of that mode at `12574592` had no such refusal, so the pacing of crowds may be to blame. [It was](#the-light-loads).
 
 ## After 0.6
 
 One cause of a low share on a full network was [bug 354](354-witnesses-starve-checks.md). Its fix isn't aimed at the two cases above, or at the refusals of a light load.
 Near `ac40cbcb`, seed 65 of `--freezes --ambushes --panels --plant FenceMissesPanel` had such a refusal, after most servers had been frozen together. At `70c08449` that test passes, probably only because the seed draws another run.
+
+## The light loads
+
+At `30f53588`, seeds 1223 and 1301 of `--freezes --ambushes --bundles --panels` refused one, of 600 that we ran. In both, the median read took about 25 ms, and some took over 50 ms.
+A few servers refused a read as overloaded within 2 to 14 ms. A server also says that when too many reads wait for a lock or for its leader.
+In a crowd, each such refusal counted as a jam, and one was enough to judge the cluster by its slowest quarter.
+
+**Fix.** A refusal counts only if its server was slow too, as one is that has measured a queue. Two such servers are needed (`crates/router/src/overload/starvation.rs`).
+The test is `refusals_show_a_queue_only_if_their_own_servers_are_slow`, beside it.
+
+**Wrong guesses.** We had blamed the limit on bytes. But in a scripted freeze of all servers, for up to 1.8 s, a light load was not refused: late queries stop counting toward it.
+Three scripted crowds didn't show the real cause either, so its test gives the samples directly.

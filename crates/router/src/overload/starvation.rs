@@ -57,7 +57,7 @@ pub(crate) struct Starvation {
     /// The sample so far. A slow server counts once, however much is asked of it.
     sample: Vec<(Duration, ServerId)>,
     jammed: BTreeSet<ServerId>,
-    has_refusal: bool,
+    refusing: BTreeSet<ServerId>,
     /// What was asked before the last slow sample ended says nothing new.
     slow_at: Time,
     lowest_latency: Option<Duration>,
@@ -107,10 +107,10 @@ impl Starvation {
         self.bucket.debt(now) <= BURST
     }
 
-    /// `server` has refused a read for overload, which neither distance nor a slow link explains.
+    /// `server` has refused a read for overload. If it is slow too, it has measured a queue, which neither distance nor
+    /// a slow link explains. If not, too many of its reads may be waiting for a lock or a leader.
     pub fn note_refusal(&mut self, server: ServerId) {
-        self.has_refusal = true;
-        self.jammed.insert(server);
+        self.refusing.insert(server);
     }
 
     /// `server` has answered or refused a request, or accepted a connection.
@@ -130,7 +130,10 @@ impl Starvation {
         if self.sample.len() < SAMPLE_ANSWERS {
             return;
         }
-        let is_full = std::mem::take(&mut self.has_refusal) || self.is_starved(now);
+        let mut full = std::mem::take(&mut self.refusing);
+        full.retain(|&server| self.sample.iter().any(|it| it.1 == server && is_slow(it.0)));
+        let is_full = full.len() >= JAMMED_SERVERS || self.is_starved(now);
+        self.jammed.append(&mut full);
         let slow = if is_full { STARVED_SLOW_ANSWERS } else { SLOW_ANSWERS };
         let latency = self.sample.select_nth_unstable(SAMPLE_ANSWERS - slow).1.0;
         self.sample.clear();
@@ -164,5 +167,31 @@ impl Starvation {
         let rate = self.rate + gain * SAMPLE_ANSWERS as f32;
         self.bucket.limit_debt(now, self.bucket.debt(now).mul_f32(self.rate / rate));
         self.rate = rate;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Servers answer in turn. Every third takes 80 ms, and two in twelve, from `first_refusing` on, refuse.
+    fn becomes_starved(first_refusing: u32) -> bool {
+        let mut starvation = Starvation::default();
+        (1..100).any(|turn: u32| {
+            let (server, asked_at) =
+                (ServerId(turn % 12), Time::ZERO + turn * Duration::from_millis(100));
+            let now = asked_at + Duration::from_millis(if turn.is_multiple_of(3) { 80 } else { 5 });
+            starvation.note_answer(now, asked_at, server);
+            if turn % 6 == first_refusing {
+                starvation.note_refusal(server);
+            }
+            starvation.is_starved(now)
+        })
+    }
+
+    #[test]
+    fn refusals_show_a_queue_only_if_their_own_servers_are_slow() {
+        assert!(!becomes_starved(1));
+        assert!(becomes_starved(3));
     }
 }
