@@ -122,7 +122,7 @@ That is `e8c87c4`, and was taken out again. It is untested with eight threads, o
   elections. It now rests at three times what is used, and doubles in each round trip that meets no queue.
 - **That long latencies are always a queue.** With the target held under 100 ms, routers with distant servers stayed at two queries for ever.
   The unloaded latency of a round trip may now rise, but only while the router runs at most two queries, and only to 100 ms or twice the lowest ever seen.
-  If every round trip becomes slower than 170 ms for another reason than load, a router still runs only two queries at a time.
+  Beyond 170 ms a router still ran only two queries at a time, which became [bug 377](bugs/377-distance-passes-for-a-queue.md).
 - **That 5% of hedges is harmless.** The late requests are the large ones, and 24 routers each also had 50 hedges a second for free. A full network
   answered 62% of its capacity. With 5 a second, eight times the price while queries wait, and a lower floor for the limit, it answered 78%.
 - **That a sender who stops has no more lag.** Its last 0.6 s were then all served, which at five times capacity took over 5 s. Once a sender has been refused, its backlog ages by the clock.

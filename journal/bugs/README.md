@@ -379,3 +379,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [374](374-upgrade-wedges-a-recovery.md) | A recovery that 0.6 left half committed can't be finished after the upgrade | fixed |
 | [375](375-placeholders-pointers-pass-their-share.md) | Placeholders take more than 2% with their pointers, or after a drain | fixed |
 | [376](376-restores-at-once-evict.md) | Restores that run at once push earlier keys out | fixed |
+| [377](377-distance-passes-for-a-queue.md) | Round trips that rise above 170 ms pass for a queue | fixed |

@@ -194,6 +194,11 @@ impl Admission {
         self.limit.note_refusal();
     }
 
+    /// A server that keeps a request waiting has reported a high load.
+    pub fn note_busy_server(&mut self) {
+        self.limit.note_busy_server();
+    }
+
     /// Whether queries have long been waiting, so that any extra request is at the cost of one.
     pub fn is_crowded(&self, now: Time) -> bool {
         self.has_shed

@@ -24,6 +24,9 @@ const UNLOADED_FIRST: Duration = Duration::from_millis(10);
 /// It rises no higher than this, or than twice the fastest reply ever if that is more. Derived: a
 /// queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
+/// If the lowest limit hasn't ended a jam in this long, and no server has said that it is busy, the fastest query
+/// of that time shows how distant the servers are. Guessed: longer than most surges.
+const DISTANCE_AFTER: Duration = Duration::from_secs(10);
 /// In a round, it rises by this part of the difference. It is slow, since the queue may be another
 /// router's. Measured (`journal/bugs/77-surge-share.md`), as is the next.
 const UNLOADED_RISE_DIVISOR: u32 = 48;
@@ -56,6 +59,8 @@ pub(super) struct Limit {
     bytes_max: usize,
     unloaded_latency: Duration,
     lowest_latency: Duration,
+    /// Since when the limit has been at its lowest beside quiet servers, and the lowest latency meanwhile.
+    pinned: Option<(Time, Duration)>,
     growth_parts: usize,
     /// Until then, queries count as held back by a queue.
     queued_until: Time,
@@ -82,6 +87,7 @@ impl Limit {
             bytes_max,
             unloaded_latency: UNLOADED_FIRST,
             lowest_latency: Duration::MAX,
+            pinned: None,
             growth_parts: 0,
             queued_until: Time::ZERO,
             round: Round::default(),
@@ -120,11 +126,17 @@ impl Limit {
     /// A server has refused a read for overload.
     pub fn note_refusal(&mut self) {
         self.round.refusals += 1;
+        self.note_busy_server();
+    }
+
+    pub fn note_busy_server(&mut self) {
+        self.pinned = None;
     }
 
     /// A query of `bytes` has been answered. `latency` is what its slowest request took.
     pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, others_wait: bool) {
         self.lowest_latency = self.lowest_latency.min(latency);
+        self.learn_distance(now, latency);
         if others_wait && self.met_no_queue(latency) {
             self.bytes = self.bytes_max.min(self.bytes + bytes);
         }
@@ -134,6 +146,17 @@ impl Limit {
         if now >= self.round.ends_at {
             self.end_round(now);
             self.round.ends_at = now + self.target();
+        }
+    }
+
+    fn learn_distance(&mut self, now: Time, latency: Duration) {
+        let (since, lowest) = self.pinned.take().unwrap_or((now, latency));
+        if self.bytes > BYTES_MIN {
+            return;
+        }
+        match now - since < DISTANCE_AFTER {
+            true => self.pinned = Some((since, lowest.min(latency))),
+            false => self.unloaded_latency = self.unloaded_latency.max(lowest.min(latency)),
         }
     }
 
@@ -178,8 +201,8 @@ impl Limit {
         } else if !may_be_queue {
             // One long stall says nothing of distance.
             let rise = (median - unloaded).min(unloaded + QUEUE_DELAY) / UNLOADED_RISE_DIVISOR;
-            self.unloaded_latency =
-                (unloaded + rise).min(UNLOADED_MAX.max(2 * self.lowest_latency));
+            let highest = UNLOADED_MAX.max(2 * self.lowest_latency).max(unloaded);
+            self.unloaded_latency = highest.min(unloaded + rise);
         }
     }
 }

@@ -22,7 +22,10 @@ pub fn holding() -> (FakeCluster, Vec<Bytes>) {
 }
 
 pub fn holding_copies(items: usize, copies: usize) -> (FakeCluster, Vec<Bytes>) {
-    let options = Options { copies, reads: Reads::AnyReplica, ..Options::default() };
+    holding_with(items, Options { copies, reads: Reads::AnyReplica, ..Options::default() })
+}
+
+pub fn holding_with(items: usize, options: Options) -> (FakeCluster, Vec<Bytes>) {
     let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", items));
     cluster.granting = Some(FIRST);
     cluster.put(&shared, None);

@@ -114,3 +114,25 @@ fn when_every_read_is_late_few_are_hedged() {
     assert!(after.hedges_withheld > 0);
     assert!(after.hedges - before.hedges < 120 + (after.queries - before.queries) / 10);
 }
+
+#[test]
+fn a_lasting_delay_is_taken_for_distance_unless_servers_are_busy() {
+    for (delay_millis, load) in [(200, 0), (400, 0), (400, 1000)] {
+        let mut cluster = FakeCluster::warm(1, plain());
+        let set = known_set(&mut cluster, "a", CellId(0));
+        delay_cell(&mut cluster, CellId(0), delay_millis);
+        cluster.loads.extend(seats(CellId(0)).map(|server| (server, load)));
+        trickle(&mut cluster, &set, 40_000);
+        cluster.refused.clear();
+        trickle(&mut cluster, &set, 30_000);
+        assert_eq!(cluster.refused.is_empty(), load == 0, "{} refused", cluster.refused.len());
+    }
+}
+
+/// Begins a hundred queries a second.
+fn trickle(cluster: &mut FakeCluster, set: &[Bytes], for_millis: u64) {
+    for _ in 0..for_millis / 10 {
+        cluster.begin_read(set, Want::Values);
+        cluster.wait(millis(10));
+    }
+}

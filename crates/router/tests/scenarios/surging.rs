@@ -4,7 +4,7 @@ use huddle_router::{Options, Want};
 use huddle_wire::CellId;
 use huddle_wire::data::CopyOffer;
 
-use crate::copies::{CELL, holding, holding_copies, is_fill, said};
+use crate::copies::{CELL, holding_copies, holding_with, is_fill, said};
 use crate::fake_cluster::{FakeCluster, keys, millis};
 use crate::overload::{delay_cell, known_set, stream};
 use crate::{assert_whole, plain};
@@ -66,7 +66,9 @@ fn a_query_without_hints_explores_only_briefly() {
 
 #[test]
 fn a_crowded_router_gives_up_no_copy_for_a_review() {
-    let (mut cluster, shared) = holding();
+    // So little memory keeps the limit at its lowest.
+    let (mut cluster, shared) =
+        holding_with(2, Options { copies: 10, value_bytes_max: 100_000, ..Options::default() });
     let all = [shared, keys("absent", 100)].concat();
     delay_cell(&mut cluster, CELL, 300);
     for _ in 0..6000 {
