@@ -5,12 +5,14 @@ use std::future::IntoFuture;
 use std::pin::Pin;
 
 use bytes::Bytes;
-use huddle_router::{Resolution, Uncommitted};
+use huddle_base::Time;
+use huddle_net::clock;
+use huddle_router::{Resolution, Terms, Uncommitted};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed, Lock, Locked};
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::watch;
 
-use crate::driver::Call;
+use crate::driver::{Call, Patience};
 use crate::types::name_keys;
 use crate::{Client, Error};
 
@@ -65,7 +67,19 @@ impl Client {
     /// Has steps on any keys take effect whole, once, and at one instant. Its keys must be qualified:
     /// this handle's database doesn't count.
     pub async fn commit(&self, commit: Commit) -> Result<Committed, CommitError> {
-        let (result, outcome, contacts) = self.call(|caller| Call::Commit(commit, caller)).await?;
+        self.send_commit(commit, false).await
+    }
+
+    pub(crate) async fn send_commit(
+        &self,
+        commit: Commit,
+        keeps_to_one_cell: bool,
+    ) -> Result<Committed, CommitError> {
+        let Patience { is_hasty, ends_by, span } = self.patience;
+        let usual = Terms::new(clock::now(), ends_by.unwrap_or(Time::NEVER));
+        let terms = Terms { span, is_hasty, keeps_to_one_cell, ..usual };
+        let (result, outcome, contacts) =
+            self.call(|caller| Call::Commit(commit, terms, caller)).await?;
         self.note_contacts(contacts);
         match (result, outcome) {
             (Ok(committed), _) => Ok(committed),

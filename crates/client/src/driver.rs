@@ -9,12 +9,13 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
-    Answered, Common, Contact, Counters, Output, QueryRequest, Rejected, Resolution, Router,
+    Answered, Common, Contact, Counters, Output, QueryRequest, Rejected, Resolution, Router, Terms,
     Ticket, Uncommitted,
 };
 use huddle_wire::ServerId;
@@ -44,7 +45,7 @@ pub(crate) type LockEnd = (Result<Locked, Vec<Bytes>>, Vec<ServerId>);
 
 pub(crate) enum Call {
     Query(QueryRequest, Caller<Answered>),
-    Commit(Commit, Caller<CommitEnd>),
+    Commit(Commit, Terms, Caller<CommitEnd>),
     Lock(Lock, Caller<LockEnd>),
     List(List, Caller<Option<Page>>),
     MakeWay,
@@ -59,6 +60,8 @@ pub(crate) struct Patience {
     pub is_hasty: bool,
     /// As in [`Router::end_by`].
     pub ends_by: Option<Time>,
+    /// As in [`Terms`].
+    pub span: Option<Duration>,
 }
 
 type Queued = (Call, Patience);
@@ -168,7 +171,7 @@ impl Driver {
     }
 
     fn begin_calls(&mut self, now: Time) {
-        for (call, Patience { is_hasty, ends_by }) in self.taken.drain(..) {
+        for (call, Patience { is_hasty, ends_by, .. }) in self.taken.drain(..) {
             let ticket = match call {
                 Call::Query(request, caller) => {
                     register(self.router.query(now, request), caller, &mut self.readers)
@@ -176,8 +179,8 @@ impl Driver {
                 Call::List(list, caller) => {
                     register(self.router.list(now, list), caller, &mut self.listers)
                 }
-                Call::Commit(commit, caller) => register(
-                    self.router.commit(now, commit, Time::NEVER),
+                Call::Commit(commit, terms, caller) => register(
+                    self.router.commit_on(now, commit, terms),
                     caller,
                     &mut self.committers,
                 ),

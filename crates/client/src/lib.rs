@@ -157,11 +157,17 @@ impl Client {
     }
 
     /// A handle whose reads and writes end within `left` from now, if that is sooner than their own
-    /// deadline. It is for a command that takes several calls, or has waited already.
+    /// deadline. A write keeps up to a third of that time for learning its outcome.
     #[must_use]
     pub fn within(self, left: Duration) -> Self {
         let ends_by = Some(clock::now() + left.min(FOR_EVER));
-        Self { patience: Patience { ends_by, ..self.patience }, ..self }
+        Self { patience: Patience { ends_by, span: Some(left), ..self.patience }, ..self }
+    }
+
+    /// A handle for the rest of a deadline that has already begun. No write is sent in its last tenth.
+    #[must_use]
+    pub fn ending_by(self, ends_by: Time) -> Self {
+        Self { patience: Patience { ends_by: Some(ends_by), span: None, ..self.patience }, ..self }
     }
 
     /// Lets this client's calls of many keys give up those in a cell that is down or has long been silent. It is
@@ -264,7 +270,8 @@ impl Client {
     }
 
     async fn ask(&self, request: QueryRequest) -> Result<Answered, Error> {
-        let ends_by = self.patience.ends_by.unwrap_or(Time::NEVER);
+        // The wait for the task counts too.
+        let ends_by = self.patience.ends_by.unwrap_or_else(|| clock::now() + self.inner.deadline);
         let answered =
             self.call(|caller| Call::Query(QueryRequest { ends_by, ..request }, caller)).await?;
         self.note_servers(&answered.servers);

@@ -20,7 +20,8 @@ impl Client {
     }
 
     /// Like [`Self::write`], but each change succeeds or fails alone, and there may be any number. `Ok`
-    /// doesn't mean that any was saved, so look at every result.
+    /// doesn't mean that any was saved, so look at every result. The changes go a few thousand at a time, and each lot has
+    /// its own deadline. Once a change is unknown or not applied, no later one of its key is sent.
     pub async fn write_each(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
         let changes = self.checked(changes)?;
         let ended = self.commit_apart(changes.chunks(1).map(commit_of).collect()).await;

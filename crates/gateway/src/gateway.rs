@@ -246,6 +246,6 @@ impl Worker {
             _ = Box::pin(tokio::time::timeout_at(deadline, client.wait())).await;
         }
         let client = client.get().ok_or_else(|| self.gateway.unreached())?.clone();
-        Ok(if ends_by == Time::NEVER { client } else { client.within(ends_by - clock::now()) })
+        Ok(client.ending_by(ends_by))
     }
 }

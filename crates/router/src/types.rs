@@ -320,3 +320,26 @@ pub struct Counters {
     /// The limit in force on the bytes that running queries may have asked for.
     pub in_flight_limit_bytes: u64,
 }
+
+/// How a commit is to be made.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// When its caller asked for it. Its deadline runs from then.
+    pub asked_at: Time,
+    /// It ends by then, if that is sooner.
+    pub ends_by: Time,
+    /// The whole time of which that is the end, if it is shorter than a deadline. Less is then kept for cancelling.
+    pub span: Option<Duration>,
+    /// As in [`Router::hasten`](crate::Router::hasten).
+    pub is_hasty: bool,
+    /// Whether it gives up as soon as its keys turn out to be in several cells. It then names the keys
+    /// of half those cells as unreachable.
+    pub keeps_to_one_cell: bool,
+}
+
+impl Terms {
+    /// The usual terms.
+    pub fn new(asked_at: Time, ends_by: Time) -> Self {
+        Self { asked_at, ends_by, span: None, is_hasty: false, keeps_to_one_cell: false }
+    }
+}

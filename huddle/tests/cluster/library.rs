@@ -6,7 +6,7 @@ use huddle_client::*;
 use huddle_launch::{Process, Signal};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::support::{TestCluster, eventually, keys, succeeds, wait_until};
+use crate::support::{PATIENCE, TestCluster, eventually, keys, succeeds, wait_until};
 
 pub fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
     let seeds: Vec<_> =
@@ -357,4 +357,41 @@ fn a_slow_flush_outlasts_a_pause_of_its_program() {
         })
     });
     assert_eq!(eventually("they are counted", || runtime.block_on(client.key_count()).ok()), 0);
+}
+
+#[test]
+fn write_each_takes_more_keys_than_may_be_in_flight_and_more_of_one_key_than_a_commit_holds() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let options =
+        RouterOptions { deadline: PATIENCE, keys_in_flight_max: 1500, ..Default::default() };
+    let client = connect(&cluster, &runtime, options);
+    let page = |version: u8| Bytes::from(vec![version; 1 << 20]);
+    let small = keys("item", 5000).into_iter().map(|key| Change::set(key, "tea"));
+    let changes = small.chain((0..20).map(|version| Change::set("page", page(version))));
+    let written = runtime.block_on(client.write_each(changes.collect())).unwrap();
+    assert_eq!(written.iter().filter(|it| matches!(it, Written::Applied { .. })).count(), 5020);
+    assert!(runtime.block_on(client.get("page")).unwrap() == Some(page(19)));
+}
+
+#[test]
+fn write_each_fails_only_the_key_that_has_moved_to_a_dead_cell() {
+    let (mut cluster, runtime) = (TestCluster::start(9), Runtime::new().unwrap());
+    let mover = connect(&cluster, &runtime, RouterOptions::default());
+    let mut keys = fill(&mover, &runtime, 90, &"old".into());
+    keys.retain(|key| mover.map().home(huddle_wire::KeyHash::of(key)) == CellId(0));
+    let (moved, dead) = (keys[..1].to_vec(), CellId(2));
+    wait_until("it has moved", || {
+        let _ = runtime.block_on(huddle_admin::move_to(&mover, dead, moved.clone()));
+        runtime.block_on(mover.locate(moved.clone())).is_ok_and(|cells| cells.values == [dead])
+    });
+    mover.map().cells[2].seats.servers.iter().for_each(|it| cluster.kill(Process::Server(it.0)));
+
+    let client =
+        connect(&cluster, &runtime, RouterOptions { hint_bytes_max: 0, ..Default::default() });
+    let changes = Vec::from_iter(keys.iter().map(|key| Change::set(key.clone(), "new")));
+    wait_until("the others are saved", || {
+        let written = runtime.block_on(client.write_each(changes.clone())).unwrap();
+        assert!(!matches!(written[0], Written::Applied { .. }));
+        written[1..].iter().all(|it| matches!(it, Written::Applied { .. }))
+    });
 }

@@ -5,6 +5,7 @@
 //!
 //! - `limit` bounds the bytes that running queries have asked for, by the delay that they see;
 //! - `admission` keeps the other queries waiting, in order, at almost no cost;
+//! - `turns` bounds the commits that run in each cell, and keeps the others waiting;
 //! - `shedding` says when a backlog should be refused rather than worked off;
 //! - `starvation` spaces out queries while most of a large cluster is too slow for them;
 //! - `budget` keeps hedges and look-ups at homes to a small share of all requests.
@@ -16,8 +17,10 @@ mod budget;
 mod limit;
 mod shedding;
 mod starvation;
+mod turns;
 
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;
 pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, Starvation};
+pub(crate) use turns::{Turn, Turns};

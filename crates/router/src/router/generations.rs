@@ -34,6 +34,7 @@ impl Router {
             }
             self.end(now, ticket, operation);
         }
+        self.turns.take_all().into_iter().for_each(|it| self.end(now, it.ticket, it.commit));
         self.held = Default::default();
         self.shared.closings.forget(&mut self.shared.cluster);
         self.shared.cluster.close_all();

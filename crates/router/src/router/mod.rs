@@ -24,7 +24,7 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId};
 use crate::background::Background;
 use crate::common::Common;
 use crate::operation::Operation;
-use crate::overload::Admission;
+use crate::overload::{Admission, Turns};
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
 pub(crate) use guard::Guard;
@@ -42,6 +42,7 @@ pub struct Router {
     /// Only the first of siblings has one.
     background: Option<Background>,
     admission: Admission,
+    turns: Turns<Operation>,
     /// Late reads that wait for the budget to allow a hedge, the oldest first.
     unhedged: VecDeque<RequestId>,
     /// The last few servers that queries have found silent, the latest first.
@@ -93,6 +94,7 @@ impl Router {
         Self {
             background,
             admission: Admission::new(&shared.options),
+            turns: Turns::new(),
             unhedged: VecDeque::new(),
             found_silent: Vec::new(),
             shared,
@@ -161,6 +163,9 @@ impl Router {
                 self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
                 self.admission.release_late(now, self.shared.in_flight.read_timeout());
+                self.turns.release_late(now, |ticket, cell| {
+ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(cell))
+ });
             }
             self.shared.guard.sweep();
             self.to_advance.clear();
@@ -172,6 +177,7 @@ impl Router {
             self.advance_closings(now);
             self.advance_operations(now);
             self.begin_waiting_queries(now);
+            self.begin_waiting_commits(now);
             for ticket in self.shared.write_windows.next_in_turn(now) {
                 self.to_advance.extend(self.operations.contains_key(&ticket).then_some(ticket));
             }
@@ -273,6 +279,9 @@ impl Router {
             self.admission.finish(now, ticket, query.sample());
         }
         let output = operation.end(now, &mut self.shared);
+        if let Output::Committed(_, result, _) = &output {
+            self.turns.finish(ticket, result.is_ok());
+        }
         self.shared.cluster.outputs.push_back(output);
     }
 

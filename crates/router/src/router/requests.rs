@@ -1,7 +1,7 @@
 //! Beginning the caller's queries, writes and scans.
 //!
 //! Each is checked against the limits, and is then rejected or
-//! given a ticket. A write or a scan begins at once. A query first waits for `overload` to admit it.
+//! given a ticket. A lock or a scan begins at once. A query or a commit first waits for `overload` to admit it.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
 use super::{Router, SWEEP_INTERVAL};
 use crate::operation::{Committing, Listing, Locking, Operation, Query};
-use crate::overload::WaitingQuery;
-use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Ticket, Want};
+use crate::overload::{Turn, WaitingQuery};
+use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Terms, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
 const WIDE_KEYS_MIN: usize = 16;
@@ -113,11 +113,16 @@ impl Router {
     }
 
     /// Begins a commit, which ends by `ends_by` if that is sooner than its own deadline.
-    pub fn commit(
+    pub fn commit(&mut self, now: Time, commit: Commit, ends_by: Time) -> Result<Ticket, Rejected> {
+        self.commit_on(now, commit, Terms::new(now, ends_by))
+    }
+
+    /// Begins a commit on these terms.
+    pub fn commit_on(
         &mut self,
         now: Time,
         mut commit: Commit,
-        ends_by: Time,
+        terms: Terms,
     ) -> Result<Ticket, Rejected> {
         if !commit.keys().all(|key| keyspace::is_within_limit(key)) {
             return Err(Rejected::KeyTooLong);
@@ -125,11 +130,25 @@ impl Router {
         self.shared.catch_up();
         self.map().mark_tags(commit.keys_mut());
         let commit =
-            Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, &mut self.shared)?;
+            Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, terms, &mut self.shared)?;
         let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
-        self.begin(now, ticket, Operation::Commit(commit.into()));
-        self.end_by(ticket, ends_by);
+        let (begins_by, cells) = (commit.begins_by(), commit.cells());
+        let turn = Turn { ticket, begins_by, cells, commit: Operation::Commit(commit.into()) };
+        if let Some(turn) = self.turns.enter(now, turn) {
+            self.take_turn(now, turn);
+        }
         Ok(ticket)
+    }
+
+    pub(super) fn begin_waiting_commits(&mut self, now: Time) {
+        self.turns.take_due(now).into_iter().for_each(|turn| self.take_turn(now, turn));
+    }
+
+    fn take_turn(&mut self, now: Time, turn: Turn<Operation>) {
+        match now <= turn.begins_by {
+            true => _ = self.begin(now, turn.ticket, turn.commit),
+            false => self.end(now, turn.ticket, turn.commit),
+        }
     }
 
     /// Begins a lock, likewise.

@@ -89,3 +89,13 @@ fn siblings_share_one_window_for_large_writes() {
     assert!(second.requests.is_empty());
     assert_eq!(second.end_write(ticket), [Written::Applied { existed: false }]);
 }
+
+#[test]
+fn a_sibling_that_stops_running_holds_up_no_large_write_for_long() {
+    let mut second = FakeCluster::warm(1, crate::plain()).sibling();
+    let large = |key| vec![Change::set(key, vec![0; LARGE_BYTES])];
+    second.write(vec![Change::set("a", "0")]);
+    // Eight are sent, and the others wait.
+    keys("b", 12).into_iter().for_each(|key| _ = second.begin_write(large(key)));
+    assert_eq!(second.first().write(large("c".into())), [Written::Applied { existed: false }]);
+}

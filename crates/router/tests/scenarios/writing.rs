@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_commands::changes::{Change, Written, commit_of};
-use huddle_router::{Output, Rejected, Resolution};
+use huddle_router::{Output, Rejected, Resolution, Terms, Ticket, Uncommitted};
 use huddle_wire::commit::ONE_KEY_BYTES_MAX;
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::control::Control;
@@ -208,4 +208,57 @@ fn a_cancellation_that_never_left_is_not_sent_again_at_the_same_instant() {
         }
     }
     panic!("the router's turn never ends");
+}
+
+#[test]
+fn a_write_with_little_time_is_tried() {
+    let mut cluster = connected();
+    for span in [10, 250, 300] {
+        let usual = Terms::new(cluster.now, cluster.now + millis(span));
+        let ticket = cluster
+            .submit_on(vec![Change::set("a", "1")], Terms { span: Some(millis(span)), ..usual });
+        assert_eq!(cluster.end_write(ticket), [REPLACED]);
+    }
+}
+
+fn burst(cluster: &mut FakeCluster, keys: &[Bytes], count: usize) -> Vec<Ticket> {
+    let changes = Vec::from_iter(keys.iter().map(|key| Change::set(key.clone(), "1")));
+    (0..count).map(|_| cluster.submit(changes.clone(), Time::NEVER)).collect()
+}
+
+#[test]
+fn a_burst_of_writes_takes_turns_and_what_comes_too_late_is_never_sent() {
+    for (delay, is_whole) in [(10, true), (400, false)] {
+        let mut cluster = connected();
+        cluster.delays.insert(cluster.leader(CELL), millis(delay));
+        cluster.requests.clear();
+        let tickets = burst(&mut cluster, &["a".into()], 10_000);
+        cluster.wait(millis(5));
+        assert!(cluster.decides().count() < 2000, "{} at once", cluster.decides().count());
+        let ends = Vec::from_iter(tickets.into_iter().flat_map(|it| cluster.end_write(it)));
+        assert!(ends.iter().all(|it| [REPLACED, Written::NotApplied].contains(it)));
+        assert_eq!(cluster.decides().count(), ends.iter().filter(|&it| *it == REPLACED).count());
+        assert_eq!(!ends.contains(&Written::NotApplied), is_whole);
+    }
+}
+
+#[test]
+fn a_burst_that_needs_a_silent_cell_keeps_no_other_write_waiting() {
+    let (mut cluster, all) = (FakeCluster::warm(2, plain()), keys("a", 20));
+    let both = [0, 1].map(|cell| all.iter().find(|it| cluster.home(it).0 == cell).unwrap().clone());
+    cluster.paused.extend(seats(CellId(1)));
+    burst(&mut cluster, &both, 5000);
+    let began = cluster.now;
+    assert_eq!(cluster.write(vec![Change::set(both[0].clone(), "1")]), [CREATED]);
+    assert!(cluster.now - began < millis(400), "{:?}", cluster.now - began);
+}
+
+#[test]
+fn a_write_that_has_spent_most_of_its_time_before_it_reached_the_router_is_not_sent() {
+    let mut cluster = connected();
+    let terms = Terms::new(cluster.now, Time::NEVER);
+    cluster.wait(millis(2500));
+    cluster.router.commit_on(cluster.now, commit_of(&[Change::set("a", "1")]), terms).unwrap();
+    let ended = cluster.router.poll_output();
+    assert!(matches!(ended, Some(Output::Committed(_, Err(Uncommitted::Unreachable { .. }), _))));
 }

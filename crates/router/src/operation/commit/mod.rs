@@ -50,11 +50,14 @@ use super::{CLOCK_PAUSE_MAX, Failure};
 use crate::in_flight::{Part, Purpose, SentRequest};
 use crate::outages::Service;
 use crate::shared::Shared;
-use crate::{Contact, Output, Rejected, Ticket, Uncommitted};
+use crate::{Contact, Output, Rejected, Terms, Ticket, Uncommitted};
 
 /// The last one of this many parts of a deadline is kept for cancelling. Guessed: by default that is
 /// many times what an entry takes.
 const CANCEL_DIVISOR: u32 = 10;
+/// Of a commit's own time, which may be far shorter, that is at most one part in this many. Nor does it begin
+/// with less than that part left. Derived: by default it is enough for an election.
+const LAST_PART_DIVISOR: u32 = 3;
 /// After a pause, it gets at most one part in this many of a deadline. Guessed: it may have to connect again.
 const OVERTIME_DIVISOR: u32 = 3;
 /// The first and the longest pause after an attempt that met a busy or a failing cell. Guessed.
@@ -67,6 +70,7 @@ const LOOP_PAUSE_MAX: Duration = Duration::from_millis(250);
 pub(crate) struct Committing {
     pub(super) search: Search,
     cutter: Cutter,
+    terms: Terms,
     attempt: Option<Attempt>,
     /// The attempts that have met a busy or a failing cell, and when the next may begin.
     setbacks: u32,
@@ -86,10 +90,13 @@ impl Committing {
         now: Time,
         ticket: Ticket,
         mut commit: Commit,
+        terms: Terms,
         shared: &mut Shared,
     ) -> Result<Self, Rejected> {
         commit.rank.get_or_insert_with(|| shared.lanes.next_rank());
         let mut search = Search::new(now, ticket, commit.len(), |at| commit.key(at), shared);
+        search.deadline = Search::deadline_after(terms.asked_at, shared).min(terms.ends_by);
+        search.is_hasty = terms.is_hasty;
         search.consult_hints(shared);
         let result = commit.is_empty().then(|| Ok(Committed::default()));
         let cutter = Cutter::new(commit, &search.per_key)?;
@@ -97,6 +104,7 @@ impl Committing {
         Ok(Self {
             search,
             cutter,
+            terms,
             attempt,
             setbacks,
             next_at,
@@ -117,15 +125,40 @@ impl Committing {
         self.ends_at <= now && (self.result.is_some() || self.search.deadline <= now)
     }
 
+    /// Those that it takes its keys to be in.
+    pub fn cells(&self) -> Vec<CellId> {
+        let mut cells = Vec::from_iter(self.cutter.firsts().map(|at| self.search.per_key[at].cell));
+        cells.sort_unstable();
+        cells.dedup();
+        cells
+    }
+
+    pub fn begins_by(&self) -> Time {
+        let span = self.search.deadline - self.terms.asked_at;
+        self.terms.asked_at + (span - span / LAST_PART_DIVISOR)
+    }
+
+    pub fn awaits(&self, cell: CellId) -> bool {
+        match &self.attempt {
+            Some(attempt) => attempt.awaited_cells().contains(&cell),
+            None => self.blamed.is_empty() || self.blamed.contains(&cell),
+        }
+    }
+
+    fn time_to_cancel(&self, shared: &Shared) -> Duration {
+        let usual = shared.options.deadline / CANCEL_DIVISOR;
+        self.terms.span.map_or(usual, |span| usual.min(span / LAST_PART_DIVISOR))
+    }
+
     fn is_nearly_over(&self, now: Time, shared: &Shared) -> bool {
-        self.search.deadline <= now + shared.options.deadline / CANCEL_DIVISOR
+        self.search.deadline <= now + self.time_to_cancel(shared)
     }
 
     /// The router was kept from running for so long. If that took the time for cancelling, it is made up
     /// for, once. Otherwise the outcome would be unknown although its cell is well.
     pub fn note_pause(&mut self, now: Time, pause: Duration, shared: &Shared) {
         let span = shared.options.deadline;
-        if pause >= span / CANCEL_DIVISOR / 2
+        if pause >= self.time_to_cancel(shared) / 2
             && !self.is_overdue
             && self.is_nearly_over(now, shared)
         {
@@ -183,6 +216,12 @@ impl Committing {
     }
 
     fn begin_attempt(&mut self, now: Time, shared: &mut Shared) {
+        let cells = if self.terms.keeps_to_one_cell { self.cells() } else { Vec::new() };
+        if cells.len() > 1 {
+            let keys = self.keys(|cell| cell >= cells[cells.len() / 2]);
+            self.result = Some(Err(Uncommitted::Unreachable { keys }));
+            return;
+        }
         let down = self.search.give_up(now, Service::Writes, shared);
         if !down.is_empty() {
             let keys = down.into_iter().map(|at| unmarked(self.cutter.commit.key(at))).collect();

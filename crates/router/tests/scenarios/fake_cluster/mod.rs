@@ -296,7 +296,11 @@ impl FakeCluster {
 
     /// Gives the router a write, and doesn't advance it.
     pub fn submit(&mut self, changes: Vec<Change>, ends_by: Time) -> Ticket {
-        let ticket = self.router.commit(self.now, commit_of(&changes), ends_by).unwrap();
+        self.submit_on(changes, huddle_router::Terms::new(self.now, ends_by))
+    }
+
+    pub fn submit_on(&mut self, changes: Vec<Change>, terms: huddle_router::Terms) -> Ticket {
+        let ticket = self.router.commit_on(self.now, commit_of(&changes), terms).unwrap();
         self.writing.insert(ticket, changes);
         ticket
     }
