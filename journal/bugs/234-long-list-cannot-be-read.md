@@ -10,6 +10,7 @@ And the limit of 16 MiB counts a collection's tree, which has 40 bytes for each 
 **Fix.** A query's allowances now cover each element once (`crates/commands/src/reading.rs`). A command or transaction that is too much work for its cell, or too wide for a query, goes again beside the gateway (`Request::move_beside`).
 Raising a commit's allowance lost: it would hold up the cell's other writes for longer, and would change what old log entries do.
 
+Trying every command on full collections showed one more: `SRANDMEMBER` and its like were refused for most of a large one. They now read it through, outside a log.
 A collection may now take 16.75 MiB as it is stored, so that 16 MiB of elements fit with their tree. An entry of format 8 keeps the old limit. A head can count only 16 MiB, and the rest is its padding: a wider count would have needed a new layout of stored items.
 The library has no gateway, so its commits keep the limit on work.
 

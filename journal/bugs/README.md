@@ -380,3 +380,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [375](375-placeholders-pointers-pass-their-share.md) | Placeholders take more than 2% with their pointers, or after a drain | fixed |
 | [376](376-restores-at-once-evict.md) | Restores that run at once push earlier keys out | fixed |
 | [377](377-distance-passes-for-a-queue.md) | Round trips that rise above 170 ms pass for a queue | fixed |
+| [378](378-stand-in-names-itself.md) | A script that follows a short chain of undeclared keys always fails | fixed |
+| [379](379-wide-call-fails-after-its-write.md) | A call with 7,990 arguments leaves its script half done | fixed |

@@ -21,6 +21,8 @@ const PATTERN_COST_BYTES: usize = 4096;
 /// What each field that may be drawn again counts as, beside its bytes. Derived: it bounds the memory
 /// of a reply that a few words can ask for.
 const REPEAT_COST_BYTES: usize = size_of::<u128>();
+/// Derived: look-ups of one part in this many of the largest collection are within the limit on work.
+const READ_ALL_DIVISOR: usize = 8;
 
 /// Which fields a command replies with.
 #[derive(Clone, Copy)]
@@ -69,7 +71,10 @@ impl Choice {
         if repeats && count > RESULTS_BYTES_MAX / LOOK_UP_BYTES {
             return Err(Limit::Repeats);
         }
-        context.meter.spend_on_look_ups(count)?;
+        // Outside a log, any collection may be read through once. That is less work than very many look-ups.
+        let reads_all = context.meter.entry_credit_bytes > 0 && count > total / READ_ALL_DIVISOR;
+        context.meter.spend_on_look_ups(if reads_all && !repeats { 0 } else { count })?;
+        let all = reads_all.then(|| Vec::from_iter(entries.range(0..total, false)));
         // This shuffles the first of the ranks, and notes only those that have changed places.
         let (mut draw, mut moved) = (context.draws(), SeededMap::default());
         let ranks = (0..count).map(|next| {
@@ -80,7 +85,10 @@ impl Choice {
                 (next + draw(total - next), *moved.get(&next).unwrap_or(&next));
             moved.insert(chosen, displaced).unwrap_or(chosen)
         });
-        context.meter.collect(ranks.filter_map(|rank| entries.get(rank)))
+        context.meter.collect(ranks.filter_map(|rank| match &all {
+            Some(all) => all.get(rank).cloned(),
+            None => entries.get(rank),
+        }))
     }
 
     /// The same for a small collection, as places.

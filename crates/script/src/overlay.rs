@@ -65,8 +65,11 @@ impl<'a> Overlay<'a> {
                 self.guessed_commands = Some(0);
             }
             for key in command.keys() {
+                if self.keys.is_loaded(key) {
+                    continue;
+                }
                 let record =
-                    self.stand_ins.as_ref().and_then(|it| it.record_for(command.row().name, key));
+                    self.stand_ins.as_mut().and_then(|it| it.record_for(command.row().name, key));
                 self.keys.load(key.clone(), record);
             }
         }
@@ -76,7 +79,8 @@ impl<'a> Overlay<'a> {
             command.keys().iter().for_each(|key| stand_ins.note(command.row().name, key));
         }
         self.guessed_commands = self.guessed_commands.map(|count| count + command.keys().len());
-        if self.guessed_commands > Some(GUESSED_COMMANDS_MAX) {
+        let is_circling = self.stand_ins.as_mut().is_some_and(|it| it.is_circling(command.keys()));
+        if is_circling || self.guessed_commands > Some(GUESSED_COMMANDS_MAX) {
             return Err("ERR the script has guessed enough".into());
         }
         let item_bytes =

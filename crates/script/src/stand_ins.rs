@@ -7,21 +7,31 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use huddle_base::SeededMap;
+use huddle_base::{SeededMap, SeededSet};
 
 /// How many of the latest reads are remembered. Guessed: more than one turn of a loop has.
 const RECENT_MAX: usize = 16;
+/// A run that uses stand-ins so often, and comes to no new key, is going round in a circle. Guessed.
+const USES_MAX: usize = 16;
 
 pub(crate) struct StandIns<'a> {
     records: SeededMap<&'a Bytes, &'a Bytes>,
     /// Each command's name, key and record, the latest last.
     recent: VecDeque<(&'static str, &'a Bytes, &'a Bytes)>,
+    stood_in: SeededSet<Bytes>,
+    /// How often those keys have been used since the run last came to a new one.
+    uses: usize,
 }
 
 impl<'a> StandIns<'a> {
     pub fn new(records: &'a [(Bytes, Option<Bytes>)]) -> Self {
         let existing = records.iter().filter_map(|(key, stored)| Some((key, stored.as_ref()?)));
-        Self { records: existing.collect(), recent: VecDeque::new() }
+        Self {
+            records: existing.collect(),
+            recent: VecDeque::new(),
+            stood_in: SeededSet::default(),
+            uses: 0,
+        }
     }
 
     pub fn note(&mut self, command: &'static str, key: &Bytes) {
@@ -33,7 +43,15 @@ impl<'a> StandIns<'a> {
         self.recent.push_back((command, key, record));
     }
 
-    pub fn record_for(&self, command: &str, key: &[u8]) -> Option<Bytes> {
+    /// Counts a command on these keys. In a chain, a stand-in is the record that named it, and so names itself.
+    pub fn is_circling(&mut self, keys: &[Bytes]) -> bool {
+        self.uses += usize::from(keys.iter().any(|key| self.stood_in.contains(key)));
+        self.uses > USES_MAX
+    }
+
+    pub fn record_for(&mut self, command: &str, key: &Bytes) -> Option<Bytes> {
+        self.stood_in.insert(key.clone());
+        self.uses = 0;
         let candidates = self.recent.iter().filter(|it| it.0 == command);
         candidates.max_by_key(|it| likeness(it.1, key)).map(|it| it.2.clone())
     }

@@ -267,6 +267,13 @@ fn commands_within_the_documented_limits_are_not_refused() {
         redis::cmd("RPUSH").arg("digits").arg(&digits).exec(redis).unwrap();
         redis::cmd("RPUSH").arg("ids").arg(&ids).exec(redis).unwrap();
     }
+    for first in [0, 100_000, 200_000] {
+        redis::cmd("SADD")
+            .arg("deck")
+            .arg(Vec::from_iter(first..first + 100_000))
+            .exec(redis)
+            .unwrap();
+    }
     let fields = Vec::from_iter((0..100_000).map(|it| format!("{it:036}")));
     let (days, members) = (crate::support::keys("day", 8), crate::support::keys("user:", 50_000));
     days.iter().for_each(|day| redis::cmd("SADD").arg(day).arg(&members).exec(redis).unwrap());
@@ -275,6 +282,7 @@ fn commands_within_the_documented_limits_are_not_refused() {
         (redis::cmd("LRANGE").arg(&["digits", "0", "-1"]), 1_000_000),
         (redis::cmd("LRANGE").arg(&["ids", "0", "-1"]), 1_000_000),
         (redis::cmd("LREM").arg(&["digits", "0", "x"]), 0),
+        (redis::cmd("SRANDMEMBER").arg(&["deck", "299999"]), 299_999),
         (redis::cmd("HMGET").arg("hash").arg(&fields), 100_000),
         (redis::cmd("SUNIONSTORE").arg("week").arg(&days), 50_000),
         (redis::cmd("RPOPLPUSH").arg(&["ring", "ring"]), 9 << 20),

@@ -40,7 +40,8 @@ impl Attempt {
                 probe::hit("script: a run wanted more keys");
                 self.is_time_pinned |= has_read_clock;
                 self.keep_only(keys);
-                self.guessing.note_run(self.keys.values().filter(|it| it.seen.is_some()).count());
+                let used = self.keys.values().filter(|it| it.seen.is_some()).count();
+                self.guessing.note_run(used, self.keys.len() - used);
                 self.fetch()
             }
             Ending::Stopped(stop) => {

@@ -3,10 +3,8 @@
 //! A stand-in can send a script round in circles, or to keys that it doesn't need. So they are tried only once
 //! two runs have wanted keys, and ever more seldom unless they pay.
 
-/// Stand-ins have paid if the next run could use so many more keys. Guessed.
-const GAINED_KEYS_MIN: usize = 32;
-/// A trial takes so many runs, since the keys that one finds may only name the next. Guessed.
-const TRIAL_RUNS: u32 = 3;
+/// Stand-ins are paying if a trial asks for so many keys at once, and each later run uses so many more. Guessed.
+const GAINED_KEYS_MIN: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Guessing {
@@ -17,11 +15,13 @@ pub(super) struct Guessing {
 }
 
 impl Guessing {
-    /// A run has wanted more keys, after it had used so many that it was given.
-    pub fn note_run(&mut self, used_keys: usize) {
-        let has_paid = used_keys >= self.used_keys + GAINED_KEYS_MIN;
+    /// A run has used so many keys that it was given, and lacked so many.
+    pub fn note_run(&mut self, used_keys: usize, lacked_keys: usize) {
+        let was_trial = self.runs.is_power_of_two();
+        let gained_keys =
+            used_keys.saturating_sub(self.used_keys).max(if was_trial { lacked_keys } else { 0 });
+        let is_paying = self.uses_stand_ins && gained_keys >= GAINED_KEYS_MIN;
         (self.runs, self.used_keys) = (self.runs + 1, used_keys);
-        let is_on_trial = self.runs - (1 << self.runs.ilog2()) < TRIAL_RUNS;
-        self.uses_stand_ins = self.runs > 1 && (has_paid || is_on_trial);
+        self.uses_stand_ins = is_paying || self.runs > 1 && self.runs.is_power_of_two();
     }
 }

@@ -353,3 +353,23 @@ fn the_first_lock_outlasts_the_run_that_met_a_conflict() {
         assert!(matches!(&caller.1, Next::Lock(lock) if lock.hold > took), "{:?}", caller.1);
     }
 }
+
+#[test]
+fn a_stand_in_that_names_itself_soon_ends_its_run() {
+    let store = &mut Store::default();
+    (1..40).for_each(|id| store.set(format!("node:{id}"), &(id + 1).to_string()));
+    let mut caller = Caller::script(
+        "local id, steps = 1, 0
+        while id and steps < 100 do id, steps = redis.call('get', 'node:' .. id), steps + 1 end
+        return id and redis.call('get', 'went round') or steps",
+        &[],
+    );
+    let trials = std::cell::Cell::new(0);
+    caller.run_until(store, |next| {
+        assert!(!matches!(next, Next::Read(keys) if keys.contains(&"went round".into())));
+        trials.update(|it| it + u32::from(matches!(next, Next::Run(work) if work.uses_stand_ins)));
+        false
+    });
+    assert!(trials.get() <= 5);
+    assert_eq!(caller.finish(store), Reply::Integer(40));
+}

@@ -84,6 +84,7 @@ impl Passed {
         let endings = [
             ("not enough memory", Self::Memory),
             ("too many results to unpack", Self::Unpacking),
+            ("(not enough stack slots available)", Self::Arguments),
             ("stack overflow", Self::Depth),
             ("error in error handling", Self::Depth),
         ];

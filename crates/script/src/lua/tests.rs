@@ -490,3 +490,21 @@ fn fuzz_the_text_of_scripts() {
         super::compile(text) == Ok(Reply::OK)
     });
 }
+
+#[test]
+fn a_call_with_very_many_arguments_runs_or_stops_its_script() {
+    for call in ["redis.call(", "redis.pcall(", "pcall(redis.call,"] {
+        for count in 7900..=7997 {
+            let text = format!(
+                "local all = {{}} for i = 1, {count} do all[i] = 1 end
+                local first, second = {call} 'LPUSH', 'k', unpack(all)) return second or first"
+            );
+            match run(&text) {
+                Ending::Done { replies, .. } => {
+                    assert_eq!(Reply::decode(replies[0].clone()), Reply::Integer(count))
+                }
+                _ => assert!(count > 7900),
+            }
+        }
+    }
+}
