@@ -42,8 +42,6 @@ pub struct Entry {
 pub struct Age {
     /// No later entry has changed any of them.
     pub changed: u64,
-    /// No later entry has changed any of them for a *joint* write: one that changes other keys too.
-    pub joint: u64,
 }
 
 impl Age {
@@ -51,7 +49,7 @@ impl Age {
     #[inline]
     #[must_use]
     pub fn and(self, other: Self) -> Self {
-        Self { changed: self.changed.max(other.changed), joint: self.joint.max(other.joint) }
+        Self { changed: self.changed.max(other.changed) }
     }
 }
 
@@ -69,12 +67,6 @@ impl Origin {
     #[inline]
     pub fn changed(self) -> Entry {
         Entry { cell: self.cell, index: self.age.changed }
-    }
-
-    /// The entry of [`Age::joint`].
-    #[inline]
-    pub fn joint(self) -> Entry {
-        Entry { cell: self.cell, index: self.age.joint }
     }
 }
 

@@ -78,12 +78,12 @@ fn read_reply() -> Reply {
         lent: Some(Box::new(huddle_wire::bundles::Lent {
             session: Default::default(),
             expires_at: UnixMillis::NEVER,
-            copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9, joint: 7 } })],
+            copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9 } })],
         })),
         answers,
         framed: block.into(),
         news,
-        dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 }, ..Dates::default() },
+        dates: Dates { applied: 700, age: Age { changed: 9 }, ..Dates::default() },
     })
 }
 

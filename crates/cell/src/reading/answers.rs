@@ -21,10 +21,6 @@ use crate::state::{
     lend_all, missing_records,
 };
 
-/// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
-/// routers have heard of it.
-const RECENT_ENTRIES: u64 = 1 << 14;
-
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
 pub(super) struct ReadAuthority {
@@ -107,12 +103,9 @@ pub(super) fn look_up(
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
     let mut expiries = Times { from: UnixMillis(0), until: time.of_cell.closed_through() };
-    let mut recent = Vec::with_capacity(keys.len());
-    let mut note_date = |item, changed: u64| {
+    let mut note_date = |changed: u64| {
         shows_table |= time.held_for != Some(changed);
-        let is_recent = changed + RECENT_ENTRIES > applied;
-        recent.extend(is_recent.then_some((changed, item)));
-        age = age.and(Age { changed, joint: if is_recent { 0 } else { changed } });
+        age = age.and(Age { changed });
     };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
@@ -129,7 +122,7 @@ pub(super) fn look_up(
             Got::Framed { span, version, expires_at } => {
                 (reply_bytes, until) = (reply_bytes + span.value_bytes(), until.min(expires_at));
                 served.push(key.hash);
-                note_date(key.hash, version);
+                note_date(version);
                 return Answer::Framed { span, copy: CopyOffer::None };
             }
             Got::Record(record) => record,
@@ -183,7 +176,7 @@ pub(super) fn look_up(
         if is_unchanged(Some(date), since) {
             return Answer::Unchanged;
         }
-        note_date(key.hash, date);
+        note_date(date);
         let answer = match stored {
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
@@ -209,7 +202,6 @@ pub(super) fn look_up(
         answer
     });
     let answers = answers.collect();
-    age.joint = age.joint.max(remembered.joint.latest_date_of(recent));
     let first_expiry =
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
     let times = time.times(Reliance { shows_table, tells_life, first_expiry });

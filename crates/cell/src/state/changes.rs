@@ -1,4 +1,4 @@
-//! Dates three kinds of change that a record's version doesn't show, for queries' snapshots.
+//! Dates two kinds of change that a record's version doesn't show, for queries' snapshots.
 //!
 //! It is kept in memory only, so replicas may differ. It remembers the latest of each kind, and one
 //! *floor* stands for all the rest.
@@ -6,7 +6,6 @@
 //! Invariant: the date that it gives for a key is never before that key's last such change. A later
 //! one only makes a query ask again.
 
-use std::collections::BinaryHeap;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use huddle_base::planted::{self, Bug};
@@ -25,9 +24,6 @@ pub(crate) struct Changes(RwLock<Kinds>);
 pub(crate) struct Kinds {
     /// Those that leave no record: a delete at home, and the staging of an item.
     pub unrecorded: Remembered,
-    /// Those of a write that changes other keys too. It still counts once the key has been written
-    /// alone, since that may have built on it. An item that is staged may have had one in another cell.
-    pub joint: Remembered,
     /// Expiries. These are dated by their time of day, and not by their entry.
     expired: Remembered,
 }
@@ -55,7 +51,7 @@ impl Changes {
 
     /// The entry at `index` is about to be applied.
     pub(super) fn begin_entry(&self, index: u64) {
-        if self.read().joint.floor.is_none() {
+        if self.read().unrecorded.floor.is_none() {
             self.note_all(index.saturating_sub(1));
         }
     }
@@ -66,14 +62,8 @@ impl Changes {
         }
     }
 
-    pub(super) fn note_joint(&self, index: u64, item: KeyHash) {
-        self.write().joint.note(index, item);
-    }
-
     pub(super) fn note_staged(&self, index: u64, item: KeyHash) {
-        let Kinds { unrecorded, joint, .. } = &mut *self.write();
-        unrecorded.note(index, item);
-        joint.note(index, item);
+        self.write().unrecorded.note(index, item);
     }
 
     /// `earlier` is the latest of all that it hasn't been told of, should this be the first.
@@ -94,8 +84,7 @@ impl Changes {
 
     /// Any key may have changed, as when slots arrive whose keys another cell has just deleted.
     pub(super) fn note_all(&self, index: u64) {
-        let Kinds { unrecorded, joint, .. } = &mut *self.write();
-        (unrecorded.floor, joint.floor) = (Some(index), Some(index));
+        self.write().unrecorded.floor = Some(index);
     }
 }
 
@@ -129,30 +118,11 @@ impl Remembered {
         let own = self.newer.get(&item).or_else(|| self.older.get(&item)).copied();
         self.floor.map_or(latest, |floor| floor.max(own.unwrap_or(0)).min(latest))
     }
-
-    /// The latest of several such dates. Each look-up misses the processor's cache, so it takes the keys
-    /// that changed last first, and stops when no other could have a later date.
-    pub fn latest_date_of(&self, changes: Vec<(u64, KeyHash)>) -> u64 {
-        let (mut changes, mut date) = (BinaryHeap::from(changes), 0);
-        while let Some((latest, item)) = changes.pop().filter(|&(latest, _)| latest > date) {
-            date = date.max(self.date_of(item, latest));
-        }
-        date
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_joint_write_counts_though_other_keys_were_written_alone_since() {
-        let changes = Changes::default();
-        changes.begin_entry(2);
-        [3, 5].into_iter().for_each(|index| changes.note_joint(index, KeyHash(index)));
-        let read = [(3, 3), (9, 9), (6, 5), (8, 8)].map(|(latest, key)| (latest, KeyHash(key)));
-        assert_eq!(changes.read().joint.latest_date_of(read.into()), 5);
-    }
 
     #[test]
     fn no_date_is_too_early_and_only_old_ones_are_inexact() {

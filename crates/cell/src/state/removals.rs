@@ -124,7 +124,6 @@ impl Applier<'_> {
             {
                 probe::hit("cell: an item was evicted");
                 self.state.removals.last_eviction = self.index;
-                self.state.changes.note_joint(self.index, key.hash);
                 self.store(key, item, None, None);
                 self.state.removals.evicted_bytes +=
                     item.map_or(0, |it| Header::Owned(it).charge_bytes(name));

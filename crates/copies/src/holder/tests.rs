@@ -24,8 +24,7 @@ fn tell(copies: &mut Copies, position: u64, body: GrantorSays) -> Vec<HolderSays
 /// The value is the version's number.
 fn grant(copies: &mut Copies, version: u64, has_value: bool) {
     let value = has_value.then(|| Bytes::copy_from_slice(&version.to_le_bytes()));
-    let copy =
-        Granted { value, age: Age { changed: version, joint: 0 }, expires_at: UnixMillis::NEVER };
+    let copy = Granted { value, age: Age { changed: version }, expires_at: UnixMillis::NEVER };
     copies.fill(NOW, CELL, KeyHash::of(&KEY), &KEY);
     copies.take_messages(NOW);
     tell(copies, 2 * version + 1, GrantorSays::Grant(KEY, Some(copy)));

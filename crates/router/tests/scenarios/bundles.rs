@@ -186,7 +186,7 @@ fn a_copy_that_has_expired_by_the_panels_clock_is_read_at_its_owner() {
 fn a_holder_whose_copy_is_newer_than_the_query_is_asked_again() {
     let (mut cluster, set) = bundled();
     let key = set.iter().find(|key| cluster.home(key) == CellId(8)).unwrap();
-    cluster.holder(HOLDER).copies.get_mut(key).unwrap().1 = Age { changed: 9, joint: 9 };
+    cluster.holder(HOLDER).copies.get_mut(key).unwrap().1 = Age { changed: 9 };
     assert_eq!(fanout(&mut cluster, &set), 1);
     assert!(cluster.requests.len() > 1 && cluster.router.counters().queries_repeated == 1);
     assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 1));
@@ -199,7 +199,7 @@ fn a_copy_that_changes_between_two_rounds_is_sent_again() {
         Vec::from_iter((0..100).filter(|&at| cluster.home(&set[at]) == CellId(8)).take(2));
     let ticket = cluster.begin_read(&set, Want::Values);
     for &at in &written {
-        let copy = ("new".into(), Age { changed: 9, joint: 9 });
+        let copy = ("new".into(), Age { changed: 9 });
         cluster.holder(HOLDER).copies.insert(set[at].clone(), copy);
         cluster.wait(millis(1));
     }

@@ -208,10 +208,6 @@ impl Applier<'_> {
             return Err(Outcome::Busy);
         }
         self.note_commit_time(times.from);
-        let changed = run.keys.iter().filter(|key| key.new.is_some());
-        if has_other_shares || changed.clone().count() > 1 {
-            changed.for_each(|key| self.state.changes.note_joint(self.index, key.key.hash));
-        }
         for mut key in run.keys {
             if key.is_expiry_relative {
                 key.new =

@@ -329,9 +329,7 @@ impl Applier<'_> {
         } else {
             "cell: a placeholder expired"
         });
-        // Other keys may expire at the same instant, and no read may see only a part of that.
         if item.exists {
-            self.state.changes.note_joint(self.index, key.hash);
             self.pass_expiry(key.hash, item.expires_at);
             self.state.removals.note_expired(key.bytes);
         }

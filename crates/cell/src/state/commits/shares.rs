@@ -366,7 +366,6 @@ impl Applier<'_> {
                 self.drop_write(share.sharing);
                 continue;
             }
-            self.state.changes.note_joint(self.index, key.hash);
             let value = change.into_value(time.0.saturating_sub(share.times.from.0));
             self.store(key, old, value.as_deref(), version);
         }

@@ -335,8 +335,8 @@ mod tests {
         (Rounds::new(keys.into(), progress.heard()), progress)
     }
 
-    fn origin(cell: u16, changed: u64, joint: u64) -> Origin {
-        Origin { cell: CellId(cell), age: huddle_wire::snapshot::Age { changed, joint } }
+    fn origin(cell: u16, changed: u64) -> Origin {
+        Origin { cell: CellId(cell), age: huddle_wire::snapshot::Age { changed } }
     }
 
     /// With none, the key is unchanged.
@@ -346,7 +346,7 @@ mod tests {
         progress.note(applied);
         rounds.begin_reply(
             rounds.latest(),
-            origin(key, changed.unwrap_or(0), 0),
+            origin(key, changed.unwrap_or(0)),
             applied,
             Default::default(),
         );
@@ -397,7 +397,7 @@ mod tests {
     #[test]
     fn two_new_copies_of_one_cell_did_not_hold_together() {
         let mut query = rounds(2);
-        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11, 0), UnixMillis::NEVER));
+        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11), UnixMillis::NEVER));
         assert_eq!(next(&mut query), [0, 1]);
     }
 }
