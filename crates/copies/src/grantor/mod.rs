@@ -202,7 +202,9 @@ impl Grantor {
     pub fn revoke(&mut self, now: Time, items: &[KeyHash], mut count: impl FnMut(Option<Address>)) {
         let mut held = BTreeMap::<_, Vec<_>>::new();
         for &item in items {
-            for holder in self.records.holders(item).chain(self.unlisted.iter().copied()) {
+            // An open revocation has gone to all of those. To ask them anew would keep a busy item's writes waiting.
+            let unlisted = self.unlisted.iter().take_while(|_| !self.revoking.has_any(&[item]));
+            for holder in self.records.holders(item).chain(unlisted.copied()) {
                 held.entry(holder).or_default().push(item);
             }
             self.records.remove(item);

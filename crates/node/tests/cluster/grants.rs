@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_commands::changes::Change;
+use huddle_wire::commit::Lock;
 use huddle_wire::control::Notice;
 use huddle_wire::copies::{GrantorSays, HolderSays, ToHolder};
 use huddle_wire::{CellId, KeyHash};
 
-use crate::holders::{fill, is_grant, revoked, say, session};
+use crate::holders::{confirm_revocations, fill, is_grant, revoked, say, session};
 use crate::shop::{ITEMS, Shop, key};
 
 #[test]
@@ -118,4 +120,49 @@ fn a_leader_that_hears_all_its_holders_late_does_not_fence_them_all() {
         "{} of {HOLDERS} holders were fenced",
         fenced.len()
     );
+}
+
+#[test]
+fn a_busy_key_is_written_while_a_holders_list_is_still_to_come() {
+    let mut shop = Shop::open(3, 3);
+    let old = shop.leader_of(CellId(0)).unwrap();
+    say(&mut shop, old, session(77, 1), fill(0..1));
+    shop.wait_until("it is granted", |cluster| cluster.notices.iter().any(is_grant));
+    shop.kill(old);
+    while shop.leader_of(CellId(0)).is_none() {
+        shop.step();
+    }
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    say(&mut shop, leader, session(77, 1), HolderSays::Hello);
+    let first = shop.begin_write(vec![Change::set(key(0), "new")]);
+    // Each revocation is confirmed only once the next write has come.
+    for _ in 0..50 {
+        let earlier = std::mem::take(&mut shop.notices);
+        shop.begin_write(vec![Change::set(key(0), "new")]);
+        shop.run(Duration::from_millis(10));
+        let later = std::mem::replace(&mut shop.notices, earlier);
+        confirm_revocations(&mut shop);
+        shop.notices = later;
+    }
+    assert!(shop.finished.contains_key(&first), "the first write still waits");
+}
+
+// Expected to fail: bug 80.
+#[test]
+#[should_panic(expected = "each revocation cost it its place")]
+fn a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn() {
+    let mut shop = Shop::open(3, 3);
+    let (leader, hold) = (shop.leader_of(CellId(0)).unwrap(), Duration::from_millis(50));
+    for _ in 0..20 {
+        let (now, lock) = (shop.now, Lock { keys: vec![key(0)], rank: None, hold });
+        shop.router().lock(now, lock, Time::NEVER).unwrap();
+    }
+    shop.run(hold / 2);
+    let write = shop.begin_write(vec![Change::set(key(0), "new")]);
+    for _ in 0..20 {
+        say(&mut shop, leader, session(77, 1), fill(0..1));
+        shop.run(Duration::from_millis(10));
+        confirm_revocations(&mut shop);
+    }
+    assert!(shop.finished.contains_key(&write), "each revocation cost it its place");
 }
