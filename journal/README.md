@@ -55,6 +55,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
 | [holding-bundles](holding-bundles.md) | How do servers hold millions of copies cheaply, and what does one cost? |
 | [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
+| [fence-storms](fence-storms.md) | How does a large cluster end many sessions without collapsing? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
 | [copies-lock](copies-lock.md) | How do a gateway's threads read the same copies without waiting for each other? |

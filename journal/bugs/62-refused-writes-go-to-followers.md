@@ -73,3 +73,7 @@ hands over up to a second after their checkpoints end, plus the usual time; larg
 **What failed.** A window for each of a gateway's threads. The clients of the more crowded thread waited longer than the others, and 16 of 328 writes failed.
 Logging heavy writes one at a time while pings are slow prevented none of those elections.
 Throttling for 3 s beside a follower's crowded table let a hung disk slow a flood, which a test forbids.
+
+## In 0.7
+
+With [bug 161's](161-slow-follower-starves-writers.md#in-07) fix, `huge_writes` and `huge_writes_and_faults` passed once each, on five cores and a shared disk. Nothing was changed for syncs that take many seconds, so both stay excused.

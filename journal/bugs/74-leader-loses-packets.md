@@ -39,3 +39,10 @@ With 35% lost, on a busy machine, writes stopped for over 2 s in 3 of 40 trials,
 
 Late pings still renew a promise, so that test is still expected to fail. A follower could count its promise from when the ping was sent, by the quickest ping that it has seen. We didn't build that: a starved leader's pings are late too,
 so it would bring elections under overload.
+
+## In 0.7
+
+A follower compares each ping with the quickest of its term. If it is over a lease later, the pong makes no promise, and says so. A leader that steps down unheard also sends `Resigned`, if its lease has ended.
+We rejected counting a promise from when its ping was sent: if the leader's clock had stood still, the promise would end before the lease.
+
+`late_pings_of_a_leader_that_has_stepped_down_delay_no_election` passes unchanged, and so does the case. **The trials with 35% of packets lost weren't repeated,** and the lone reader's wait is still untraced.

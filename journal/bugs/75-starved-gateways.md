@@ -56,3 +56,8 @@ and the sets still hadn't gathered at the end.
 **Crowds are now [paced by the latency of their answers](../overload.md#hundreds-of-gateways),** which replaces the rule of 250 ms above. With that, 200 cold gateways on five cores got nearly all of their 2,000 queries a second within 4 to 10 s.
 What is left is on the servers' side, and comes with bundles: [354 servers collapse once](../overload.md#354-cold-servers-on-four-cores), and [1,000 don't survive the death of a tenth](../overload.md#a-thousand-servers-and-400-gateways).
 400 gateways on 16 cores also answered under a fifth of 4,000 a second. `starved_gateways_never_recover` wasn't run again.
+
+## In 0.7
+
+A thousand servers now survive the death of a tenth, in three runs of three. The cause was [a storm of fences and connections](../fence-storms.md), which has the figures.
+Their cold start still fails reads for about 20 s. `starved_gateways_never_recover` and the run with 400 gateways weren't repeated.

@@ -1,6 +1,6 @@
 # 80. With no fault, one write to a loud set ran out of time
 
-**Fixed.** Found by the reviews and tests of 0.4.
+**Partly fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Once, in the audit's `written_set_limited` with seed 4711, while a server waited for its core 89% of the time.
 With eight busy loops on the core of the set's leader, four writes failed. Its followers' leases kept lapsing, but they held no election for 21 s.
@@ -20,3 +20,16 @@ The scenario itself then passed once on eight cores, though its longest write to
 
 **Cost.** Two messages in version 7, and one read of `/proc` every 100 ms. A leader that waits for only a little over three quarters of the time takes longer to notice, and one that waits less stays.
 If the lead itself starves whoever has it, it changes hands 11 times in the first five minutes, and then ever more seldom.
+
+## Writes to a key that many gateways use
+
+[The audit of 0.6](../runs/0.6-audit.md) failed `full_script_turns` and `written_set_limited` with spare CPU. We found three ways in which such a write starved. Each test was seen to fail.
+
+| cause | fix | test, in the node |
+|---|---|---|
+| A plain write waited for every older script's turn. | It passes those that are still in line. | `a_plain_write_waits_for_one_turn_however_many_scripts_are_in_line` |
+| Its key was copied while it waited, and the next turn began while it revoked the copy. | **None, so its test is expected to fail.** Granting nothing during a turn wasn't enough, probably since grants pass between two turns. | `a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn` |
+| Until a new leader had a holder's list, each write revoked anew, and kept the earlier ones waiting. | An open revocation serves for all. | `a_busy_key_is_written_while_a_holders_list_is_still_to_come` |
+
+**What is left.** Neither scenario has been run with these fixes. Before them, `written_set_limited` failed on five cores, where its leader waited for a core 82 to 94% of the time.
+We had suspected revocations, but with a tenth of the load a trace showed under 0.4 s for those. Slow writes spent 0.6 to 1.6 s at the gate, probably behind the holds of queries that writes had overtaken.
