@@ -92,9 +92,9 @@ class DataInAndOut(TlsClusterTest):
         client.eval("for n = 0, 2^20 do redis.call('RPUSH', KEYS[1], 1) end", 1, "too many")
         client.xadd("stream", {"a": 1})
         client.mset({b"k" * 481: 1, "too long": b"v" * (16 * MIB + 1)})
-        client.hset("just too large", "f", b"v" * (16 * MIB - 4))
+        client.hset("just too large", "f", b"v" * (16 * MIB + 3 * MIB // 4 - 4))
         client.hset("far too large", "f", b"v" * 257 * MIB)
-        client.hset("too wide", mapping=dict.fromkeys(range(17_000), b"v" * 1000))
+        client.hset("too wide", mapping=dict.fromkeys(range(17_800), b"v" * 1000))
         source(db=17).set("beyond", 1)
         client.config_resetstat()
 

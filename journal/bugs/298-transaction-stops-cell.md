@@ -11,3 +11,5 @@
 **Tests.** `nor_does_a_transaction_whose_few_words_ask_for_much_work` and `nor_do_many_trims_at_once_and_each_takes_effect_once`, in `crates/node/tests/cluster/heavy_writes.rs`. `every_row_keeps_to_its_allowance` tries each command that a cell runs, on large items. In the case `edges/transaction_stops_cell`, no other write fails any more, and the longest waited 0.4 s.
 
 **Cost.** Format 9 has two new kinds of log entry. A write that was weighed at under an eighth of its work takes a second entry, or a few. A transaction that needs more than its deadline still gets `UNAVAILABLE`.
+
+**What it leaves.** One command still holds its cell for as long as it runs. The slowest that we found is `SPOP` of 100,000 members of a million, behind which a write waited 2.5 and 3.5 s on a busy machine. Deleted pages aren't metered, which is [bug 385](385-deleting-large-collections.md).

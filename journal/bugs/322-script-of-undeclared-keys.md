@@ -13,3 +13,4 @@
 **Test.** `a_loop_that_relies_on_thousands_of_undeclared_keys_takes_few_runs`, and the case `connectors/script_of_undeclared_keys_never_ends`.
 
 **Cost.** A script may read up to 8,192 keys that it doesn't need, in a few of its runs.
+A long chain, in which each key names the next, is [bug 386](386-long-chain-of-keys.md).

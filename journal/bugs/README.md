@@ -382,3 +382,6 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [377](377-distance-passes-for-a-queue.md) | Round trips that rise above 170 ms pass for a queue | fixed |
 | [378](378-stand-in-names-itself.md) | A script that follows a short chain of undeclared keys always fails | fixed |
 | [379](379-wide-call-fails-after-its-write.md) | A call with 7,990 arguments leaves its script half done | fixed |
+| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **open** |
+| [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | **open** |
+| [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |

@@ -211,3 +211,22 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     shop.run(Duration::from_secs(3));
     assert_eq!(shop.status_of(CellId(0)).term, term);
 }
+
+// Expected to fail: bug 385.
+#[test]
+#[should_panic(expected = "one entry deleted them all")]
+fn deleting_many_large_collections_takes_several_entries() {
+    let mut shop = Shop::open(3, 3);
+    let (keys, element) = (shop.keys_of(0, 16), "x".repeat(3000));
+    for key in keys.chunks(1) {
+        shop.commit(on_all("rpush", key, &[&element[..]; 2000])).unwrap();
+    }
+    let ticket = shop.begin(on_all("del", &keys, &[]));
+    let huddle_router::Output::Committed(_, Ok(_), requests) = shop.finish(ticket) else {
+        panic!("it failed")
+    };
+    assert!(
+        requests.iter().any(|it| it.positions.len() < keys.len()),
+        "one entry deleted them all"
+    );
+}

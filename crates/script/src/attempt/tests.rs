@@ -373,3 +373,18 @@ fn a_stand_in_that_names_itself_soon_ends_its_run() {
     assert!(trials.get() <= 5);
     assert_eq!(caller.finish(store), Reply::Integer(40));
 }
+
+// Expected to fail: bug 386.
+#[test]
+#[should_panic(expected = "it takes a run for each")]
+fn a_chain_of_undeclared_keys_does_not_take_a_run_for_each() {
+    let store = &mut Store::default();
+    (1..1000).for_each(|id| store.set(format!("node:{id}"), &(id + 1).to_string()));
+    let text = "local id = 1 while id do id = redis.call('get', 'node:' .. id) end";
+    let runs = std::cell::Cell::new(0);
+    Caller::script(text, &[]).run_until(store, |next| {
+        runs.update(|count| count + usize::from(matches!(next, Next::Run(_))));
+        assert!(runs.get() <= 100, "it takes a run for each");
+        false
+    });
+}
