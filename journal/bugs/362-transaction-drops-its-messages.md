@@ -1,11 +1,13 @@
 # 362. A large transaction commits, and then drops most of its messages
 
-**Open.** A model testing bug 224's fix found it. That fix caused it, and is kept because the old bug gave wrong results.
+**Fixed.** A model testing bug 224's fix found it. That fix caused it.
 
-**How it shows.** A `MULTI` of 40,000 `SET`s and as many `PUBLISH`es saved its writes. About 31,000 of the messages then got `UNAVAILABLE`, and weren't sent.
+**How it showed.** A `MULTI` of 40,000 `SET`s and as many `PUBLISH`es saved its writes. About 31,000 of the messages then got `UNAVAILABLE`, and weren't sent.
 
-**Cause.** They take one round trip each, and now share one deadline.
+**Cause.** They took one round trip each, and shared one deadline.
 
-**What to try.** Send a transaction's messages together. No fix has been tried.
+**Fix.** A transaction's messages go to the hub together, up to 512 or 1 MiB in one request (`crates/redis/src/connection/publishing.rs`).
 
-**Test.** `transactions/transaction_drops_its_messages` in `checks/finds`. It depends on the machine's speed, so CI leaves it out.
+**Test.** `a_long_transaction_sends_all_its_messages_in_time`, in `crates/redis/src/connection/tests.rs`. The case `transactions/transaction_drops_its_messages` depends on the machine's speed, so CI leaves it out.
+
+**Cost.** One request can keep the hub's thread for longer.

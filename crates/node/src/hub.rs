@@ -13,6 +13,8 @@ use huddle_wire::coordination::Report;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::{CellId, ConnectionId};
 
+use crate::hub_turns::Turns;
+
 /// The memory for all subscriptions. Guessed.
 const BYTES_MAX: usize = 64 << 20;
 /// What one takes beside its name. Derived: a node of a map.
@@ -36,6 +38,7 @@ pub(crate) struct Hub {
     heard: BTreeMap<CellId, EventPlace>,
     /// When somebody first subscribed to events.
     listened_since: Option<Time>,
+    turns: Turns,
     pub outputs: Vec<(ConnectionId, FromHub)>,
 }
 
@@ -44,14 +47,15 @@ impl Hub {
         Self { term, ..Self::default() }
     }
 
-    /// Those that have subscribed, or are owed an answer.
+    /// Those that have sent it any request.
     pub fn into_gateways(self) -> impl Iterator<Item = ConnectionId> {
-        self.gateways.into_iter().chain(self.outputs.into_iter().map(|it| it.0))
+        self.turns.into_gateways()
     }
 
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: ToHub) {
         let mut answer = HubAnswer { term: self.term, link: from.0, ..HubAnswer::default() };
         self.links.insert(from);
+        self.turns.note_request(now, from);
         match request {
             ToHub::Subscribe(all) => {
                 if all.iter().any(|(topic, _)| may_hear_events(topic)) {
@@ -60,7 +64,19 @@ impl Hub {
                 all.into_iter()
                     .for_each(|(topic, count)| answer.is_full |= !self.set(from, &topic, count));
             }
-            ToHub::Publish(publication) => answer.counts.push(self.publish(publication)),
+            ToHub::Publish(all, Some(turn)) if !self.turns.is_held((from, turn)) => {
+                probe::hit("node: messages came out of turn");
+                answer.counts = vec![0; all.len()];
+                let matched =
+                    BTreeSet::from_iter(all.iter().flat_map(|it| self.matches(&it.channel).0));
+                self.outputs
+                    .extend(matched.into_iter().map(|(to, it)| (to, FromHub::Withheld(it))));
+            }
+            ToHub::Publish(all, _) => {
+                answer.counts.extend(all.into_iter().map(|it| self.publish(it)))
+            }
+            ToHub::AwaitTurn(turn, keys) => answer.is_full = !self.turns.ask((from, turn), keys),
+            ToHub::EndTurn(turn) => self.turns.end((from, turn)),
             ToHub::Count(topics) => answer.counts.extend(topics.iter().map(|it| self.count(it))),
             ToHub::MoveTo(link) if self.links.contains(&ConnectionId(link)) => {
                 self.end_link(from, Some(ConnectionId(link)));
@@ -77,6 +93,12 @@ impl Hub {
             }
         }
         self.outputs.push((from, FromHub::Answer(answer)));
+        self.tell_turns();
+    }
+
+    fn tell_turns(&mut self) {
+        self.outputs
+            .extend(self.turns.granted.drain(..).map(|(to, turn)| (to, FromHub::Turn(turn))));
     }
 
     pub fn announce(&mut self, now: Time, Announcement { cell, after, events }: Announcement) {
@@ -109,19 +131,24 @@ impl Hub {
         std::mem::replace(heard, through.max(*heard))
     }
 
-    /// Says how many subscriptions it matches.
-    fn publish(&mut self, publication: Publication) -> u32 {
-        let (kind, name) = &publication.channel;
+    /// Each gateway's topics that a channel matches, and how many subscriptions those have.
+    fn matches(&self, channel @ (kind, name): &Topic) -> (BTreeMap<ConnectionId, Vec<Topic>>, u32) {
         let patterns =
             self.patterns.iter().filter(|it| *kind == TopicKind::Channel && it.1.matches(name));
         let patterns = patterns.map(|(pattern, _)| (TopicKind::Pattern, pattern.clone()));
         let (mut matched, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0_u32);
-        for topic in [publication.channel.clone()].into_iter().chain(patterns) {
+        for topic in [channel.clone()].into_iter().chain(patterns) {
             count = count.saturating_add(self.count(&topic));
             for &gateway in self.topics.get(&topic).into_iter().flat_map(BTreeMap::keys) {
                 matched.entry(gateway).or_default().push(topic.clone());
             }
         }
+        (matched, count)
+    }
+
+    /// Says how many subscriptions it matches.
+    fn publish(&mut self, publication: Publication) -> u32 {
+        let (matched, count) = self.matches(&publication.channel);
         let delivery =
             |(gateway, topics)| (gateway, FromHub::Delivery(publication.clone(), topics));
         self.outputs.extend(matched.into_iter().map(delivery));
@@ -134,6 +161,9 @@ impl Hub {
 
     fn end_link(&mut self, gateway: ConnectionId, heir: Option<ConnectionId>) {
         self.links.remove(&gateway);
+        heir.into_iter().for_each(|heir| self.turns.hand_over(gateway, heir));
+        self.turns.forget(gateway);
+        self.tell_turns();
         if !self.gateways.remove(&gateway) {
             return;
         }
@@ -195,6 +225,33 @@ mod tests {
         assert_eq!(Vec::from_iter(hub.outputs.iter().map(|it| it.0)), [first, second]);
         hub.forget(first);
         assert_eq!((hub.publish(news(TopicKind::Channel)), hub.patterns.len()), (4, 0));
+    }
+
+    #[test]
+    fn a_message_out_of_turn_closes_its_subscribers_instead() {
+        let (mut hub, gateway, news) = (Hub::default(), ConnectionId(1), news(TopicKind::Channel));
+        let (topics, turn) = (vec![news.channel.clone()], huddle_wire::channels::TurnId(1));
+        hub.handle(Time::ZERO, gateway, ToHub::Subscribe(vec![(topics[0].clone(), 1)]));
+        for (request, expected, count) in [
+            (ToHub::AwaitTurn(turn, None), FromHub::Delivery(news.clone(), topics.clone()), 1),
+            (ToHub::EndTurn(turn), FromHub::Withheld(topics.clone()), 0),
+        ] {
+            hub.handle(Time::ZERO, gateway, request);
+            hub.outputs.clear();
+            hub.handle(Time::ZERO, gateway, ToHub::Publish(vec![news.clone()], Some(turn)));
+            let answer =
+                FromHub::Answer(HubAnswer { counts: vec![count], link: 1, ..HubAnswer::default() });
+            assert_eq!(hub.outputs, [(gateway, expected), (gateway, answer)]);
+        }
+    }
+
+    #[test]
+    fn a_turn_moves_with_its_gateways_link() {
+        let (mut hub, turn) = (Hub::default(), huddle_wire::channels::TurnId(1));
+        hub.handle(Time::ZERO, ConnectionId(2), ToHub::Subscribe(Vec::new()));
+        hub.handle(Time::ZERO, ConnectionId(1), ToHub::AwaitTurn(turn, None));
+        hub.handle(Time::ZERO, ConnectionId(1), ToHub::MoveTo(2));
+        assert!(hub.turns.is_held((ConnectionId(2), turn)));
     }
 
     #[test]

@@ -35,6 +35,7 @@ mod config;
 mod duplicates;
 mod gateways;
 mod hub;
+mod hub_turns;
 mod identity;
 pub mod init;
 mod last_writes;

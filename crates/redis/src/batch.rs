@@ -5,11 +5,12 @@ use huddle_base::Time;
 use huddle_commands::{Error, Reply};
 use huddle_router::{Dating, Uncommitted};
 use huddle_script::Part;
-use huddle_wire::ServerId;
+use huddle_wire::channels::Publication;
 use huddle_wire::commit::Commit;
 use huddle_wire::guard::Version;
 use huddle_wire::keys::Keys;
 use huddle_wire::step::Step;
+use huddle_wire::{KeyHash, ServerId};
 
 use crate::request::Task;
 use crate::values::Values;
@@ -53,6 +54,16 @@ pub enum Work {
     },
     /// It ends as [`Outcome::Replied`].
     Task(Task),
+    /// To wait for [a turn](huddle_wire::channels) on these keys, or else on all. It ends as [`Outcome::HasTurn`]. The
+    /// caller keeps the turn while the connection [has it](crate::Connection::has_turn).
+    AwaitTurn(Option<Vec<KeyHash>>),
+    /// To send some messages of a transaction. It ends as [`Outcome::Published`].
+    Publish {
+        /// In order.
+        messages: Vec<Publication>,
+        /// Whether the transaction has no more, so that its turn may end.
+        is_last: bool,
+    },
     /// To wait until some doubt is resolved, or the time is up. It ends as [`Outcome::Waited`].
     AwaitDoubt,
 }
@@ -93,6 +104,10 @@ pub enum Outcome {
     Unknown(DoubtId, Vec<Bytes>),
     /// A task's reply, and its doubt if one of its writes may yet take effect.
     Replied(Reply, Option<DoubtId>),
+    /// The transaction may go on.
+    HasTurn,
+    /// Each message's reply.
+    Published(Vec<Reply>),
     /// The wait has ended.
     Waited,
     /// Any work may end so. It did nothing, and never will.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
 use crate::resp::{ERROR_BYTES_MAX, Outbox, Protocol, Words, reply_bytes};
 use crate::settings::{Login, Settings};
-use crate::table::TaskKind;
+use crate::table::{ChannelVerb, TaskKind};
 
 /// Keys are qualified here.
 #[derive(Debug)]
@@ -74,6 +74,15 @@ pub(crate) struct Unit {
     pub settings: Option<Box<Settings>>,
     /// Whom a transaction's commands were judged as, until it has committed.
     pub logins: Vec<Arc<Login>>,
+    pub turn: Turn,
+}
+
+/// How a unit stands to the turn that orders its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Turn {
+    Needless,
+    Wanted,
+    Held,
 }
 
 #[derive(Debug)]
@@ -101,6 +110,16 @@ impl Task {
     /// The database that it concerns, if any does.
     pub fn database(&self) -> Database {
         self.settings.database.unwrap_or_default()
+    }
+}
+
+impl Member {
+    pub fn task(&self) -> Option<&Task> {
+        if let Self::Task { task, .. } = self { Some(task) } else { None }
+    }
+
+    pub fn publishes(&self) -> bool {
+        self.task().is_some_and(|it| matches!(it.kind, TaskKind::Channels(ChannelVerb::Publish(_))))
     }
 }
 
@@ -181,10 +200,7 @@ impl Request {
     pub fn next_task(&self) -> Option<&Task> {
         match self {
             Self::Task(task) => Some(task),
-            Self::Unit(unit) => match &unit.members[unit.next_task()?].1 {
-                Member::Task { task, .. } => Some(task),
-                _ => None,
-            },
+            Self::Unit(unit) => unit.members[unit.next_task()?].1.task(),
             _ => None,
         }
     }
@@ -259,6 +275,7 @@ impl Unit {
             joined_reply_bytes: 0,
             settings: None,
             logins: Vec::new(),
+            turn: Turn::Needless,
         }
     }
 

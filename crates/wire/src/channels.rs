@@ -5,6 +5,10 @@
 //! connection, or with the hub's term. It then closes its subscribers, so that none misses a message unawares.
 //! The hub sends nothing until a peer has confirmed that it still leads.
 //!
+//! Transactions that publish take *turns* on their keys, from before their commits until their messages are out. So
+//! messages come in the order of the commits. A turn may be lost with its hub or its gateway. Its messages are then
+//! not delivered, and those who would have heard them are closed.
+//!
 //! Cells send it the events of keys, and those may be lost on the way. But every replica knows where the last event
 //! is in its log, so the hub notices a gap at the cell's next event or report.
 
@@ -13,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::CellId;
+use crate::{CellId, KeyHash};
 
 /// The longest channel or pattern. Derived: it fits the channel of any key's events.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -21,6 +25,14 @@ pub const NAME_BYTES_MAX: usize = 1024;
 pub const TOPICS_MAX: usize = 16_384;
 /// The longest message. Guessed: the hub copies it for each gateway, on the thread that serves its cell.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// The most messages in one request. Guessed: the hub matches them all in one turn of that thread.
+pub const MESSAGES_MAX: usize = 512;
+/// A gateway sends the hub some request at least this often. Guessed.
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Names a transaction's turn among those of its gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TurnId(pub u64);
 
 /// What a client may subscribe to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,8 +98,8 @@ pub struct Announcement {
 pub enum ToHub {
     /// Says how many of its clients now subscribe to each of these. With none it only asks for an answer.
     Subscribe(Vec<(Topic, u32)>),
-    /// The answer counts the subscriptions that it matches.
-    Publish(Publication),
+    /// Messages, and the turn that they need. The answer counts the subscriptions that each is delivered to.
+    Publish(Vec<Publication>, Option<TurnId>),
     /// The answer counts each one's subscribers.
     Count(Vec<Topic>),
     /// The answer names the topics of this kind that have a subscriber.
@@ -95,6 +107,10 @@ pub enum ToHub {
     /// Its subscriptions go over to its other connection with this [id](HubAnswer::link). The answer is the last
     /// message on this one.
     MoveTo(u64),
+    /// Asks for a turn on these keys, or else on all. It is answered at once, and [`FromHub::Turn`] follows.
+    AwaitTurn(TurnId, Option<Vec<KeyHash>>),
+    /// Ends that turn, or the wait for it.
+    EndTurn(TurnId),
 }
 
 /// From the hub to a gateway.
@@ -106,6 +122,10 @@ pub enum FromHub {
     Delivery(Publication, Vec<Topic>),
     /// Some events of keys may never come. Those who would have heard them must be closed.
     EventsLost,
+    /// This turn has come.
+    Turn(TurnId),
+    /// A message for these topics came out of turn. Their subscribers must be closed.
+    Withheld(Vec<Topic>),
 }
 
 /// The answer to a request.
@@ -119,6 +139,6 @@ pub struct HubAnswer {
     pub counts: Vec<u32>,
     /// The same, if it is names.
     pub names: Vec<Bytes>,
-    /// Whether a topic was left out, for lack of room in the hub or in the answer.
+    /// Whether a topic or a turn was left out, for lack of room in the hub or in the answer.
     pub is_full: bool,
 }

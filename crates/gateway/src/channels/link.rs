@@ -14,15 +14,13 @@ use futures_util::future::select_ok;
 use huddle_client::Client;
 use huddle_net::{Connection, Security};
 use huddle_wire::ServerEntry;
-use huddle_wire::channels::{FromHub, HubAnswer, ToHub};
+use huddle_wire::channels::{CHECK_INTERVAL, FromHub, HubAnswer, ToHub};
 use huddle_wire::control::{Control, Notice};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{Channels, lock};
 
-/// The hub is asked this often whether it still leads. Guessed.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause before a host that doesn't lead is asked again. Guessed.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// How often it moves, while it does. Guessed: an operator's steps are further apart.
@@ -162,7 +160,17 @@ async fn serve(
                     _ = lock(&waiting).pop_front().map(|asker| asker.send(Some(answer)));
                 }
                 Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),
-                _ => bail!("the coordinator has changed leaders"),
+                Notice::Channels(FromHub::Turn(turn)) => channels.grant(turn),
+                Notice::Channels(FromHub::Withheld(topics)) => channels.close_hearers(&topics),
+                // A message leaves the hub only together with its answer.
+                Notice::NotLeader { .. } => {
+                    let unanswered = std::mem::take(&mut *lock(&waiting));
+                    lock(&channels.state)
+                        .unsent
+                        .extend(unanswered.into_iter().map(|it| (CHECK, it)));
+                    bail!("the coordinator has changed leaders")
+                }
+                _ => bail!("the hub has left its term"),
             }
         }
     };

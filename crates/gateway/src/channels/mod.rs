@@ -3,24 +3,29 @@
 //! Invariant: a subscriber gets every message from its confirmation on, in the hub's order, until the hub has ended
 //! its subscription. It is closed if it falls behind, if the link to the hub ends, or if an event for it may be lost.
 
+mod asking;
 mod link;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use huddle_commands::Reply;
 use huddle_redis::resp::reply_bytes;
 use huddle_redis::tasks::delivery;
-use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind, may_hear_events};
+use huddle_wire::channels::{
+    HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId, may_hear_events,
+};
 use tokio::sync::{Notify, oneshot};
 
 use crate::records::Record;
+pub use asking::Turn;
 pub use link::keep_linked;
 
 /// A subscriber that has this much unsent is closed. Guessed: a quarter of what Redis allows.
 pub const UNSENT_BYTES_MAX: usize = 8 << 20;
 
-/// It gives none if the request was never sent, and is dropped if the link ends after that.
+/// It gives none if the request has had no effect, and is dropped if that isn't known.
 pub type Answer = oneshot::Receiver<Option<HubAnswer>>;
 /// A request, and who waits for its answer.
 type Asking = (ToHub, oneshot::Sender<Option<HubAnswer>>);
@@ -29,6 +34,7 @@ type Asking = (ToHub, oneshot::Sender<Option<HubAnswer>>);
 pub struct Channels {
     state: Mutex<State>,
     has_requests: Notify,
+    turns_taken: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,7 +45,9 @@ struct State {
     ending: VecDeque<(u64, Arc<Mailbox>, BTreeSet<Topic>)>,
     /// Whether the last search found no hub. Another is then under way.
     has_no_hub: bool,
-    /// A connection has one of these at a time, and one more as it ends.
+    /// Who waits for each turn.
+    turns: BTreeMap<TurnId, oneshot::Sender<()>>,
+    /// A connection has one of these at a time, and one more as it or its turn ends.
     unsent: Vec<Asking>,
     /// How many requests there have been for this link, and how many the hub has answered.
     asked: u64,
@@ -121,6 +129,11 @@ impl Channels {
         let state = &mut *lock(&self.state);
         state.answered += 1;
         state.ending.pop_front_if(|it| it.0 == state.answered);
+    }
+
+    fn close_hearers(&self, topics: &[Topic]) {
+        let state = lock(&self.state);
+        topics.iter().flat_map(|topic| state.hearers(topic)).for_each(Mailbox::close);
     }
 
     fn close_hearers_of_events(&self) {

@@ -124,6 +124,8 @@ struct Shell<'a, S> {
     /// After `MONITOR`, what takes the connection over.
     monitor: Option<Monitor<'a>>,
     subscriber: Option<Box<subscribing::Subscriber<'a>>>,
+    /// That of a transaction which publishes. Others may wait for it.
+    turn: Option<crate::channels::Turn<'a>>,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
@@ -149,6 +151,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             doubts: Doubts::default(),
             monitor: None,
             subscriber: None,
+            turn: None,
         }
     }
 
@@ -290,6 +293,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
         let (gateway, socket) = (&self.worker.gateway, &self.socket);
         let is_tight = self.lacks_room || gateway.budget.is_tight();
         socket.outbox.remaining() <= if is_tight { 0 } else { socket.limits.bytes_max / 4 }
+            || self.turn.is_some() && !self.lacks_room
             || gateway.is_stopping() && self.connection.queued().commands > 0
             || socket.reads_only_after_sending
                 && !socket.has_room_for_input()

@@ -66,7 +66,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             return self.close_for_memory().await;
         }
         let mut outcome = None;
-        if let Some(batch) = self.connection.next_batch(clock::now(), &mut self.socket.outbox) {
+        let batch = self.connection.next_batch(clock::now(), &mut self.socket.outbox);
+        self.turn.take_if(|_| !self.connection.has_turn());
+        if let Some(batch) = batch {
             let (_running, commands) = (gateway.begin_batch(), batch.commands);
             let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
             let mut cost = Cost::default();
@@ -96,6 +98,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         if let Some(outcome) = outcome {
             self.connection.finish(clock::now(), outcome, &mut self.socket.outbox);
         }
+        self.turn.take_if(|_| !self.connection.has_turn());
         self.activity.note_answered(&self.connection, &mut self.socket.outbox);
         match self.socket.failure.take() {
             Some(failure) => Err(failure),
@@ -172,6 +175,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             }
             Work::Task(task) => {
                 return Box::pin(self.run_task(task, ends_by, is_hasty, bytes)).await;
+            }
+            Work::AwaitTurn(keys) => return Box::pin(self.await_turn(keys, ends_by)).await,
+            Work::Publish { messages, is_last } => {
+                return Box::pin(self.publish_by(messages, is_last, ends_by)).await;
             }
             Work::AwaitDoubt => return Box::pin(self.await_doubt(ends_by)).await,
         };

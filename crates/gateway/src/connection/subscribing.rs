@@ -6,18 +6,25 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use bytes::Buf;
+use huddle_base::Time;
 use huddle_commands::{Access, Error, Glob, Reply};
+use huddle_net::clock;
 use huddle_redis::failure::Failure;
 use huddle_redis::table::{ChannelVerb, TaskKind};
 use huddle_redis::tasks::{ChannelRequest, TOPICS_MAX, confirmation};
-use huddle_redis::{Login, Session, Task, Work};
-use huddle_wire::channels::{HubAnswer, ToHub, Topic, TopicKind};
+use huddle_redis::{Login, Outcome, Refusal, Session, Task, Work};
+use huddle_wire::KeyHash;
+use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::Shell;
 use crate::channels::{Answer, Channels, Mailbox, UNSENT_BYTES_MAX};
 use crate::known::Known;
+
+const NO_TURN: &str = "other transactions that publish held its keys for too long";
+
+type Heard = <Answer as Future>::Output;
 
 /// A connection's subscriptions, which end when this is dropped.
 pub(super) struct Subscriber<'a> {
@@ -82,13 +89,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let channels = &self.worker.gateway.channels;
         match ChannelRequest::parse(verb, &task.words)? {
             ChannelRequest::Publish(publication) => {
-                let answer =
-                    self.hear(channels.ask(ToHub::Publish(publication)), Failure::Unknown).await?;
-                Ok(Reply::Integer(answer.counts.into_iter().map(i64::from).sum()))
+                Ok(self.publish(vec![publication], true).await.remove(0))
             }
             ChannelRequest::Count(topics) => {
                 let answer = self
-                    .hear(channels.ask(ToHub::Count(topics.clone())), Failure::Unavailable)
+                    .hear(channels.insist(ToHub::Count(topics.clone())), Failure::Unavailable)
                     .await?;
                 let both = |((_, name), count): (Topic, u32)| {
                     [Reply::Bulk(name), Reply::Integer(count.into())]
@@ -96,8 +101,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 Ok(Reply::Array(topics.into_iter().zip(answer.counts).flat_map(both).collect()))
             }
             ChannelRequest::List(kind, pattern) => {
-                let names =
-                    self.hear(channels.ask(ToHub::List(kind)), Failure::Unavailable).await?.names;
+                let names = self
+                    .hear(channels.insist(ToHub::List(kind)), Failure::Unavailable)
+                    .await?
+                    .names;
                 let glob = Glob::new(&pattern);
                 Ok(match kind {
                     TopicKind::Pattern => Reply::count(names.len()),
@@ -108,6 +115,44 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             ChannelRequest::Unsubscribe(kind, topics) => {
                 self.change(task, kind, topics, false).await
             }
+        }
+    }
+
+    pub(super) async fn await_turn(
+        &mut self,
+        keys: Option<Vec<KeyHash>>,
+        ends_by: Time,
+    ) -> Outcome {
+        let waiting = self.worker.gateway.channels.await_turn(keys, clock::instant(ends_by));
+        let other_bytes = self.command_bytes();
+        self.turn = self.socket.attend(waiting, &self.holding, other_bytes).await;
+        match self.turn {
+            Some(_) => Outcome::HasTurn,
+            None => Outcome::Refused(Refusal::Unavailable(NO_TURN.into())),
+        }
+    }
+
+    pub(super) async fn publish_by(
+        &mut self,
+        all: Vec<Publication>,
+        is_last: bool,
+        ends_by: Time,
+    ) -> Outcome {
+        let (count, publishing) = (all.len(), self.publish(all, is_last));
+        let replies = timeout_at(clock::instant(ends_by), publishing).await;
+        Outcome::Published(
+            replies.unwrap_or_else(|_| vec![Reply::Error(unanswered(Failure::Unknown)); count]),
+        )
+    }
+
+    /// Gives each message's reply. The `is_last` ones end the connection's turn.
+    async fn publish(&mut self, all: Vec<Publication>, is_last: bool) -> Vec<Reply> {
+        let (count, turn) = (all.len(), self.turn.as_ref().map(|it| it.id));
+        let answer = self.worker.gateway.channels.insist(ToHub::Publish(all, turn));
+        self.turn.take_if(|_| is_last);
+        match self.hear(answer, Failure::Unknown).await {
+            Ok(answer) => answer.counts.into_iter().map(|it| Reply::Integer(it.into())).collect(),
+            Err(error) => vec![Reply::Error(error); count],
         }
     }
 
@@ -171,12 +216,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         self.socket.failure = Some(io::ErrorKind::ConnectionAborted.into());
     }
 
-    async fn hear(&mut self, answer: Answer, failure: Failure) -> Result<HubAnswer, Error> {
+    async fn hear(
+        &mut self,
+        answer: impl Future<Output = Heard>,
+        failure: Failure,
+    ) -> Result<HubAnswer, Error> {
         self.await_answer(answer, failure).await.and_then(check_room)
     }
 
     /// `failure` is for a request that may have reached the hub.
-    async fn await_answer(&mut self, answer: Answer, failure: Failure) -> Result<HubAnswer, Error> {
+    async fn await_answer(
+        &mut self,
+        answer: impl Future<Output = Heard>,
+        failure: Failure,
+    ) -> Result<HubAnswer, Error> {
         let (waiting, other_bytes) =
             (timeout(self.worker.gateway.deadline(), answer), self.command_bytes());
         let failure = match self.socket.attend(waiting, &self.holding, other_bytes).await {
@@ -184,8 +237,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             Ok(Ok(None)) => Failure::Unavailable,
             _ => failure,
         };
-        Err(failure.for_all([].into_iter(), "the coordinator's leader didn't answer").into())
+        Err(unanswered(failure))
     }
+}
+
+fn unanswered(failure: Failure) -> Error {
+    failure.for_all([].into_iter(), "the coordinator's leader didn't answer").into()
 }
 
 fn check_room(answer: HubAnswer) -> Result<HubAnswer, Error> {

@@ -174,7 +174,10 @@ fn operate(shop: &mut Shop, keys: Vec<Bytes>, random: &mut SmallRng) {
         5 => backup(BackupRequest::Still),
         6 => backup(BackupRequest::Page { from: Cursor(0), to: Cursor::END, after: None }),
         7 => Control::Channels(ToHub::Subscribe(vec![((TopicKind::Pattern, "[A-M]*".into()), 1)])),
-        8 => Control::Channels(ToHub::Publish(Publication { channel, message: "news".into() })),
+        8 => Control::Channels(ToHub::Publish(
+            vec![Publication { channel, message: "news".into() }],
+            None,
+        )),
         9 | 10 => Control::Copy { id, holder: ServerId(random.random_range(0..6)), keys },
         _ => Control::Move { id, target, keys },
     };

@@ -63,7 +63,7 @@ fn a_hub_that_was_deposed_unawares_neither_delivers_nor_answers() {
     let lag = shop.now - paused_at;
     (shop.servers[hub as usize].node, shop.servers[hub as usize].clock_lag) = (paused, lag);
     let news = Publication { channel: (TopicKind::Channel, "news".into()), message: "tea".into() };
-    shop.tell(hub, Control::Channels(ToHub::Publish(news.clone())));
+    shop.tell(hub, Control::Channels(ToHub::Publish(vec![news.clone()], None)));
     shop.run(seconds(3));
     assert_eq!(heard(shop), "e");
 
@@ -74,7 +74,7 @@ fn a_hub_that_was_deposed_unawares_neither_delivers_nor_answers() {
         shop.start(other);
         shop.wait_until_ready();
     }
-    shop.tell(hub, Control::Channels(ToHub::Publish(news)));
+    shop.tell(hub, Control::Channels(ToHub::Publish(vec![news], None)));
     shop.run(Duration::from_millis(20));
     assert_eq!(heard(shop), "a", "no subscription outlasts its term");
 }

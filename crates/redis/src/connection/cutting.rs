@@ -84,10 +84,16 @@ impl Connection {
             return None;
         }
         batch.ends_by = due.max((now + grace).min(due + grace));
+        let for_hub = oldest.work_for_hub();
         let (kind, span) = match (oldest.next_task(), sharing(oldest), data(oldest)) {
             (Some(task), ..) if is_hasty && task.kind.places_keys() => {
                 self.fail(0, Failure::Unavailable, EARLIER_MOVE_FAILED);
                 return None;
+            }
+            _ if for_hub.is_some() => {
+                self.pipeline.has_written = true;
+                batch.work = for_hub?;
+                (Kind::Task, 1)
             }
             (Some(task), ..) => {
                 self.give_task(task.clone(), &mut batch);

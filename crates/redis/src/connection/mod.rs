@@ -8,6 +8,7 @@
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
 //! | `tasks` | gives out the commands that the caller carries out, and takes their replies |
 //! | `joins` | makes tasks of large unions and their like |
+//! | `publishing` | gives out a transaction's turn and its messages |
 //! | `refusing` | turns refusals into errors |
 //! | `rights` | judges queued commands again when the users change |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
@@ -26,6 +27,7 @@ mod cutting;
 mod doubts;
 mod fanout;
 mod joins;
+mod publishing;
 mod quirks;
 mod refusing;
 mod rights;
@@ -46,7 +48,7 @@ use huddle_wire::keyspace::unqualified;
 
 use crate::batch::{Batch, DoubtId, Outcome};
 use crate::failure;
-use crate::request::{Form, Member, Request};
+use crate::request::{Form, Member, Request, Turn};
 use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words};
 use crate::session::{Host, Session, held_bytes_of};
 use crate::settings::Login;
@@ -391,9 +393,15 @@ impl Connection {
                 }
                 has_failed
             }
-            Outcome::Replied(reply, doubt) => self.take_tasks_reply(reply, doubt),
+            Outcome::Replied(reply, doubt) => self.take_tasks_replies(vec![reply], doubt),
+            Outcome::Published(replies) => self.take_tasks_replies(replies, None),
+            Outcome::HasTurn => {
+                self.set_turn(Turn::Held);
+                false
+            }
             Outcome::Refused(refusal) => self.refuse(running, refusal),
             Outcome::Waited | Outcome::Postponed => {
+                self.set_turn(Turn::Wanted);
                 self.waiting_since = None;
                 false
             }

@@ -29,36 +29,45 @@ impl Connection {
         !self.pipeline.has_written && !self.queue[0].request.writes()
     }
 
-    /// Says whether the task has failed.
-    pub(super) fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
+    /// There is one for each of the oldest request's next tasks. Says whether those have failed.
+    pub(super) fn take_tasks_replies(
+        &mut self,
+        mut replies: Vec<Reply>,
+        doubt: Option<DoubtId>,
+    ) -> bool {
         doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
         if self.may_stay_silent() {
             self.waiting_since = None;
         }
         let entry = &mut self.queue[0];
         let kind = entry.request.next_task().expect("a task was running").kind;
-        let has_failed =
-            matches!(reply, Reply::Error(_)) || kind.places_keys() && reply == Reply::Integer(0);
-        match (&mut entry.request, &mut reply) {
+        let has_failed = matches!(replies[0], Reply::Error(_))
+            || kind.places_keys() && replies[0] == Reply::Integer(0);
+        match (&mut entry.request, &mut replies[0]) {
             (Request::Unit(unit), Reply::Error(Error::Other(error)))
                 if !unit.has_acted && Failure::of(error) == Some(Failure::Unavailable) =>
             {
                 error.truncate(error.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
-                entry.request = Request::Reply(reply);
+                entry.request = Request::Reply(replies.swap_remove(0));
             }
             (Request::Unit(_), _) if kind == TaskKind::Join => self.take_joins_reply(reply),
             (Request::Unit(unit), _) => {
-                if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX {
-                    reply = Reply::Error("ERR the transaction's replies are too large".into());
-                }
-                entry.held_bytes += reply_bytes(&reply);
-                self.queued.held_bytes += reply_bytes(&reply);
                 let place = unit.next_task().expect("a task was running");
-                unit.members[place].1 = Member::Ready(reply);
+                let tasks = unit.members[place..].iter_mut().filter(|it| it.1.task().is_some());
+                for (mut reply, (_, member)) in replies.into_iter().zip(tasks) {
+                    if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX
+                        && !matches!(reply, Reply::Integer(_))
+                    {
+                        reply = Reply::Error("ERR the transaction's replies are too large".into());
+                    }
+                    entry.held_bytes += reply_bytes(&reply);
+                    self.queued.held_bytes += reply_bytes(&reply);
+                    *member = Member::Ready(reply);
+                }
                 unit.has_acted |= !kind.only_looks();
                 self.begun = self.begun.max(unit.has_acted.into());
             }
-            (request, _) => *request = Request::Reply(reply),
+            (request, _) => *request = Request::Reply(replies.swap_remove(0)),
         }
         has_failed
     }

@@ -143,6 +143,18 @@ impl Bench {
                 let letter = if batch.ends_by == Time::NEVER { 'T' } else { 't' };
                 (letter, Outcome::Replied(Reply::count(count), None))
             }
+            Work::AwaitTurn(Some(keys)) if keys.contains(&huddle_wire::KeyHash::of(b"held")) => {
+                ('H', Outcome::Refused(Refusal::Unavailable("no turn".into())))
+            }
+            Work::AwaitTurn(_) => ('H', Outcome::HasTurn),
+            Work::Publish { messages, is_last } => {
+                let is_down = messages.iter().any(|it| it.channel.1 == "down");
+                self.now =
+                    if is_down { batch.ends_by } else { self.now + Duration::from_millis(1) };
+                let reply =
+                    if is_down { Reply::Error("UNKNOWN".into()) } else { Reply::Integer(1) };
+                (if is_last { 'M' } else { 'm' }, Outcome::Published(vec![reply; messages.len()]))
+            }
             Work::AwaitDoubt => {
                 self.now = batch.ends_by;
                 ('W', Outcome::Waited)
@@ -482,11 +494,33 @@ fn nor_does_one_that_was_not_admitted() {
 #[test]
 fn a_transaction_that_writes_or_publishes_has_one_deadline_for_all_its_tasks() {
     for first in ["INCR a", "PUBLISH up 1"] {
-        let (mut bench, silent) = (Bench::new(), repeated(9, |_| "PUBLISH down 1".into()));
+        let (mut bench, silent) = (Bench::new(), repeated(9, |_| "TIME, PUBLISH down 1".into()));
         let replies = bench.ask(&format!("MULTI, {first}, {silent}, EXEC"));
-        assert!(replies.contains("*10 :") && replies.matches(" -UN").count() == 9, "{replies}");
+        assert!(replies.contains("*19 :") && replies.matches(" -UN").count() == 16, "{replies}");
         assert!(bench.now - Time::ZERO <= DEADLINE / 3 * 4, "{:?}", bench.now);
     }
+}
+
+#[test]
+fn a_long_transaction_sends_all_its_messages_in_time() {
+    let (mut bench, pairs) =
+        (Bench::new(), repeated(10_000, |at| format!("SET k{at} 1, PUBLISH c {at}")));
+    assert!(bench.ask(&format!("MULTI, {pairs}, EXEC")).ends_with(&" +OK :1".repeat(10_000)));
+}
+
+#[test]
+fn a_transaction_that_publishes_commits_only_in_its_turn() {
+    let mut bench = Bench::new();
+    assert!(
+        bench
+            .ask("MULTI, PUBLISH c 1, TIME, INCR a, PUBLISH c 2, EXEC")
+            .ends_with("*4 :1 :1 :1 :1")
+    );
+    assert_eq!(bench.batches, ["H1", "C1", "m1", "t1", "M1"]);
+    let replies = bench.ask("MULTI, INCR held, PUBLISH c 1, EXEC, GET held");
+    assert!(replies.ends_with("-UNAVAILABLE held (no turn) $-1"), "{replies}");
+    bench.ask("MULTI, PUBLISH c 1, PUBLISH c 2, EXEC");
+    assert_eq!(bench.batches, ["M1"], "it has no keys");
 }
 
 #[test]
