@@ -119,6 +119,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [what-calls-for-eviction](what-calls-for-eviction.md) | How does a cluster know that room is really lacking? |
 | [pools](pools.md) | How does a commit of several shares get its room, and no more? |
 | [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
+| [turns](turns.md) | How do transactions' messages keep the order of their commits? |
 | [failed-scans](failed-scans.md) | How does every stock client learn that its scan has failed? |
 | [ending-rights](ending-rights.md) | How does a right end for queued commands, open connections and gateways that are cut off? |
 

@@ -28,6 +28,8 @@ Two of a cell's three servers were paused during `SCAN` and `ZSCAN` loops. Each 
 | Predis 1.1.10 | raised for the connection | raised with the error | kept |
 | redis-py 8 in RESP2 without its name | raised for the connection | raised a `ValueError` | kept |
 
+A connection that had nothing to lose was then still broken at once. Since bug 382 it is asked too, so the second column of results holds for both.
+
 Ruby's client 4.8 and `redis-cli` are in the cases of bugs 223 and 302.
 
 ## What could still go wrong

@@ -385,3 +385,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **open** |
 | [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | **open** |
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
+| [380](380-refused-eval-is-not-cached.md) | After one `UNAVAILABLE`, ioredis's transactions commit without their script | fixed |
+| [381](381-failed-watch-drops-a-job.md) | After an outage, arq drops new jobs without an error | fixed |
+| [382](382-failed-scan-ends-fred.md) | One failed scan ends a default `fred` client for good | fixed |
+| [383](383-reset-drops-messages.md) | `RESET` drops the messages that are on their way | fixed |
+| [384](384-transaction-overtakes-its-settings.md) | A transaction's commands overtake its `CONFIG SET` or `ACL SETUSER` | fixed |

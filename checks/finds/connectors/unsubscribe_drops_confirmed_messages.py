@@ -6,6 +6,7 @@ Four publishers each send one message of 256 KiB through one gateway, and each g
 subscriber, on another gateway, send UNSUBSCRIBE, and read up to its confirmation. In Redis, all four come before
 that. With --pause, which must pass too, the messages are tiny, and the subscriber's gateway is paused for 20 ms
 meanwhile. With --control, the subscriber waits 100 ms first. With --redis, the same runs against redis-server.
+With --reset, it sends RESET instead.
 """
 
 import signal
@@ -14,6 +15,8 @@ import time
 
 from case_rig import CONTROL, main, redis
 from rig import Client
+
+LEAVE = ["RESET"] if "--reset" in sys.argv else ["UNSUBSCRIBE", "news"]
 
 
 def case(cluster):
@@ -33,13 +36,13 @@ def case(cluster):
             it.send_all([("PUBLISH", "news", message)])
         assert [it.read() for it in publishers] == [1] * 4
         if not CONTROL:
-            subscriber.send_all([("UNSUBSCRIBE", "news")])
+            subscriber.send_all([LEAVE])
         if pauses:
             time.sleep(0.02)
             cluster.processes["gateway-2"].send_signal(signal.SIGCONT)
         if CONTROL:
             time.sleep(0.1)
-            subscriber.send_all([("UNSUBSCRIBE", "news")])
+            subscriber.send_all([LEAVE])
         missed, rounds = missed + 4, rounds + 1
         while subscriber.read()[0] == b"message":
             missed -= 1

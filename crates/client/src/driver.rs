@@ -49,6 +49,7 @@ pub(crate) enum Call {
     Lock(Lock, Caller<LockEnd>),
     List(List, Caller<Option<Page>>),
     MakeWay,
+    NoteWaitingCommands,
     /// The sender is dropped once that has been said.
     CloseSession(oneshot::Sender<()>),
 }
@@ -188,6 +189,10 @@ impl Driver {
                     register(self.router.lock(now, lock, Time::NEVER), caller, &mut self.lockers)
                 }
                 Call::CloseSession(_) => None,
+                Call::NoteWaitingCommands => {
+                    self.router.note_waiting_commands();
+                    None
+                }
                 Call::MakeWay => {
                     self.router.make_way(now);
                     None

@@ -176,6 +176,12 @@ impl Client {
         let _it_may_be_busy = self.inner.task.calls.try_send((Call::MakeWay, Patience::default()));
     }
 
+    /// Says that other commands wait behind the calls under way, so that none waits long for a cell that is dead.
+    pub fn note_waiting_commands(&self) {
+        let _it_may_be_busy =
+            self.inner.task.calls.try_send((Call::NoteWaitingCommands, Patience::default()));
+    }
+
     /// Stops using copies, in this client and its siblings, and tells their owners. Call it before the program
     /// ends, or the next write to one of those keys waits a quarter of a second. Dropping the last handle does it too.
     pub async fn give_up_copies(&self) {

@@ -42,8 +42,7 @@ impl Standbys {
     /// Every gateway calls itself the primary. A client that asked them in turn would change its connection
     /// with commands in flight, and those could overtake each other. redis-py has none in flight then.
     fn named_to(&self, library: &Library) -> Vec<Endpoint> {
-        let name = library.name.as_deref().unwrap_or_default();
-        match name.starts_with(b"redis-py") || name.starts_with(b"valkey-py") {
+        match library.is_redis_py() {
             true => self.0.lock().unwrap_or_else(PoisonError::into_inner).clone(),
             false => Vec::new(),
         }

@@ -188,6 +188,13 @@ impl Request {
         }
     }
 
+    /// Those of its `EVAL`s.
+    pub fn script_texts(&self) -> impl Iterator<Item = &Bytes> {
+        let data = if let Self::Unit(unit) = self { unit.data.as_ref() } else { None };
+        let parts = if let Some(Data::Parts(parts)) = data { &parts[..] } else { &[] };
+        parts.iter().filter_map(|part| if let Part::Eval(eval) = part { eval.text() } else { None })
+    }
+
     /// Has its steps run beside the gateway, where they hold up no server. False if it has none.
     pub fn move_beside(&mut self) -> bool {
         let Self::Unit(unit) = self else { return false };

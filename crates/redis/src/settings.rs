@@ -67,6 +67,14 @@ pub struct Library {
     pub version: Option<Bytes>,
 }
 
+impl Library {
+    /// Whether it is that, or its fork for Valkey.
+    pub(crate) fn is_redis_py(&self) -> bool {
+        let name = self.name.as_deref().unwrap_or_default();
+        name.starts_with(b"redis-py") || name.starts_with(b"valkey-py")
+    }
+}
+
 impl Settings {
     /// Those of a new connection.
     pub fn new(right: Right) -> Self {

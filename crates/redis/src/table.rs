@@ -121,6 +121,8 @@ pub enum ChannelVerb {
     Subscribe(TopicKind),
     Unsubscribe(TopicKind),
     PubSub,
+    /// Only that of a connection which has subscriptions.
+    Reset,
 }
 
 impl TaskKind {
@@ -149,7 +151,12 @@ impl TaskKind {
 
     /// Whether it is `SUBSCRIBE`, `UNSUBSCRIBE` or one of their like.
     pub fn changes_subscriptions(self) -> bool {
-        matches!(self, Self::Channels(ChannelVerb::Subscribe(_) | ChannelVerb::Unsubscribe(_)))
+        matches!(
+            self,
+            Self::Channels(
+                ChannelVerb::Subscribe(_) | ChannelVerb::Unsubscribe(_) | ChannelVerb::Reset
+            )
+        )
     }
 
     /// Whether it must not happen twice, as it would if its client gave up and sent it again.

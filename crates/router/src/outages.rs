@@ -4,8 +4,8 @@
 //! Operations then *fail fast*, or they would fill their clients' pools of connections. Each still asks
 //! whichever of the cell's servers might answer, so the first after the cell's return succeeds. It gives up
 //! once all three have refused it or are out of reach, and at the latest after a short *trial*.
-//! But what the router knows of them may be seconds old. So an operation that finds the router idle, and thus
-//! keeps nobody waiting, has its whole time.
+//! But what the router knows of them may be seconds old. So an operation that finds the router idle has
+//! its whole time, unless its caller says that others have come to wait behind it.
 //!
 //! A caller whose pipeline has already waited out one deadline makes its later operations *hasty*. They
 //! give up their keys without asking. So do wide ones, while others wait for their memory.

@@ -134,7 +134,7 @@ impl Part {
 
 impl Eval {
     /// Its Lua, unless it has only a digest.
-    pub(crate) fn text(&self) -> Option<&Bytes> {
+    pub fn text(&self) -> Option<&Bytes> {
         (!self.is_digest).then(|| &self.words[0])
     }
 
@@ -177,6 +177,6 @@ impl CacheRequest {
     }
 }
 
-fn check_text(text: &[u8]) -> Result<(), Error> {
+pub(crate) fn check_text(text: &[u8]) -> Result<(), Error> {
     if text.len() > SCRIPT_BYTES_MAX { Err(Limit::Script.into()) } else { Ok(()) }
 }

@@ -68,6 +68,13 @@ impl Scripts {
         Ok(replies)
     }
 
+    /// Caches the text of an `EVAL` that may not have run.
+    pub fn remember(&self, text: &Bytes) {
+        if crate::eval::check_text(text).is_ok() {
+            lock(&self.driver.cache).add(text, Origin::Evaluated);
+        }
+    }
+
     /// Carries out a `SCRIPT`.
     pub async fn manage(&self, request: &CacheRequest, deadline: Instant) -> Reply {
         let cache = &self.driver.cache;

@@ -38,7 +38,7 @@ fn ask_each<const N: usize>(cluster: &TestCluster, commands: [&str; N]) -> [(Str
 }
 
 #[test]
-fn a_failed_scan_breaks_the_connection() {
+fn a_scan_that_fails_again_breaks_the_connection() {
     let scans = [
         "SCAN 0",
         "SCAN 0 MATCH *",
@@ -46,14 +46,16 @@ fn a_failed_scan_breaks_the_connection() {
         "HSCAN key 0 COUNT 10",
         "SSCAN key 0 COUNT 10 MATCH *",
     ];
-    for (reply, _) in ask_each(&dead_cluster(), scans) {
-        assert_eq!(reply, "");
+    let cluster = dead_cluster();
+    for scan in scans.map(|it| it.replace(" 0", " 7")) {
+        let mut talk = Talk::open(cluster.address());
+        assert_eq!([talk.ask(&scan), talk.ask(&scan)], ["*2 $3 7.0 *0", ""]);
     }
 }
 
 /// Its client would lose its database with the connection.
 #[test]
-fn or_else_gives_an_empty_page_from_which_the_scan_goes_on() {
+fn its_first_failure_gives_an_empty_page_from_which_the_scan_goes_on() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
     talk.script("SELECT 1 -> +OK \n SET key 1 -> +OK");

@@ -67,7 +67,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         }
         let mut outcome = None;
         let batch = self.connection.next_batch(clock::now(), &mut self.socket.outbox);
-        self.turn.take_if(|_| !self.connection.has_turn());
+        self.follow_ended_commands();
         if let Some(batch) = batch {
             let (_running, commands) = (gateway.begin_batch(), batch.commands);
             let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
@@ -98,13 +98,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         if let Some(outcome) = outcome {
             self.connection.finish(clock::now(), outcome, &mut self.socket.outbox);
         }
-        self.turn.take_if(|_| !self.connection.has_turn());
+        self.follow_ended_commands();
         self.activity.note_answered(&self.connection, &mut self.socket.outbox);
         match self.socket.failure.take() {
             Some(failure) => Err(failure),
             None if self.connection.is_broken() => Err(io::ErrorKind::ConnectionAborted.into()),
             None => Ok(()),
         }
+    }
+
+    fn follow_ended_commands(&mut self) {
+        self.turn.take_if(|_| !self.connection.has_turn());
+        self.connection
+            .take_failed_scripts()
+            .iter()
+            .for_each(|it| self.worker.gateway.scripts.remember(it));
     }
 
     async fn carry_out(&mut self, batch: Batch, cost: &mut Cost) -> Outcome {

@@ -188,10 +188,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
                 self.failure = read.err();
                 may_grow = holding.set(other_bytes + self.held_bytes());
             }
-            if result.is_pending() && self.input.bytes.len() >= READ_BYTES_MAX {
+            if result.is_pending() && !self.input.bytes.is_empty() {
                 let timer = timer.get_or_insert_with(|| Box::pin(sleep(SLOW)));
                 while timer.as_mut().poll(context).is_ready() {
                     timer.as_mut().reset(Instant::now() + SLOW);
+                    let client = self.worker.gateway.clients[self.worker.index].get();
+                    client.into_iter().for_each(huddle_client::Client::note_waiting_commands);
                 }
             }
             result

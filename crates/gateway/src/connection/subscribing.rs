@@ -49,14 +49,16 @@ impl Subscriber<'_> {
         self.judged_by = judged_by.filter(|_| is_allowed);
         is_allowed && (login.is_none() || known.are_users_current())
     }
+
+    fn end_all(&mut self) -> Option<Answer> {
+        let topics = Vec::from_iter(std::mem::take(&mut self.topics).into_iter().flatten());
+        (!topics.is_empty()).then(|| self.channels.change(&self.mailbox, topics, false))
+    }
 }
 
 impl Drop for Subscriber<'_> {
     fn drop(&mut self) {
-        let topics = Vec::from_iter(std::mem::take(&mut self.topics).into_iter().flatten());
-        if !topics.is_empty() {
-            drop(self.channels.change(&self.mailbox, topics, false));
-        }
+        drop(self.end_all());
     }
 }
 
@@ -69,7 +71,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let (session, known) = (self.connection.session(), &self.worker.gateway.passwords.known);
         let is_behind = self.socket.outbox.remaining() > UNSENT_BYTES_MAX;
         match subscriber.mailbox.take() {
-            // `RESET` has ended its subscriptions.
             _ if !session.is_subscribed() => self.subscriber = None,
             Some(messages)
                 if (messages.is_empty() || !is_behind) && subscriber.is_allowed(session, known) =>
@@ -111,6 +112,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                     _ => Reply::strings(names.into_iter().filter(|name| glob.matches(name))),
                 })
             }
+            ChannelRequest::Reset => self.reset().await,
             ChannelRequest::Subscribe(kind, topics) => self.change(task, kind, topics, true).await,
             ChannelRequest::Unsubscribe(kind, topics) => {
                 self.change(task, kind, topics, false).await
@@ -200,6 +202,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         self.socket.outbox.protocol = task.settings.protocol;
         confirmations.into_iter().for_each(|confirmation| self.socket.outbox.reply(confirmation));
         Ok(last)
+    }
+
+    /// The messages that were published before it come first.
+    async fn reset(&mut self) -> Result<Reply, Error> {
+        if let Some(answer) = self.subscriber.as_mut().and_then(|it| it.end_all()) {
+            self.await_answer(answer, Failure::Unavailable)
+                .await
+                .inspect_err(|_| self.break_off())?;
+            self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
+        }
+        Ok(self.connection.reset())
     }
 
     /// Clients take an error for their `SUBSCRIBE` as final, but send it again if the connection breaks.

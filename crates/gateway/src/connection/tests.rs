@@ -44,6 +44,35 @@ async fn a_backlog_of_reads_is_parsed_a_turn_at_a_time_unless_they_must_be_one_s
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_was_parsed_whole_is_still_refused_once_it_is_old() {
+    for (age_s, is_refused) in [(0, false), (5, true)] {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let ((near, mut far), record) = (tokio::io::duplex(1 << 20), Record::without_socket());
+        let mut shell = Shell::new(near, &record, Login::from_now(), &worker);
+        // Only the last takes them past the most keys of a snapshot.
+        let backlog = format!("MGET{}\r\n", " k".repeat(1000)).repeat(66);
+        far.write_all(backlog.as_bytes()).await.unwrap();
+        shell.transfer().await.unwrap();
+        shell.connection.note_backlog();
+        shell.parse_ahead(shell.room());
+        shell.parse_rest_of_pipeline(shell.room()).await.unwrap();
+        assert_eq!(shell.connection.queued().commands, 66);
+
+        let now = huddle_net::clock::now();
+        for mut other in (100..110).map(crate::backlog::Backlog::new) {
+            other.note_read(now + Duration::from_secs(age_s), 1);
+            other.refuse_at(&worker.gateway.overload, now);
+        }
+        shell.socket.input.backlog.note_read(now + Duration::from_secs(age_s), 0);
+        timeout(Duration::from_millis(1), shell.take_turns()).await.ok();
+        assert_eq!(
+            worker.counters().reads_shed.load(std::sync::atomic::Ordering::Relaxed) > 0,
+            is_refused
+        );
+    }
+}
+
 /// Stops a gateway a second after `input` was sent. Gives how long that took, and the outcome of `client`.
 async fn stop_beside<T>(
     input: &str,
@@ -95,6 +124,10 @@ async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun_and_begins_n
     let (_, replies) = stop_beside(input, read_all).await;
     assert!(replies.contains("*3\r\n+OK\r\n-UNAVAILABLE "), "{replies}");
     assert_eq!(replies.lines().last(), Some(":0"));
+
+    let input = "MULTI\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\nMULTI\r\nSET c 1\r\nEXEC\r\n";
+    let (_, replies) = stop_beside(input, read_all).await;
+    assert!(replies.lines().last().unwrap().starts_with("-UNAVAILABLE a b "), "{replies}");
 }
 
 #[tokio::test(start_paused = true)]

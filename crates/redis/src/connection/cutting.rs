@@ -28,7 +28,7 @@ const JOINED_READ_KEYS_MAX: usize = 8;
 const JOINED_WRITE_KEYS_MAX: usize = 16;
 /// A command that has lost its time to others gets one part in this many of a deadline more. Derived: by default,
 /// that is still within the 5 s that redis-py waits.
-const GRACE_DIVISOR: u32 = 3;
+pub(super) const GRACE_DIVISOR: u32 = 3;
 /// Measured: the search, the request and the result of one key.
 const READ_KEY_BYTES: usize = 320;
 const WRITTEN_KEY_BYTES: usize = 560;
@@ -66,7 +66,8 @@ impl Connection {
             reply_bytes: 0,
         };
         let doubted = self.doubted_places();
-        if !doubted.is_empty() && !is_hasty && now < due {
+        self.doubts.are_overdue |= !doubted.is_empty() && now >= due;
+        if !doubted.is_empty() && !is_hasty && !self.doubts.are_overdue {
             return Some(batch);
         }
         for place in doubted.into_iter().filter(|&place| place > 0) {

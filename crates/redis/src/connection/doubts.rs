@@ -22,6 +22,8 @@ pub(super) struct Doubts {
     all: Vec<(DoubtId, bool)>,
     /// The one that the client may not have heard of.
     unheard: Option<DoubtId>,
+    /// Whether a command has waited for them in vain. No other then does, or all behind it would fall ever further back.
+    pub are_overdue: bool,
 }
 
 impl Doubts {
@@ -31,11 +33,12 @@ impl Doubts {
             is_wide = *self.keys.entry(hash).or_insert(id) != id || self.keys.len() > KEYS_MAX;
         }
         self.all.push((id, is_wide));
-        self.unheard = Some(id);
+        (self.unheard, self.are_overdue) = (Some(id), false);
     }
 
     pub fn add_for_all_keys(&mut self, id: DoubtId) {
         self.all.push((id, true));
+        self.are_overdue = false;
     }
 
     /// The client could now have every reply before it sends more.

@@ -145,6 +145,8 @@ struct Entry {
     run: Option<u64>,
     /// Whether its run has been made a medley.
     is_in_medley: bool,
+    /// If it is an `EXEC` whose client needs an error for each of its commands, how many those are.
+    errors_needed: u32,
     /// When it came, if it may yet be refused for overload.
     arrived_at: Option<Time>,
     held_bytes: usize,
@@ -279,7 +281,10 @@ impl Connection {
             },
         };
         self.enqueue(request, name, word_bytes + taken_bytes);
-        self.quirks.expect(awaited);
+        match (awaited, self.queue.back_mut()) {
+            (Awaited::Exec(commands), Some(entry)) => entry.errors_needed = commands,
+            (awaited, _) => self.quirks.expect(awaited),
+        }
         pushed
     }
 
@@ -351,6 +356,7 @@ impl Connection {
             reads,
             run: None,
             is_in_medley: false,
+            errors_needed: 0,
             arrived_at: None,
             held_bytes,
         };
@@ -385,6 +391,8 @@ impl Connection {
     pub fn finish(&mut self, now: Time, outcome: Outcome, outbox: &mut Outbox) {
         let Some(running) = self.running.take() else { return };
         self.joined_bytes = 0;
+        let may_publish_next = matches!(outcome, Outcome::Published(_))
+            || matches!(outcome, Outcome::Committed { .. }) && self.has_turn();
         let has_failed = match outcome {
             Outcome::Answered(answers) => {
                 let has_failed = self.answer(running, answers, outbox);
@@ -407,6 +415,9 @@ impl Connection {
             }
             ended => self.end_commit(now, running, ended),
         };
+        if may_publish_next && !has_failed {
+            self.keep_time_for_messages(now);
+        }
         self.pipeline.is_late |=
             has_failed && now - running.began_at >= self.bounds.deadline / LATE_DIVISOR;
         self.answer_ready(outbox);
@@ -415,6 +426,16 @@ impl Connection {
     /// A task has changed its subscriptions.
     pub fn set_subscribed(&mut self, is_subscribed: bool) {
         self.session.is_subscribed = is_subscribed;
+    }
+
+    /// A task has ended all its subscriptions, for a `RESET`. Gives that one's reply.
+    pub fn reset(&mut self) -> Reply {
+        self.session.reset()
+    }
+
+    /// The texts of the `EVAL`s that have failed. The caller must cache them, since some clients send a text only once.
+    pub fn take_failed_scripts(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.session.failed_scripts)
     }
 
     /// The write that `doubt` names has taken effect, or never will.
@@ -466,7 +487,11 @@ impl Connection {
         if !self.set_aside.is_empty() || !self.queue[0].request.is_ready() {
             return self.set_oldest_aside();
         }
+        let errors_needed = self.queue[0].errors_needed;
         let reply = match self.pop(outbox) {
+            Request::Reply(Reply::Error(error)) if errors_needed > 0 => {
+                quirks::for_each_command(error, errors_needed)
+            }
             Request::Reply(reply) => reply,
             Request::Conflict => return outbox.null_array(),
             Request::Last => Reply::count(self.fanout.last()),
@@ -486,7 +511,7 @@ impl Connection {
             },
             _ => unreachable!("it is ready"),
         };
-        match self.quirks.tell(reply, &self.session) {
+        match self.quirks.tell(reply) {
             Telling::Reply(reply) => outbox.reply(reply),
             Telling::Break => self.is_broken = true,
         }

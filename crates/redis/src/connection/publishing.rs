@@ -1,9 +1,11 @@
 //! The work for a transaction that publishes: first its turn, and after its commit its messages, many at a time.
 
+use huddle_base::Time;
 use huddle_wire::KeyHash;
 use huddle_wire::channels::{MESSAGE_BYTES_MAX, MESSAGES_MAX, Publication};
 
 use super::Connection;
+use super::cutting::GRACE_DIVISOR;
 use crate::batch::Work;
 use crate::request::{Request, Task, Turn};
 use crate::table::TaskKind;
@@ -13,6 +15,13 @@ impl Connection {
     /// Whether the transaction that was last given a turn still needs it.
     pub fn has_turn(&self) -> bool {
         matches!(self.queue.front().map(|it| &it.request), Some(Request::Unit(it)) if it.turn == Turn::Held)
+    }
+
+    /// However long its commit took, a transaction drops no message while the hub keeps answering.
+    pub(super) fn keep_time_for_messages(&mut self, now: Time) {
+        let deadline = self.bounds.deadline;
+        let spent_max = deadline + deadline / GRACE_DIVISOR / 2;
+        self.waiting_since = self.waiting_since.map(|it| it + (now - it).saturating_sub(spent_max));
     }
 
     /// The oldest request has got its turn, or lets it go. Once it has committed, it could get no other.

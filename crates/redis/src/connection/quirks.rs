@@ -7,6 +7,8 @@
 //! - phpredis takes a scan that fails for one that is complete. Its release 5 also reads only one byte of the error,
 //!   so that each later command gets an earlier one's reply. Its `RedisCluster` sends `DISCARD` after a failed `EXEC`,
 //!   and reads only one byte of that one's error too.
+//! - It also takes any reply to `EXEC` for the head of an array. In a pipeline it then gives an empty one. Alone, its
+//!   release 5 waits for the elements in vain, and comes back in database 0. It raises for an array of errors.
 //!
 //! Invariant: a connection is broken only for a command that was sent alone, so no other reply is lost.
 
@@ -51,8 +53,10 @@ const ERRORS_OF_REDIS: [&str; 3] =
 #[derive(Default)]
 pub(super) struct Quirks {
     awaited: Awaited,
-    /// Whether it has sent a `SELECT` or a login, which its client may not repeat on a new connection.
-    has_been_set_up: bool,
+    /// Whether it has sent the `ECHO` with which phpredis tries a connection from its pool.
+    is_phpredis: bool,
+    /// Whether its last `MULTI` may have been phpredis's, outside a pipeline.
+    is_stepwise: bool,
     /// Whether its last command was an `EXEC` that failed, and may have been a `RedisCluster`'s.
     has_exec_failed: bool,
     cursors: Cursors,
@@ -67,6 +71,8 @@ pub(super) enum Awaited {
     /// With its cursor.
     Scan(Bytes),
     ClusterExec,
+    /// With the number of its commands. Unlike the others, it may be in a pipeline.
+    Exec(u32),
     DiscardAfterFailure,
 }
 
@@ -109,7 +115,20 @@ impl Quirks {
                 && name.iter().all(u8::is_ascii_uppercase)
         };
         match spec.action {
-            Action::Own(Own::Select | Own::Auth | Own::Hello) => self.has_been_set_up = true,
+            Action::Own(Own::Echo)
+                if words.first().is_some_and(|it| it.starts_with(b"phpredis:")) =>
+            {
+                self.is_phpredis = !session.is_in_cluster_mode();
+            }
+            Action::Own(Own::Multi) => self.is_stepwise = may_be_phpredis(),
+            Action::Own(Own::Exec)
+                if self.is_phpredis
+                    || self.is_stepwise
+                        && may_be_phpredis()
+                        && session.settings.database != Some(Default::default()) =>
+            {
+                return Awaited::Exec(session.queued_commands() as u32);
+            }
             Action::Own(Own::Exec) if session.is_in_cluster_mode() && may_be_phpredis() => {
                 return Awaited::ClusterExec;
             }
@@ -163,7 +182,7 @@ impl Quirks {
 
     /// What to do in place of giving `reply`.
     #[inline]
-    pub fn tell(&mut self, reply: Reply, session: &Session) -> Telling {
+    pub fn tell(&mut self, reply: Reply) -> Telling {
         let is_redis =
             |error: &Error| ERRORS_OF_REDIS.iter().any(|it| error.to_string().starts_with(it));
         match (std::mem::take(&mut self.awaited), &reply) {
@@ -176,19 +195,18 @@ impl Quirks {
             (Awaited::Scan(cursor), Reply::Error(Error::Other(error)))
                 if Failure::of(error).is_some() =>
             {
-                self.tell_failed_scan(cursor, reply, session)
+                self.tell_failed_scan(cursor, reply)
             }
             _ => Telling::Reply(reply),
         }
     }
 
-    /// Where a broken connection might cost another client its database, user or watch, it first finds out which
-    /// client this is, by an empty page that leads to the same place.
-    fn tell_failed_scan(&mut self, cursor: Bytes, error: Reply, session: &Session) -> Telling {
+    /// A broken connection might cost another client its database, user or watch, or end it for good. So it first
+    /// finds out which client this is, by an empty page that leads to the same place.
+    fn tell_failed_scan(&mut self, cursor: Bytes, error: Reply) -> Telling {
         match self.cursors {
             Cursors::KeepsMark => Telling::Reply(error),
             Cursors::DropsMark => Telling::Break,
-            _ if !self.has_been_set_up && session.watching.is_empty() => Telling::Break,
             _ => {
                 let marked = Reply::bulk([&cursor, MARK].concat());
                 self.cursors = Cursors::Asked(cursor);
@@ -196,4 +214,11 @@ impl Quirks {
             }
         }
     }
+}
+
+/// In place of a failed `EXEC`'s error, one for each of its commands. Only the first has more than a word.
+pub(super) fn for_each_command(error: Error, commands: u32) -> Reply {
+    let word = error.to_string().split(' ').next().unwrap_or_default().to_owned();
+    let errors = [error].into_iter().chain(std::iter::repeat(word.into()));
+    Reply::Array(errors.take(commands as usize).map(Reply::Error).collect())
 }

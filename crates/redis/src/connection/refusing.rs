@@ -72,6 +72,7 @@ impl Connection {
                 if let Request::Watch(_) = request {
                     self.session.watching.fail();
                 }
+                self.session.failed_scripts.extend(request.script_texts().cloned());
                 *request = Request::Reply(Reply::Error(error));
             }
         }

@@ -48,9 +48,12 @@ impl Connection {
                 if !unit.has_acted && Failure::of(error) == Some(Failure::Unavailable) =>
             {
                 error.truncate(error.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
+                self.session.failed_scripts.extend(entry.request.script_texts().cloned());
                 entry.request = Request::Reply(replies.swap_remove(0));
             }
-            (Request::Unit(_), _) if kind == TaskKind::Join => self.take_joins_reply(reply),
+            (Request::Unit(_), _) if kind == TaskKind::Join => {
+                self.take_joins_reply(replies.swap_remove(0))
+            }
             (Request::Unit(unit), _) => {
                 let place = unit.next_task().expect("a task was running");
                 let tasks = unit.members[place..].iter_mut().filter(|it| it.1.task().is_some());

@@ -149,8 +149,7 @@ impl Bench {
             Work::AwaitTurn(_) => ('H', Outcome::HasTurn),
             Work::Publish { messages, is_last } => {
                 let is_down = messages.iter().any(|it| it.channel.1 == "down");
-                self.now =
-                    if is_down { batch.ends_by } else { self.now + Duration::from_millis(1) };
+                self.now = if is_down { batch.ends_by } else { self.now + DEADLINE / 10 };
                 let reply =
                     if is_down { Reply::Error("UNKNOWN".into()) } else { Reply::Integer(1) };
                 (if is_last { 'M' } else { 'm' }, Outcome::Published(vec![reply; messages.len()]))
@@ -418,7 +417,102 @@ fn consecutive_reads_stay_one_query_around_a_key_in_doubt() {
     assert_eq!(bench.batches[1..], whole);
     let replies = bench.ask("GET lost, GET a, GET lost, GET b");
     assert_eq!(replies, format!("{refused} $-1 {refused} $-1"));
-    assert_eq!(bench.batches[1..], whole);
+    assert_eq!(bench.batches, whole);
+}
+
+#[test]
+fn only_one_command_waits_in_vain_for_an_unknown_write() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("INCR lost"), "-UNKNOWN lost");
+    for command in ["INCR lost", "EVAL return 0", "DBSIZE"].repeat(5) {
+        assert!(bench.ask(command).starts_with("-UNAVAILABLE"));
+    }
+    assert_eq!(bench.now - Time::ZERO, 2 * DEADLINE);
+}
+
+#[test]
+fn the_text_of_a_script_that_was_refused_is_still_cached() {
+    let mut bench = Bench::new();
+    for pipeline in [
+        "WATCH down, MULTI, EVAL text 0, EXEC",
+        "WATCH down, WATCH a, MULTI, EVAL text 0, EXEC",
+        "MULTI, KEYS down, EVAL text 0, EXEC",
+        "INCR lost, MULTI, EVAL text 0, INCR a, EXEC",
+        "EVAL text 0",
+    ] {
+        bench.ask(pipeline);
+        assert_eq!(bench.connection.take_failed_scripts(), ["text"], "{pipeline}");
+    }
+}
+
+#[test]
+fn the_next_watch_of_redis_py_forgets_one_that_failed() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("CLIENT SETINFO LIB-NAME redis-py, WATCH down"), "+OK -UNAVAILABLE down");
+    assert!(bench.ask("WATCH a, MULTI, INCR a, EXEC").ends_with("*1 :1"));
+    assert!(bench.ask("WATCH down, MULTI, INCR a, EXEC").ends_with("its WATCH failed."));
+}
+
+#[test]
+fn no_command_of_a_transaction_overtakes_a_change_of_the_rules() {
+    let mut bench = Bench::new();
+    for change in ["CONFIG SET maxmemory-policy noeviction", "ACL SETUSER a off", "ACL DELUSER a"] {
+        for later in ["SET a 1", "AUTH a word"] {
+            assert!(
+                bench.ask(&format!("MULTI, {change}, {later}, EXEC")).ends_with("must come last")
+            );
+            assert!(bench.batches.is_empty());
+        }
+        assert!(
+            bench
+                .ask(&format!("MULTI, SET a 1, {change}, {change}, PING, EXEC"))
+                .contains("*4 +OK")
+        );
+    }
+}
+
+#[test]
+fn phpredis_gets_an_error_for_each_command_of_a_failed_transaction() {
+    let (commands, whole) = ("MULTI, INCR a, INCR down, EXEC", "-UNAVAILABLE a down");
+    let each = "*2 -UNAVAILABLE a down -UNAVAILABLE";
+    for (greeting, alone, pipelined) in [
+        ("PING", whole, whole),
+        ("SELECT 1", each, whole),
+        ("SELECT 1, CLIENT SETINFO LIB-NAME other", whole, whole),
+        ("ECHO phpredis:1", each, each),
+    ] {
+        let mut bench = Bench::new();
+        bench.steps_in_time_max = 0;
+        bench.ask(greeting);
+        assert_eq!(Vec::from_iter(commands.split(", ").map(|it| bench.ask(it)))[3], alone);
+        let replies = bench.ask(&format!("{commands}, PING"));
+        assert_eq!(replies, format!("+OK +QUEUED +QUEUED {pipelined} +PONG"));
+    }
+}
+
+#[test]
+fn a_connection_that_ends_finishes_a_transaction_only_if_that_has_committed() {
+    for (batches, reply) in [(1, ""), (2, ""), (3, "*5 :0 +OK +OK +OK :1 ")] {
+        let mut bench = Bench::new();
+        for command in "MULTI,DBSIZE,SET a 1,SELECT 1,SET b 1,PUBLISH c 1,EXEC".split(',') {
+            let mut words = split_words(command.as_bytes()).unwrap();
+            bench.connection.push(Spec::find(&words[0]), words.remove(0), words.into(), false);
+        }
+        for done in 1.. {
+            let Some(batch) = bench.connection.next_batch(bench.now, &mut bench.outbox) else {
+                break;
+            };
+            let outcome = bench.carry_out(batch);
+            bench.connection.finish(bench.now, outcome, &mut bench.outbox);
+            if done == batches {
+                bench.connection.end();
+            }
+        }
+        let replies = bench.outbox.copy_to_bytes(bench.outbox.remaining());
+        let replies = String::from_utf8_lossy(&replies).replace("\r\n", " ");
+        assert_eq!(replies.rsplit("+QUEUED ").next(), Some(reply));
+        assert_eq!(bench.items.len(), if reply.is_empty() { 0 } else { 2 });
+    }
 }
 
 #[test]
@@ -669,10 +763,11 @@ fn the_error_of_a_wide_transaction_is_short() {
 fn a_failed_scan_of_what_may_be_phpredis_never_looks_complete() {
     for scan in ["SCAN 0", "HSCAN down 0 COUNT 5", "SSCAN down 0", "ZSCAN down 0"] {
         let mut bench = Bench::new();
-        assert_eq!(bench.ask(scan), "");
+        assert_eq!(bench.ask(scan), "*2 $18 9007199254740991.0 *0");
+        assert_eq!(bench.ask(&scan.replace(" 0", " 9007199254740991")), "");
         assert!(bench.connection.is_broken());
     }
-    for state in ["SELECT 1", "SELECT 0", "WATCH a", "AUTH default any"] {
+    for state in ["PING", "SELECT 1", "SELECT 0", "WATCH a", "AUTH default any"] {
         let [mut phpredis, mut other] = [(); 2].map(|()| {
             let mut bench = Bench::new();
             bench.ask(state);

@@ -25,7 +25,7 @@ use crate::failure::Failure;
 use crate::request::{Form, Request, Task, Unit};
 use crate::resp::{Limits, Oversized, Protocol, ProtocolError, Words};
 use crate::settings::{Right, Settings};
-use crate::table::{Action, Own, Spec, TaskKind};
+use crate::table::{Action, ChannelVerb, Own, Spec, TaskKind};
 pub use judging::{Judge, Refused};
 pub use login::Logins;
 use transaction::Queued;
@@ -62,6 +62,8 @@ pub struct Session {
     /// The commands since `MULTI`.
     queued: Option<Queued>,
     pub(crate) watching: Watching,
+    /// As in [`Connection::take_failed_scripts`](crate::Connection::take_failed_scripts).
+    pub(crate) failed_scripts: Vec<Bytes>,
     pub(crate) has_ended: bool,
     pub(crate) is_subscribed: bool,
 }
@@ -82,6 +84,7 @@ impl Session {
             wrong_passwords: 0,
             queued: None,
             watching,
+            failed_scripts: Vec::new(),
             has_ended: false,
             is_subscribed: false,
         }
@@ -257,6 +260,7 @@ impl Session {
                 return Ok(Meaning::Data { part: Part::Eval(eval), writes });
             }
             Action::Own(Own::Client) if concerns_others() => TaskKind::Client,
+            Action::Own(Own::Reset) if self.is_subscribed => TaskKind::Channels(ChannelVerb::Reset),
             Action::Own(command) => return self.carry_out(command, &words).map(Meaning::Reply),
             Action::Task(kind) if kind.needs_database() => database.map(|_| kind)?,
             Action::Task(TaskKind::Acl) => {
@@ -347,7 +351,7 @@ impl Session {
         Ok(())
     }
 
-    fn reset(&mut self) -> Reply {
+    pub(crate) fn reset(&mut self) -> Reply {
         *self = Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.host.clone()) };
         Reply::status("RESET")
     }

@@ -2,7 +2,8 @@
 //!
 //! Commands are queued as they were sent, and interpreted only at `EXEC`, as in Redis. All those on named keys
 //! make one commit. A command on a whole database can't be part of that, so it runs before or after it.
-//! `SCRIPT` runs in its turn among the transaction's scripts, if there are any. Any other task waits for the commit.
+//! `SCRIPT` runs in its turn among the transaction's scripts, if there are any. Any other task waits for the commit, so
+//! no command that could depend on one may follow it.
 //!
 //! Invariants: a transaction that can't be run so is aborted before any of it has run. One whose `EXEC` gives
 //! nil or an error leaves the session as it was.
@@ -57,6 +58,11 @@ impl Session {
         }
         self.queued = Some(Queued::Commands(Vec::new(), 0));
         Ok(())
+    }
+
+    /// None count if the transaction has been aborted.
+    pub(crate) fn queued_commands(&self) -> usize {
+        if let Some(Queued::Commands(commands, _)) = &self.queued { commands.len() } else { 0 }
     }
 
     pub(super) fn discard(&mut self) -> Result<(), Error> {
@@ -115,6 +121,12 @@ impl Session {
         let Queued::Commands(commands, held_bytes) = queued else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
+        if matches!(guard, Guard::Void | Guard::Failed) {
+            let evals = commands
+                .iter()
+                .filter(|it| matches!(it.0.action, Action::Eval { is_digest: false }));
+            self.failed_scripts.extend(evals.map(|(_, words)| words[0].clone()));
+        }
         let expected = match guard {
             Guard::Nothing => Vec::new(),
             Guard::Keys(all, _) => in_order(all),
@@ -144,7 +156,8 @@ impl Session {
         mut held_bytes: usize,
         logins: &mut Vec<Arc<Login>>,
     ) -> Result<Vec<(Protocol, Meaning)>, Error> {
-        let interpret = |(spec, words): (_, Words)| {
+        let mut has_changed_rules = false;
+        let interpret = |(spec, words): (&'static Spec, Words)| {
             // Its user may have changed since it was queued.
             self.check_access(spec, &words)?;
             let login = self.settings.login.as_ref();
@@ -155,6 +168,14 @@ impl Session {
                 Err(error) if error.is_limit() || error == NO_DATABASE.into() => return Err(error),
                 Err(error) => Meaning::Reply(Reply::Error(error)),
             };
+            let obeys_rules = matches!(meaning, Meaning::Data { .. })
+                || spec.is(Own::Auth)
+                || spec.is(Own::Hello);
+            if has_changed_rules && obeys_rules {
+                return Err("ERR a change of the cluster's users or settings must come last".into());
+            }
+            has_changed_rules |=
+                matches!(&meaning, Meaning::Task(it) if crate::tasks::changes_rules(it));
             if let Meaning::Reply(reply) = &meaning {
                 held_bytes += reply_bytes(reply);
             }

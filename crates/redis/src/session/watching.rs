@@ -5,7 +5,8 @@
 //!
 //! Invariant: a transaction runs only if every `WATCH` before it succeeded. Nothing shows whether a client has
 //! read an error, so a `WATCH` that failed aborts the next transaction, unless `UNWATCH` comes first. After another
-//! `WATCH` it gives nil instead, since some clients send no `UNWATCH` after an error, and must get on.
+//! `WATCH` it gives nil instead, since some clients send no `UNWATCH` after an error, and must get on. But
+//! redis-py has raised by then, and its next `WATCH` is usually another caller's, so that one begins afresh.
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
@@ -107,6 +108,7 @@ impl Session {
                     return Err(Limit::KeyCount.into());
                 }
             }
+            Guard::Failed if self.settings.library.is_redis_py() => *guard = Guard::Nothing,
             Guard::Failed | Guard::Void => (*guard, keys) = (Guard::Void, Vec::new()),
         }
         Ok(if keys.is_empty() { Request::Reply(Reply::OK) } else { Request::Watch(keys) })

@@ -17,6 +17,8 @@ pub enum ChannelRequest {
     Subscribe(TopicKind, Vec<Topic>),
     /// Takes these from them, or else all of this kind.
     Unsubscribe(TopicKind, Vec<Topic>),
+    /// Takes all of them, and then resets the connection.
+    Reset,
     /// Counts each one's subscribers.
     Count(Vec<Topic>),
     /// Lists the topics that match, and that have a subscriber. Patterns are only counted.
@@ -36,6 +38,7 @@ impl ChannelRequest {
             }
             ChannelVerb::Subscribe(kind) => Self::Subscribe(kind, topics(kind, words)?),
             ChannelVerb::Unsubscribe(kind) => Self::Unsubscribe(kind, topics(kind, words)?),
+            ChannelVerb::Reset => Self::Reset,
             ChannelVerb::PubSub => {
                 let list = |kind, pattern: &[Bytes]| {
                     let pattern = pattern.first().cloned().unwrap_or("*".into());

@@ -31,6 +31,17 @@ pub fn check_flush(words: &[Bytes]) -> Result<(), Error> {
     }
 }
 
+/// Whether it changes the cluster's users or settings.
+pub(crate) fn changes_rules(Task { kind, words, .. }: &Task) -> bool {
+    match kind {
+        TaskKind::Acl => is(&words[0], "setuser") || is(&words[0], "deluser"),
+        TaskKind::Config => {
+            matches!(ConfigRequest::parse(words, Vec::new()), Ok(ConfigRequest::Set(_, it)) if !it.is_empty())
+        }
+        _ => false,
+    }
+}
+
 /// Reads its words as a gateway does. Huddle's own commands aren't looked at.
 pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
     use TaskKind::*;

@@ -66,8 +66,8 @@ impl Operation {
     }
 
     /// It waits even for a dead cell, as `outages` explains.
-    pub fn note_idle_router(&mut self) {
-        self.search().found_router_idle = true;
+    pub fn set_router_idle(&mut self, is_idle: bool) {
+        self.search().found_router_idle = is_idle;
     }
 
     pub fn hasten(&mut self) {

@@ -64,6 +64,11 @@ impl Router {
         }
     }
 
+    /// Its caller has commands waiting behind the operations under way, so those no longer count as finding it idle.
+    pub fn note_waiting_commands(&mut self) {
+        self.operations.values_mut().for_each(|it| it.set_router_idle(false));
+    }
+
     /// Makes an operation that has just begun end by `deadline`, if that is sooner than its own. It
     /// is for a caller that has spent part of its time. A write that is sent by then ends as unknown.
     pub fn end_by(&mut self, ticket: Ticket, deadline: Time) {
@@ -191,7 +196,7 @@ impl Router {
 
     pub(super) fn begin(&mut self, now: Time, ticket: Ticket, mut operation: Operation) -> Ticket {
         if self.operations.is_empty() && now - self.ended_at >= IDLE_AFTER {
-            operation.note_idle_router();
+            operation.set_router_idle(true);
         }
         self.shared.guard.begin(ticket);
         self.operations.insert(ticket, operation);

@@ -103,6 +103,17 @@ fn an_operation_that_finds_the_router_idle_waits_for_a_dead_cells_return() {
 }
 
 #[test]
+fn but_not_once_other_commands_wait_behind_it() {
+    let (mut cluster, _, key) = with_a_frozen_cell(plain());
+    assert!(read_timed(&mut cluster, &[&key]).1 > 2900);
+    cluster.wait(millis(100));
+    let (began, read) = (cluster.now, cluster.begin_read(&[key], Want::Values));
+    cluster.router.note_waiting_commands();
+    assert_eq!(cluster.end_read(read).found, [Found::Unreachable]);
+    assert!(cluster.now - began <= millis(320));
+}
+
+#[test]
 fn a_router_that_was_paused_takes_no_cell_for_dead() {
     let (mut cluster, _, key) = with_a_frozen_cell(plain());
     let overslept = cluster.begin_read(std::slice::from_ref(&key), Want::Values);

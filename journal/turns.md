@@ -1,0 +1,38 @@
+# Keeping messages in the order of their commits
+
+## The problem
+
+`MULTI`, `SET price N`, `PUBLISH price N` and `EXEC` is the usual way to tell subscribers a new value. Cells order the commits and the hub orders the messages, and nothing tied the two. In a fifth of the rounds of two clients, the subscriber was left with the overwritten value (bug 320).
+
+## The options
+
+Only the last was built.
+
+| option | why it won or lost |
+|---|---|
+| The deciding cell passes the message on | Two transactions on one key may be decided by different cells, and `PUBLISH` must still reply with the hub's count. |
+| The hub sorts messages by the versions that their commits wrote | Commits could still share a sync. But versions of different cells can't be compared after a move, and neither a key that is only read nor a script's commit yields one. Each transaction would still have to announce itself first. This is the one to try if the cost below matters. |
+| Locks in the cells, held until the message is out | Plain writes would wait for the hub. |
+| **Turns at the hub** | Only transactions that publish ever wait, and nothing is stored. |
+
+## How it works
+
+Before its commit, a transaction asks the hub for a turn on the hashes of its keys. One with a script asks for all keys. The hub grants turns in the order asked, and the gateway ends one right behind its last message.
+
+We had thought that such locks couldn't be sound, since they die with their leader and must be taken from a gateway that is paused. But the hub that grants a turn also delivers the message, so it knows whether the turn still holds. If not, it delivers nothing, and closes those who would have heard the message. Subscribers were already promised just that for a message that they may have missed.
+The same rule lets a transaction commit without a turn while there is no hub, so a dead coordinator still stops no write.
+
+A gateway loses a turn only after 1.5 s of silence, and only if another waits for it. A limit on a turn's age would have closed subscribers for every slow commit.
+
+## The cost
+
+Python clients on two gateways each repeated `MULTI`, `INCR`, `PUBLISH` and `EXEC` for 8 s, on six servers. These are single runs on a machine that was heavily overloaded, and only the old program was a release build. So they show no more than the size of the difference.
+
+| clients | transactions a second before | with turns | messages out of order before | with turns |
+|---|---|---|---|---|
+| one | 278 | 192 | 0 | 0 |
+| 64, each on its own key | 2,136 | 1,286 | not judged | not judged |
+| 64 on one key | 2,545 | 87 | 4,327 of 20,362 | 0 of 699 |
+
+**On one key, such transactions no longer share a sync.** With 400 clients there, 857 of 1,319 waited out their deadlines, and got `UNAVAILABLE` with nothing done.
+With 16 clients and one gateway paused for 4 s, the other's longest wait was 1.6 s, and no message was out of order.
