@@ -390,3 +390,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [382](382-failed-scan-ends-fred.md) | One failed scan ends a default `fred` client for good | fixed |
 | [383](383-reset-drops-messages.md) | `RESET` drops the messages that are on their way | fixed |
 | [384](384-transaction-overtakes-its-settings.md) | A transaction's commands overtake its `CONFIG SET` or `ACL SETUSER` | fixed |
+| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |

@@ -109,6 +109,11 @@ impl Outages {
         }
     }
 
+    /// Whether less than a trial has passed since it answered a read, or since `progressed_at`.
+    pub fn may_be_slow(&self, now: Time, cell: CellId, progressed_at: Time) -> bool {
+        !self.is_trial_over(now, self.record(cell, Service::Reads).answered_at.max(progressed_at))
+    }
+
     pub fn silence(&self, now: Time, cell: CellId, service: Service) -> Duration {
         now - self.record(cell, service).answered_at
     }

@@ -142,6 +142,10 @@ impl Connection {
             Err(Refusal::Overflow(bytes)) if running.reply_bytes < bytes && bytes <= bytes_max => {
                 self.sizes.need(bytes);
             }
+            // It had its room, but others that had underrated their values took the router's.
+            Err(Refusal::Overflow(bytes)) if bytes.max(running.reply_bytes) < bytes_max => {
+                self.sizes.need((2 * running.reply_bytes + 1).min(bytes_max));
+            }
             _ => return false,
         }
         true

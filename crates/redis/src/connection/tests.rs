@@ -561,6 +561,22 @@ fn a_snapshot_that_gets_no_room_is_refused_whole() {
 }
 
 #[test]
+fn a_read_that_is_crowded_out_within_its_own_room_is_asked_again() {
+    let Bench { mut connection, mut outbox, now, .. } = Bench::new();
+    connection.push(Spec::find(b"GET"), "GET".into(), [Bytes::from("a")].into(), true);
+    let mut rooms = Vec::new();
+    while let Some(batch) = connection.next_batch(now, &mut outbox) {
+        assert!(rooms.last() < Some(&batch.reply_bytes), "{rooms:?}");
+        rooms.push(batch.reply_bytes);
+        let (values, dating, servers) = (Err(Refusal::Overflow(1)), Default::default(), Vec::new());
+        let answered = Answered { values, value_bytes: 1, held_at_start: true, dating, servers };
+        connection.finish(now, Outcome::Answered(vec![answered]), &mut outbox);
+    }
+    assert!(rooms.len() > 1);
+    assert_eq!(outbox.chunk(), b"-UNAVAILABLE a (overloaded)\r\n");
+}
+
+#[test]
 fn a_watch_of_any_keys_guards_a_transaction_on_any_others() {
     let mut bench = Bench::new();
     let transaction = "MULTI, INCR c, RENAME c d, EXEC";

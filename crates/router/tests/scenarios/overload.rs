@@ -136,3 +136,31 @@ fn trickle(cluster: &mut FakeCluster, set: &[Bytes], for_millis: u64) {
         cluster.wait(millis(10));
     }
 }
+
+/// Whether a query that gives up its memory, after half a second of waiting for a cell, may be asked again.
+fn may_be_asked_again(is_cell_sending: bool) -> bool {
+    let mut cluster = FakeCluster::warm(3, Options { value_bytes_max: 200, ..plain() });
+    let (slow, well): (Vec<_>, Vec<_>) =
+        keys("a", 90).into_iter().partition(|it| cluster.home(it) == CellId(0));
+    cluster.put(&well, None);
+    delay_cell(&mut cluster, CellId(0), 1000);
+    let waiting = cluster.begin_read(&[&well[..], &slow].concat(), Want::Values);
+    cluster.wait(millis(500));
+    if is_cell_sending {
+        cluster.router.handle_progress(cluster.now, cluster.leader(CellId(0)));
+    }
+    let crowded = cluster.begin_read(&well, Want::Values);
+    assert_whole(&cluster.end_read(crowded));
+    cluster.end_read(waiting).too_large
+}
+
+#[test]
+fn a_query_that_gives_way_calls_no_cell_unreachable_that_is_sending_its_reply() {
+    assert!(may_be_asked_again(true));
+}
+
+#[test]
+#[should_panic(expected = "a slow cell was called unreachable")]
+fn nor_one_that_is_silent_for_half_a_second() {
+    assert!(may_be_asked_again(false), "a slow cell was called unreachable");
+}

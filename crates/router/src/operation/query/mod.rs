@@ -201,6 +201,13 @@ impl Query {
         if is_stranded {
             shared.value_bytes -= std::mem::take(&mut self.value_bytes);
             (self.search.deadline, self.has_given_way) = (now, true);
+            // A cell that has lately sent anything is only slow, so its keys aren't called unreachable.
+            let mut waiting = self.search.per_key.iter().filter(|it| it.is_under_way());
+            self.too_large |= waiting.any(|it| {
+                let seats = shared.cluster.seats(it.cell).into_iter().flatten();
+                let sent_at = seats.map(|server| shared.cluster.server(server).progressed_at).max();
+                shared.outages.may_be_slow(now, it.cell, sent_at.unwrap_or_default())
+            });
         }
         is_stranded
     }
