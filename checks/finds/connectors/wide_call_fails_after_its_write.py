@@ -4,8 +4,7 @@
 docs/scripts.md says that a script that passes a limit changes nothing. The control has 7,900 arguments.
 """
 
-from case_rig import CONTROL
-from case_rig import main
+from case_rig import CONTROL, main
 
 SCRIPT = """
 local items = {}

@@ -22,6 +22,7 @@ mod connection;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
+mod join_lanes;
 mod known;
 mod observe;
 mod passwords;

@@ -1,7 +1,4 @@
-//! Works out `SUNION` and its like on other threads than those that serve connections.
-//!
-//! Invariant: the joins that run take no more memory than two lanes have, but one alone always fits. Small ones have a
-//! lane to themselves. One that is still waiting at its deadline is dropped.
+//! The task that works out a `SUNION` or its like, within its deadline.
 
 use std::sync::Arc;
 
@@ -11,37 +8,13 @@ use huddle_commands::{Error, Join, Limit, Reply};
 use huddle_net::clock;
 use huddle_redis::failure::Failure;
 use huddle_wire::keyspace::unqualified;
-use tokio::sync::Semaphore;
-use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::timeout_at;
 
 use super::{Replied, Setting};
 
-/// Items of this size aren't worth another thread. Guessed: they take about a millisecond.
-const INLINE_BYTES_MAX: usize = 64 << 10;
-/// Guessed: two joins of half a million elements, and two of two million.
-const SMALL_LANE_BYTES: usize = 128 << 20;
-const LARGE_LANE_BYTES: usize = 512 << 20;
-/// Guessed: more than a gateway usually has cores.
-const SMALL_THREADS_MAX: usize = 16;
-
 const LATE: &str = "the gateway couldn't work it out before its deadline";
 const CHANGED: &str =
     "its items changed while the reads that came with it were worked out: send fewer at once";
-
-/// One permit is one byte.
-pub struct JoinLanes {
-    small: Arc<Semaphore>,
-    large: Arc<Semaphore>,
-}
-
-impl Default for JoinLanes {
-    fn default() -> Self {
-        let [small, large] =
-            [SMALL_LANE_BYTES, LARGE_LANE_BYTES].map(|it| Semaphore::new(it).into());
-        Self { small, large }
-    }
-}
 
 pub async fn run(join: &Arc<Join>, setting: &Setting<'_>) -> Replied {
     let working = async {
@@ -53,23 +26,6 @@ pub async fn run(join: &Arc<Join>, setting: &Setting<'_>) -> Replied {
     timeout_at(clock::instant(setting.ends_by), working)
         .await
         .map_err(|_| unavailable(join, LATE))?
-}
-
-impl JoinLanes {
-    async fn work_out(&self, join: Arc<Join>, reply_bytes_max: usize) -> Replied {
-        if join.item_bytes() > reply_bytes_max {
-            return Err(Limit::JoinedItems.into());
-        } else if join.item_bytes() <= INLINE_BYTES_MAX {
-            yield_now().await;
-            return Ok(join.run(reply_bytes_max));
-        }
-        let bytes =
-            join.memory_bytes().clamp(SMALL_LANE_BYTES / SMALL_THREADS_MAX, LARGE_LANE_BYTES);
-        let lane = if bytes <= SMALL_LANE_BYTES / 2 { &self.small } else { &self.large };
-        let room = lane.clone().acquire_many_owned(bytes as u32).await;
-        let running = spawn_blocking(move || (join.run(reply_bytes_max), room));
-        Ok(running.await.map_err(|_| "ERR the gateway is stopping")?.0)
-    }
 }
 
 /// Reads the items that have these digests.
@@ -102,37 +58,4 @@ async fn fetch(join: &Join, setting: &Setting<'_>) -> Result<Join, Error> {
 fn unavailable(join: &Join, reason: &str) -> Error {
     let keys = Vec::from_iter(join.command.keys().iter().map(unqualified));
     Failure::Unavailable.for_all(keys.iter().map(|key| &key[..]), reason).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use futures_util::FutureExt;
-    use huddle_commands::{Command, dump, find};
-    use huddle_wire::item::{Contents, Item};
-
-    use super::*;
-
-    /// It counts the members of so many sets of 100,000.
-    fn join(sets: usize) -> Arc<Join> {
-        let contents = Contents::Set((0..100_000).map(|it: u32| it.to_string().into()).collect());
-        let item = Reply::bulk(dump::stored_of(&Item { contents, expires_at: None }));
-        let words = [vec![sets.to_string().into()], vec![Bytes::from("k"); sets]].concat();
-        let command =
-            Command::new(find(b"sintercard").unwrap(), Default::default(), words).unwrap();
-        Join { command, items: vec![item; sets] }.into()
-    }
-
-    #[tokio::test]
-    async fn a_large_join_waits_for_room_and_holds_up_no_small_one() {
-        let (lanes, count) = (JoinLanes::default(), Ok(Reply::Integer(100_000)));
-        let others = lanes.large.acquire_many(LARGE_LANE_BYTES as u32).await;
-        let mut large = Box::pin(lanes.work_out(join(6), usize::MAX));
-        assert!(large.as_mut().now_or_never().is_none());
-        assert_eq!(lanes.work_out(join(2), usize::MAX).await, count);
-        drop(others);
-        assert!(lanes.large.available_permits() < LARGE_LANE_BYTES);
-        assert_eq!(large.await, count);
-        assert_eq!(lanes.large.available_permits(), LARGE_LANE_BYTES);
-    }
 }

@@ -6,7 +6,7 @@ mod clients;
 mod config;
 mod dump;
 mod info;
-pub mod joining;
+mod joining;
 mod keyspace;
 mod orders;
 mod users;
