@@ -8,6 +8,8 @@
 
 **Fix.** Each cell is now a full home for the keys on its *side* of its border, also for scans (`cell/src/state/sides.rs`). Only the keys of the part that is on its way wait. So each part does what a whole handover does: the source pins locked keys and holds its followers' reads, and the target takes over the floor of epochs and the time. A recovery ends all sides. An item on the target's side stays there until the handover is over, since a salvaged target could install its part again.
 
+**What failed.** The first version listed a part's keys before it pinned the locked ones. A model that tried to break it lost 63 of 21,150 new keys of `MSET`s on two cells (`backups/handover_loses_new_keys`). The cell's model has one key, and so never a second part. No release had this.
+
 **The option that lost,** on paper: copy the directory first and switch at the end, with a list of what changed meanwhile. That list has no bound, and the target would hold pointers that aren't yet true.
 
 **Tests.** `tags::a_large_tag_has_a_home_while_its_directory_travels`, and `backups/large_tag_has_no_home` with 500,000 keys. The cell's model checks every interleaving of such a handover with one key's writes, moves and prepared shares.

@@ -95,14 +95,11 @@ impl Applier<'_> {
         else {
             return Applied::Done;
         };
-        let pointers = self.part_beyond(&border);
-        let last = pointers.get(PART_KEYS_MAX - 1).map(|(key, _)| key);
-        let leaves = |key: ItemKey<'_>| {
-            border.has_passed(key) == Some(false) && last.is_none_or(|it| !key.follows(it))
-        };
-        if takes_side && !self.pin_locked_keys(leaves) {
+        // Their placeholders belong to the parts.
+        if takes_side && !self.pin_locked_keys(|key| border.has_passed(key) == Some(false)) {
             return Applied::Done;
         }
+        let pointers = self.part_beyond(&border);
         if let Some(border) = border.after(&pointers) {
             layout::save(self.table, Section::OutgoingParts, (id, part), &pointers);
             if takes_side {

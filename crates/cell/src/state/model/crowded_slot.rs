@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use huddle_store::Table;
+use huddle_wire::commit::shares::{ShareId, Verdict};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload};
 use huddle_wire::recovery::{Progress, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
@@ -11,8 +12,8 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use super::pairs::Pairs;
 use crate::state::home::WHOLE_RESERVE_BYTES_MAX;
 use crate::state::{
-    Capacity, Command, PART_KEYS_MAX, ReconcileCommand, RecoveryCommand, Section, State, Step,
-    scan_keys,
+    Capacity, Command, CommitCommand, PART_KEYS_MAX, ReconcileCommand, RecoveryCommand, Section,
+    Sharing, State, Step, scan_keys,
 };
 
 const KEYS: usize = 36_000;
@@ -221,4 +222,28 @@ fn a_crowded_slot_is_rebuilt_and_disowned_in_small_entries_also_after_a_second_l
     cell.sweep();
     assert_eq!(sections.map(|it| cell.count(it)), [KEYS, 0, KEYS]);
     cell.assert_entries_were_small();
+}
+
+#[test]
+fn new_keys_that_are_locked_while_their_part_leaves_are_known_to_their_new_home() {
+    let [mut source, mut target] = release();
+    source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part: 0 }]));
+    let is_here = |key: &Bytes| source.state.slots.is_home_of(crate::state::ItemKey::new(key));
+    let new = Vec::from_iter((KEYS..).map(colliding_key).filter(is_here).take(100));
+    let Command::Commit(CommitCommand::Decide { id, share, setting, .. }) =
+        super::appending(new, b"1")
+    else {
+        unreachable!()
+    };
+    let id = ShareId { commit: id, number: 0 };
+    source.apply(Command::Commit(CommitCommand::Prepare {
+        id,
+        share,
+        sharing: Sharing::Nobody,
+        setting,
+    }));
+    assert!(pass_parts(&mut source, &mut target));
+    let verdict = Verdict::Commit { prepared_at: 1, decided_at: 1, time: setting.wall_time };
+    source.apply(Command::Commit(CommitCommand::Settle { id, verdict }));
+    assert_eq!([source.count(Section::Homing), target.count(Section::Records)], [KEYS + 100; 2]);
 }
