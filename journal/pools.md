@@ -24,9 +24,18 @@ The second attempt is *pooled*. All its keys are prepared, under exclusive locks
 
 A share that adds more than the pool has left is settled in one entry with as many of the freeing shares as it needs. So the capacity is never passed, and a large commit still takes many small entries.
 
-Pools that wait have disjoint keys and will all commit, so a cell evicts for their sum, and serves the oldest first. In the first version whoever asked next got the room, and one of 300 concurrent `MSET`s of 800 KB starved until its deadline. If they can't all fit, only the oldest waits, and the others begin again: two could otherwise each hold one cell's room. An ordinary reservation may belong to a commit that waits for the pool's keys, so after 100 ms a pool wounds the younger ones. While anything waits for room, new commits are told to pool at once, which also spares them being logged twice.
+Pools that wait have disjoint keys and will all commit, so a cell evicts for their sum, and serves the oldest first. In the first version whoever asked next got the room, and one of 300 concurrent `MSET`s of 800 KB starved until its deadline. If they can't all fit, only the oldest waits, and the others begin again: two could otherwise each hold one cell's room. An ordinary reservation may belong to a commit that waits for the pool's keys, so after 20 ms a pool wounds the younger ones. While anything waits for room, new commits are told to pool at once, which also spares them being logged twice.
 
-None of this needs a policy, so a transaction that frees what it adds now fits in a full cell without eviction too.
+None of this needs a policy, so a transaction that frees what it adds now fits in a full cell without eviction too. There, one that only overwrites gets `FULL` at once, as before.
+
+## What the first version got wrong
+
+Both were commits that share one busy key, in a full cache.
+
+| what was seen | the wrong guess | now |
+|---|---|---|
+| 12 clients' transactions of 600 KB with one `INCR` ran at 27% to 58% of the earlier rate, and once 4 of 78 failed. | That reservations seldom wait for a pool's keys. Here they all do, and had taken all the free room. | Reservations get half of it, and are wounded after 20 ms, not 100. The rate is still about half, and the slowest takes 0.7 s as before. |
+| A model that tried to break it saw 736 of 850 `MSET`s fail, from 200 clients. | That pools are rare, so that exclusive locks cost nothing. | A share that only overwrites still shares its keys, if their old values are negligible. It then gets no credit for those. |
 
 ## What is left
 

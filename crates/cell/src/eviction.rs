@@ -150,9 +150,12 @@ impl Eviction {
                     >= bytes.min(state.totals.capacity_bytes / 100)
     }
 
-    /// Whether a share is unlikely to fit, or would reserve room for which others wait.
+    /// Whether a share is unlikely to fit, or would reserve room for which others wait. Reservations get only half of
+    /// the free room, since they may be waiting for the keys of a pool.
     pub fn is_tight(&self, state: &State, bytes: u64, wanted_bytes: u64) -> bool {
-        self.would_overflow(state, bytes + wanted_bytes)
+        let kept_bytes =
+            if bytes > 0 { state.totals.staged_bytes + self.unapplied_bytes } else { 0 };
+        self.would_overflow(state, bytes + wanted_bytes + kept_bytes)
             || state.removals.lack.is_some_and(|it| state.totals.bytes + bytes > it.level_bytes)
     }
 

@@ -24,6 +24,7 @@ use huddle_wire::data::{Refusal, ReplyBody};
 pub(crate) use self::gate::{Gate, Wish};
 pub(crate) use self::holders::Holders;
 use self::reserving::Wanted;
+pub(crate) use self::reserving::pooled;
 pub(crate) use self::snapshots::{LockRequest, Snapshots};
 use self::verdicts::Verdicts;
 use crate::backlog::Settles;
@@ -105,6 +106,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         time: context.time_of_day(now),
         time_reached: context.state.time_reached(),
         is_logged,
+        evicts: context.state.logged.rules.policy.is_some(),
         outcome,
     })
 }

@@ -8,15 +8,18 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::{CommitId, Reservation, Room, ShareId};
+use huddle_wire::commit::{Commit, Rank};
 
 use super::Committing;
-use crate::state::{Pool, Sharing, State};
+use crate::state::{ItemKey, Pool, Sharing, State};
 
 /// How long younger commits' reservations may keep a pool out. They may be waiting for its keys. Guessed: most
 /// others have been settled by then.
-const CROWDED_MAX: Duration = Duration::from_millis(100);
+const CROWDED_MAX: Duration = Duration::from_millis(20);
+
+/// Derived: a sixteenth of a full share.
+const OLD_BYTES_MAX: u64 = 64 << 10;
 
 /// The pools for which room is being made.
 #[derive(Default)]
@@ -52,6 +55,23 @@ impl Wanted {
         let wanted = self.pools.iter().filter_map(|(&id, it)| Some((it.0, pools.get(id)?)));
         wanted.chain(pools.reserved().map(|(id, pool)| (prepared[&id].rank, pool)))
     }
+}
+
+/// The terms of a share in a pool. One that only overwrites still lets others hold its keys, if their old values are
+/// small beside a share, and beside what an eviction frees to spare.
+pub(crate) fn pooled(
+    state: &State,
+    table: &dyn huddle_store::Table,
+    commit: &Commit,
+    usual: Sharing,
+) -> Sharing {
+    let Sharing::Overwriters(decider) = usual else { return Sharing::Pool };
+    let charge =
+        |key: &bytes::Bytes| Some(State::header(table, ItemKey::new(key))?.charge_bytes(key));
+    let (old_bytes, totals) = (commit.keys().filter_map(charge).sum::<u64>(), &state.totals);
+    let is_negligible =
+        old_bytes <= (totals.fill.evictable_bytes(&state.logged.rules) / 1000).min(OLD_BYTES_MAX);
+    if is_negligible { Sharing::PooledOverwriters(decider) } else { Sharing::Pool }
 }
 
 /// What must be evicted for all of these to fit, if so much can be.
@@ -105,7 +125,7 @@ impl Committing {
             return None;
         }
         if lacking_bytes == 0 && now - since >= CROWDED_MAX {
-            let shares = state.shares.prepared().values().filter(|it| it.sharing != Sharing::Pool);
+            let shares = state.shares.prepared().values().filter(|it| !it.sharing.is_pooled());
             let crowding = BTreeSet::from_iter(shares.map(|it| it.rank));
             self.holders.wound(now, rank, |_, rank, _| crowding.contains(&rank));
         }

@@ -18,7 +18,7 @@ use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
 use crate::backlog::Weighed;
-use crate::committing::{LockRequest, Wish, reply, reply_from_log};
+use crate::committing::{LockRequest, Wish, pooled, reply, reply_from_log};
 use crate::copies::Change;
 use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite};
 use crate::state::{Command, CommitCommand, Setting, Sharing, distinct_keys};
@@ -65,8 +65,11 @@ impl Writing<'_> {
                 )?;
             }
             (_, CommitRequest::Prepare { id, share, patience, is_pooled }) => {
-                let sharing =
-                    if is_pooled { Sharing::Pool } else { sharing(id.commit.decider, &share) };
+                let mut sharing = sharing(id.commit.decider, &share);
+                if is_pooled {
+                    sharing =
+                        pooled(&context.state, context.replica.table(), &share.commit, sharing);
+                }
                 let role = Role::Prepare { id, sharing, patience };
                 self.admit_share(now, requester, ShareWrite { role, share, metered_bytes: 0 })?;
             }
@@ -186,7 +189,7 @@ impl Writing<'_> {
                 return self.context.refuse(requester, Refusal::Overloaded);
             }
             Role::Prepare { id, sharing, .. }
-                if sharing != Sharing::Pool
+                if !sharing.is_pooled()
                     && self.eviction.is_tight(
                         state,
                         bytes,

@@ -320,3 +320,16 @@ fn what_a_decided_commit_has_yet_to_delete_evicts_nothing() {
         .unwrap();
     assert_eq!(left(shop), 300);
 }
+
+#[test]
+fn pooled_commits_that_only_overwrite_hold_a_key_together() {
+    let shop = &mut cache(small_cells(6), 0, 250);
+    let ([own, others], value) = ([0, 1].map(|cell| shop.keys_of(cell, 3)), "x".repeat(200_000));
+    shop.loses = Box::new(is_decide);
+    for it in [1, 2] {
+        let writes = [(&own[0], "now"), (&own[it], &value), (&others[it], "x")];
+        shop.begin(Commit::of(writes.map(|(key, value)| step("SET", key, &[value])).into()));
+    }
+    shop.run(seconds(1) / 5);
+    assert!(shop.status_of(CellId(0)).staged_bytes > 400_000);
+}

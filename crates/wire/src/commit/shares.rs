@@ -175,6 +175,8 @@ pub struct CommitReply {
     pub time_reached: UnixMillis,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
+    /// Whether its cell has a policy for eviction.
+    pub evicts: bool,
     /// The result.
     pub outcome: Outcome,
 }

@@ -20,6 +20,23 @@ pub(crate) enum Sharing {
     Overwriters(CellId),
     /// Nobody, and it reserves no room of its own.
     Pool,
+    /// As `Overwriters`, but in a pool. It gets no credit for what its keys hold, since others may change that.
+    PooledOverwriters(CellId),
+}
+
+impl Sharing {
+    pub fn is_pooled(self) -> bool {
+        self != self.of_keys()
+    }
+
+    /// The same, apart from its room.
+    pub fn of_keys(self) -> Self {
+        match self {
+            Self::Pool => Self::Nobody,
+            Self::PooledOverwriters(decider) => Self::Overwriters(decider),
+            _ => self,
+        }
+    }
 }
 
 /// How many shares hold each key, and on what terms.
@@ -38,16 +55,15 @@ impl Locks {
 
     /// Whether somebody who would hold `key` on these terms must wait.
     pub fn excludes(&self, key: &[u8], sharing: Sharing) -> bool {
+        let sharing = sharing.of_keys();
         !self.0.is_empty()
-            && self.0.get(key).is_some_and(|it| {
-                matches!(sharing, Sharing::Nobody | Sharing::Pool) || it.1 != sharing
-            })
+            && self.0.get(key).is_some_and(|it| sharing == Sharing::Nobody || it.1 != sharing)
     }
 
     pub fn add(&mut self, key: &Bytes, sharing: Sharing) {
         match self.0.get_mut(key) {
             Some((holders, _)) => *holders += 1,
-            None => _ = self.0.insert(key.clone(), (1, sharing)),
+            None => _ = self.0.insert(key.clone(), (1, sharing.of_keys())),
         }
     }
 

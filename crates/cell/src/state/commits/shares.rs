@@ -101,11 +101,16 @@ impl PreparedShare {
 
     /// Each with its key, what that one's record counted for, and what it counts for itself.
     fn claims(&self) -> impl Iterator<Item = (&Bytes, u64, u64)> {
-        let keys =
-            if matches!(self.sharing, Sharing::Overwriters(_)) { &self.keys[..] } else { &[] };
+        let keys = if matches!(self.sharing.of_keys(), Sharing::Overwriters(_)) {
+            &self.keys[..]
+        } else {
+            &[]
+        };
         keys.iter().filter_map(|(key, change)| {
             let Change { value, record_bytes, .. } = change.as_ref()?;
-            Some((key, *record_bytes, charge_bytes(key, value.as_deref())))
+            let bytes =
+                if self.sharing.is_pooled() { 0 } else { charge_bytes(key, value.as_deref()) };
+            Some((key, *record_bytes, bytes))
         })
     }
 
@@ -250,7 +255,7 @@ impl Applier<'_> {
         setting: Setting,
         is_first: bool,
     ) -> Result<(PreparedShare, Option<Growth>), Outcome> {
-        let holders = if sharing == Sharing::Pool { Sharing::Nobody } else { sharing };
+        let holders = sharing.of_keys();
         let mut run = self.run_share(id.commit, share, holders, setting)?;
         match is_first {
             true => self.postpone(&mut run, setting.wall_time, false),
@@ -270,7 +275,7 @@ impl Applier<'_> {
             None => 0,
         };
         let growth_bytes = run.keys.iter().map(growth).sum();
-        let pooled = (sharing == Sharing::Pool).then(|| self.growth_of(&run));
+        let pooled = sharing.is_pooled().then(|| self.growth_of(&run, replaces));
         match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
             // Alone, it may need less.
             Err(_) if matches!(sharing, Sharing::OldOverwriters(_)) => return Err(Outcome::Busy),
@@ -297,9 +302,9 @@ impl Applier<'_> {
         Ok((share, pooled))
     }
 
-    fn growth_of(&self, run: &Run<'_>) -> Growth {
+    fn growth_of(&self, run: &Run<'_>, replaces: impl Fn(&RunKey<'_>) -> bool + Copy) -> Growth {
         let growths = run.keys.iter().filter(|key| key.new.is_some()).map(|key| {
-            let old_bytes = if key.has_value() { key.old_bytes() } else { 0 };
+            let old_bytes = if replaces(key) { key.old_bytes() } else { 0 };
             (key.new_bytes() as i64 - old_bytes as i64, key.position)
         });
         Growth {

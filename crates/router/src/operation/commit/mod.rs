@@ -376,7 +376,13 @@ impl Committing {
             Outcome::Limit { position, limit } => {
                 Some(Uncommitted::Limit { step: step_at(position), limit })
             }
-            Outcome::Full { .. } if may_pool => {
+            // One that only overwrites would get nothing but a second refusal, after a wait for its keys.
+            Outcome::Full { .. }
+                if may_pool
+                    && (reply.evicts
+                        || !reply.is_logged
+                        || !self.cutter.commit.steps.iter().all(huddle_commands::is_blind)) =>
+            {
                 (self.cutter.prepares_all, self.cutter.is_pooled) = (true, true);
                 return self.abort_attempt(shared);
             }

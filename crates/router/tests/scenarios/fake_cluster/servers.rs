@@ -76,6 +76,7 @@ impl FakeCluster {
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,
+                    evicts: false,
                     outcome,
                 })
             }
