@@ -64,6 +64,8 @@ pub(crate) struct Cluster {
     pub live_cells: usize,
     /// Each cell's leader is kept there, so that siblings learn from each other.
     common: Arc<Common>,
+    /// The servers that have lately shown users whom the map no longer has, and until when they are humoured.
+    pub behind_on_users: std::collections::BTreeMap<ServerId, Time>,
     servers: FxHashMap<ServerId, Server>,
     /// The last result of [`Self::workload`], and until when it is used.
     workload: (Workload, Time),
@@ -95,6 +97,7 @@ impl Cluster {
             seat_ids: FxHashMap::default(),
             live_cells: 0,
             common,
+            behind_on_users: Default::default(),
             servers: FxHashMap::default(),
             workload: Default::default(),
             is_crowded: false,
@@ -255,7 +258,10 @@ impl Cluster {
             read.fences_after = self.common.fences.through(cell);
         }
         self.starvation().iter_mut().for_each(|it| it.note_request());
-        let history = self.common.user_news.history(&self.map);
+        let history = match self.behind_on_users.contains_key(&server) {
+            true => self.map.history_and(true),
+            false => self.common.user_news.history(&self.map),
+        };
         self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
     }
 

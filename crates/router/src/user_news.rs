@@ -5,8 +5,13 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
 
 use huddle_wire::Map;
+
+/// How long a server that has missed the last user's deletion is told that there are users. Derived: less than the
+/// time in which a new one must bind every gateway.
+pub(crate) const HUMOURED_FOR: Duration = Duration::from_secs(3);
 
 /// What the routers of one process have been told about users. Each number is a map's version, or else zero.
 #[derive(Debug, Default)]

@@ -154,3 +154,22 @@ fn a_router_that_misses_the_first_user_is_stopped_only_while_its_gateway_lets_ev
     assert!(set(shop, key(0, 2), 1, None) && !exists(shop, key(0, 1)));
     assert_eq!(shop.router().common().map(), map);
 }
+
+#[test]
+fn a_cell_that_misses_the_last_users_deletion_still_serves() {
+    let shop = &mut Shop::open(6, 6);
+    assert_eq!(order(shop, user(None, Some("on"))), Ok(Effect::Done));
+    shop.run(seconds(5));
+    shop.loses = Box::new(|it| {
+        matches!(it, Packet::Peer { to: ServerId(3..), message: PeerMessage::Map(_), .. })
+    });
+    assert_eq!(order(shop, user(Some("on"), None)), Ok(Effect::Pending));
+    let map = shop.map();
+    assert!(map.service.users.is_empty());
+    shop.restart_router_with(Default::default(), map.clone());
+    shop.router().common().user_news.judge_by(Some(&map));
+    for key in shop.keys_of(1, 10) {
+        assert!(set(shop, key.clone(), 1, None) && exists(shop, key));
+        shop.run(seconds(1));
+    }
+}

@@ -221,6 +221,7 @@ impl Router {
     }
 
     fn advance_operations(&mut self, now: Time) {
+        self.shared.cluster.behind_on_users.retain(|_, until| now < *until);
         let lacks_rights = self.shared.common.user_news.are_ignored();
         if lacks_rights {
             self.to_advance.extend(self.operations.keys());

@@ -18,6 +18,7 @@ use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Failure, Operation};
 use crate::server::Link;
 use crate::shared::Shared;
+use crate::user_news::HUMOURED_FOR;
 use crate::{Port, Ticket};
 
 impl Router {
@@ -99,6 +100,10 @@ impl Router {
         }
         if let ReplyBody::Refused(Refusal::HasUsers { map_version }) = reply.body {
             common.user_news.hear(map_version);
+            if map_version <= cluster.map().version && !common.user_news.are_ignored() {
+                cluster.behind_on_users.insert(server, now + HUMOURED_FOR);
+                return self.fail(now, reply.id, Failure::Refused);
+            }
             (cluster.map_is_old, self.sweep_at) = (true, now);
         }
         // A server that has lost its seat reports another cell's term and leader.
