@@ -2,23 +2,12 @@
 //!
 //! Invariants: no write is sent for which a cell might have to evict a key that was there before; and
 //! a load fails if any cell has evicted during it, or is about to, since the items that go may be its own.
-//!
-//! Other tools may be loading too. So each write is announced to the cluster before the room is measured.
 
-use std::hash::{BuildHasher, RandomState};
 use std::sync::OnceLock;
-use std::time::Duration;
 
-use anyhow::{bail, ensure};
-use huddle_wire::dump::Entry;
-use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
-use redis::cmd;
+use anyhow::ensure;
 
-use crate::link::Link;
-
-/// The pause before the room is measured again, while earlier writes may take it. Guessed.
-const PAUSE: Duration = Duration::from_millis(20);
-const CURE: &str = "Raise the capacity or maxmemory, add a cell, or set maxmemory-policy to \
+pub const CURE: &str = "Raise the capacity or maxmemory, add a cell, or set maxmemory-policy to \
     noeviction meanwhile";
 
 /// The reply to `HUDDLE.CLUSTER ROOM`.
@@ -30,50 +19,12 @@ pub struct Evicting {
     start: OnceLock<Rooms>,
 }
 
-/// A write that the cluster lists, if any key is at stake. One that isn't withdrawn soon lapses.
-pub struct Announced(Option<u64>);
-
-impl Announced {
-    /// Waits until there is room for these encoded entries, whichever cell they go to.
-    pub fn await_room(link: &mut Link, entries: &[u8]) -> anyhow::Result<Self> {
-        let evicting = &link.cluster.evicting;
-        if entries.is_empty() || evicting.start.get().is_some_and(Vec::is_empty) {
-            return Ok(Self(None));
-        } else if !evicting.has_keys_at_stake() {
-            return evicting.check(&link.rooms()?).map(|_| Self(None));
-        }
-        let charge = |entry: Entry| {
-            let bytes = entry.key.len() + huddle_commands::dump::stored_of(&entry.item).len();
-            bytes as u64 + 2 * RECORD_OVERHEAD_BYTES
-        };
-        let bytes: u64 =
-            huddle_wire::dump::entries(entries.to_vec().into()).flatten().map(charge).sum();
-        let id = RandomState::new().hash_one(()) >> 1;
-        loop {
-            let ahead_bytes: u64 = link.read(&announcement(id, bytes))?;
-            let room_bytes = evicting.check(&link.rooms()?)?;
-            if room_bytes >= ahead_bytes + bytes {
-                return Ok(Self(Some(id)));
-            } else if room_bytes < bytes {
-                Self(Some(id)).withdraw(link);
-                bail!("a cell is FULL, and would evict keys to take more. {CURE}");
-            }
-            std::thread::sleep(PAUSE);
-        }
-    }
-
-    /// The write can add nothing more.
-    pub fn withdraw(self, link: &mut Link) {
-        self.0.into_iter().for_each(|id| _ = link.try_once::<u64>(&announcement(id, 0)));
-    }
-}
-
-fn announcement(id: u64, bytes: u64) -> redis::Cmd {
-    cmd("HUDDLE.LOAD").arg("announce").arg(id).arg(bytes).clone()
-}
-
 impl Evicting {
-    fn has_keys_at_stake(&self) -> bool {
+    pub fn has_no_policy(&self) -> bool {
+        self.start.get().is_some_and(Vec::is_empty)
+    }
+
+    pub fn has_keys_at_stake(&self) -> bool {
         self.start.get().is_none_or(|cells| cells.iter().any(|it| it.2))
     }
 

@@ -10,7 +10,7 @@ use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;
 use redis::cmd;
 
-use crate::evicting::Announced;
+use crate::announcing::Announced;
 use crate::link::{Link, Tried};
 
 /// Large writes that share a narrow link all miss the gateway's deadline. So after one has, they go one

@@ -11,8 +11,9 @@
 //! | [`verify`] | compares both sides |
 //! | `redis_side` | finds Redis's nodes, and reads their keys |
 //! | `link`, `items` | a connection to a gateway that outlasts failures, and the calls on it |
-//! | `clock`, `headroom`, `evicting` | tell whether a key that was written will stay |
+//! | `clock`, `headroom`, `evicting`, `announcing` | tell whether a key that was written will stay |
 
+mod announcing;
 pub mod backup;
 mod clock;
 mod evicting;
