@@ -133,6 +133,9 @@ impl Checks {
 impl World {
     /// Checks a server that has just worked. Says so if it was the first to apply a step of a move.
     pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
+        if let Some(map) = &self.servers[server].folder.borrow().synced_map {
+            self.checks.settings.note_synced(server, map);
+        }
         if !self.follow_generation(server)? {
             return Ok(None);
         }
@@ -148,6 +151,7 @@ impl World {
             return Ok(None);
         }
         checks.identity.check_server(node)?;
+        checks.settings.check_power_cut()?;
         if let Some(wide) = &mut self.wide {
             // A lease outlasts a freeze, and no read relies on it alone.
             let now = (!self.has_freezes).then(|| host.clock.read(self.now));

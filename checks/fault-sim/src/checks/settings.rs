@@ -1,8 +1,10 @@
-//! The judge of settings: a recovery that keeps a whole cell keeps every confirmed change.
+//! The judge of settings: a recovery that keeps a whole cell keeps every confirmed change. So would a power cut
+//! of all servers, at the instant at which the change is confirmed.
 //!
 //! Each change adds a user. No cell logs those, so they rest on the servers' maps alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use huddle_base::probe;
 use huddle_wire::control::Notice;
@@ -19,6 +21,9 @@ const FIRST_NUMBER: u64 = 1 << 50;
 pub(crate) struct Settings {
     given: u64,
     confirmed: BTreeSet<u64>,
+    unjudged: Vec<u64>,
+    /// The latest map that each machine has ever had on its disk.
+    synced: BTreeMap<usize, Arc<Map>>,
 }
 
 impl Settings {
@@ -36,7 +41,33 @@ impl Settings {
         } = answer
         {
             self.confirmed.insert(*number);
+            self.unjudged.push(*number);
         }
+    }
+
+    pub fn note_synced(&mut self, machine: usize, map: &Arc<Map>) {
+        let age = |map: &Map| (map.generation(), map.version);
+        if self.synced.get(&machine).is_none_or(|it| age(it) < age(map)) {
+            self.synced.insert(machine, map.clone());
+        }
+    }
+
+    /// Judges the changes that have just been confirmed: there must be two disks for each cell.
+    pub fn check_power_cut(&mut self) -> Checked {
+        self.unjudged.drain(..).try_for_each(|number| {
+            probe::hit("sim: a confirmed user was judged against a power cut");
+            let maps = self
+                .synced
+                .values()
+                .filter(|it| it.service.users.contains_key(&number.to_string()));
+            let cells = maps.clone().map(|it| it.live_cells().count()).min().unwrap_or(1);
+            let disks = maps.count();
+            ensure(disks >= 2 * cells, Promise::Durable, || {
+                format!(
+                    "user {number} was confirmed to {cells} cells while it was on {disks} disks"
+                )
+            })
+        })
     }
 
     /// Judges the first map of a generation.
