@@ -28,7 +28,7 @@
 
 **What failed.** One write still passed in most runs. We blamed operations under way in the router, twice. In truth its connection had been let in as `default`, and as in Redis a new password logs nobody out. So when a gateway whose rules were in doubt learns of a changed user, it now ends that user's sessions.
 
-A model that tried to break this found that a cell which missed the last user's deletion refused everybody (`rights/last_user_stops_a_cell`). A router whose map is the later one now tells such a server what it wants to hear, for 3 s at a time.
+A model that tried to break this found that a cell which missed the last user's deletion refused everybody (`backups/last_user_stops_a_cell`). A router whose map is the later one now tells such a server what it wants to hear, for 3 s at a time.
 
 **Tests.** `a_login_outlasts_a_new_password_unless_it_may_have_come_later`, `settings::a_router_that_misses_the_first_user_is_stopped_only_while_its_gateway_lets_everybody_in`, `security::a_gateway_that_has_not_learnt_the_users_shows_no_metrics`, and the cases `cut_off_gateway_keeps_old_rules --first-rule` and `new_gateway_misses_the_first_rule`.
 
