@@ -42,17 +42,39 @@ These were weighed by argument. Only the chosen ones were built.
 - Bug 260's first fix took locks near every expiry, which made a busy rate limiter 47 times slower. We had counted its entries, and not its contention.
 - A silent peer's reading was dropped after 7 s, so two clocks that had leapt won once the right server paused. A model testing the change showed that.
 
+## Clocks outside the cell
+
+Three clocks can't tell two wrong ones from one. So each server also asks the six servers of the next two cells, or spares (`node/src/agreed_time/outsiders.rs`).
+
+| option | verdict |
+|---|---|
+| Go by the coordinator's time | Two wrong clocks there would delete keys in every cell. |
+| Go by the median of all nine | Strangers could then delete the keys of a cell whose own clocks are right. |
+| Doubt whenever that median differs | Clocks that are each wrong in their own way would stop every cell. |
+| Ask only when the cell's clocks disagree | It would miss a cell whose three are wrong together. |
+| **Doubt if as many clocks agree on another time** | Chosen. Outsiders never set the time. |
+
+Their last readings first counted for ever. Three stopped spares then kept a cell in doubt once its clocks were set right, as a model testing the change showed. A silent one is now forgotten if it agreed until the step.
+
+## A time to live in doubt, three times
+
+1. The commit waited with its keys locked, so such commits went one at a time ([bug 356](bugs/356-doubt-locks-plain-keys.md)).
+2. It was decided at once, from the late end, and only confirmed later. That passed the case. But others could see a life that hadn't begun, and the simulation's new plots failed in 22 of 60 seeds.
+3. **It waits first, holding nothing, and brings that time along.**
+
 ## Checks
 
 The simulation's `--workload clocks` makes one server's clock a day off, step or drift, under all other faults. It judges every life by the true time, within 100 ms.
-Its first 100 seeds also pass on the code before this change, so it guards against new mistakes, but hasn't been shown to find the old ones.
-The workloads of commands set many clocks wrong at once. Where those may be over a second apart, only one is now left wrong when the other faults end, since their last reads would rightly fail otherwise.
+At first it found none of 0.6's three losses. A transaction takes the latest time of its cells, so a sound cell hid a slow one, and chance seldom lined the faults up.
+Every other hundred seeds now run on one cell, with one of three plots (`transactions/clock_plots.rs`). A test plants each of 0.6's three rules, and requires that it is caught.
+
+The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key without an expiry be read alone. All but one clock are then set right, and everything is read.
+
+The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic clock. A server takes that for a step of its time of day and serves nobody, so no planted bug showed. They now also stop both clocks.
+`frozen_leases` then caught `ReadWithoutCheck`, and `frozen_holders` caught `DismissWithoutFence`. It still passes with `UseUnconfirmedBundle`, probably since its gateways hear of the fence with other replies.
 
 ## What is left
 
-- The rest of bugs [211](bugs/211-entry-dated-before-an-expiry.md), [212](bugs/212-reading-thread-keeps-an-old-time.md), [258](bugs/258-two-fast-clocks.md) and [260](bugs/260-snapshot-misses-a-commit-before-expiry.md). Each has a test that is expected to fail.
-- In doubt, a commit keeps its keys locked while it waits, so a busy key that is written beside an expiring one can fail too. So can the other writes of a pipeline, which share its commit. Deciding at once and only confirming later would spare the locks.
-- A move waits at most a second for its target's clock, so scripts see `TIME` go back if a key leaves a cell that is further ahead.
-- The workload of clocks needs plots of its own: a whole cell's restart, a pause just as the time is asked for, and a death that outlasts a drift.
+- The rest of bugs [211](bugs/211-entry-dated-before-an-expiry.md), [258](bugs/258-two-fast-clocks.md) and [261](bugs/261-script-time-goes-back.md). Each takes most of a cluster's clocks to be wrong, and has a test that is expected to fail.
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

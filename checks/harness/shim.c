@@ -43,8 +43,9 @@ static int changed_clock(clockid_t clock, struct timespec *time) {
     case CLOCK_MONOTONIC: case CLOCK_BOOTTIME: case CLOCK_MONOTONIC_RAW: case CLOCK_MONOTONIC_COARSE:
         *time = spec((nanos(*time) - frozen) * rate);
     }
-    if (clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME) return 0;
-    if (!control->is_stopped) stopped_at[clock].tv_sec = 0;
+    if (clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME && clock != CLOCK_REALTIME) return 0;
+    // 1 stops the monotonic clocks, and 2 the time of day too.
+    if (control->is_stopped <= (clock == CLOCK_REALTIME)) stopped_at[clock].tv_sec = 0;
     else if (!stopped_at[clock].tv_sec) stopped_at[clock] = *time;
     else *time = stopped_at[clock];
     return 0;

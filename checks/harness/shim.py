@@ -54,9 +54,9 @@ class Shim:
         """Its time of day is wrong by that much, to the millisecond."""
         self.write(SHIFT_NANOS, round(seconds * 1000) * 1_000_000)
 
-    def stop_clock(self, is_stopped: bool) -> None:
-        """Its monotonic clock, on which leases rely."""
-        self.write(IS_STOPPED, is_stopped)
+    def stop_clock(self, is_stopped: bool, with_time_of_day: bool = False) -> None:
+        """Its monotonic clock, on which leases rely. A server notices that, unless its time of day stops too."""
+        self.write(IS_STOPPED, is_stopped * (1 + with_time_of_day))
 
     def hide_pause(self, seconds: float) -> None:
         """Turns all clocks of a paused process back, as if they had stood still for so long."""

@@ -1,6 +1,6 @@
 # 211. A cell's time steps back across an expiry, and a transaction sees half of its twins
 
-**Fixed.** No release made this promise. The simulation found it at `3369d9ad`, in seed 62001418 of `--workload expiries --wide`.
+**Partly fixed.** No release made this promise. The simulation found it at `3369d9ad`, in seed 62001418 of `--workload expiries --wide`.
 
 **How it showed.** Four keys in two cells had one expiry. A transaction found three of them alive, and the fourth gone.
 
@@ -22,5 +22,8 @@ As for reads, a time that is over a second ahead is ignored, since a clock has t
 Both floors were only in memory, and were ignored beyond a second. So queries were torn whenever two cells were 2.5 s apart, and after a restart. [A cell's time](../a-cells-time.md) is now stored, and a query waits for a slower cell or fails.
 The tests are `a_query_waits_for_a_cell_that_is_seconds_behind_or_fails` and `a_restart_doesnt_make_a_cell_forget_an_expiry`.
 
-**What is left.** If a cell's clocks were ahead, deleted a key, and are then set back by over 5 s, its twin in another cell outlives it. The same holds if the key's slot moves to a cell that is over a second behind.
-Both take two wrong clocks in one cell. `no_query_is_torn_after_a_cells_clocks_were_set_far_back` is expected to fail.
+A cell whose clocks leapt far ahead still deleted a key, whose twin outlived it once they were set back. [Other cells' clocks](../a-cells-time.md#clocks-outside-the-cell) now prevent the delete, as `no_query_is_torn_after_a_cells_clocks_were_set_far_back` shows.
+A move now carries an expiry that is up to 5 s ahead of its target.
+
+**What is left** follows from the rest of [bug 258](258-two-fast-clocks.md). If most of the cluster's clocks were wrong, one twin may be deleted early. It never comes back, and the other's time is ahead again once the clocks are set back.
+The query could only fail, and for that each cell would have to remember every key that has ever expired. `nor_if_most_clocks_of_the_cluster_were_wrong` is expected to fail.

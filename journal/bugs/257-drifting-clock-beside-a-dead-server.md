@@ -12,3 +12,6 @@ The finder proposed to carry the memory on the monotonic clock alone. That would
 **Test.** `beside_a_dead_server_a_drifting_clock_ends_no_life_early`, in `crates/node/tests/cluster/wrong_clocks.rs`.
 
 **Cost.** While two lone clocks differ, commands that depend on the time wait for as long as the difference. Beyond a second, writes that set a time to live fail.
+
+**The rest.** Seed 152 of the simulation's `--workload clocks` lost every question for 10 s, and the leader stayed sure of a time that had drifted by 130 ms. A time that has gone unconfirmed for 3 s now widens into a doubt.
+In seed 188, a commit took the late end of a doubt as its time, but waited only until its key had expired. Its new life was 350 ms too long. It now waits for that time.

@@ -8,20 +8,22 @@
 
 **Fix.** No entry relies on an item that expired before [its cell's time](../a-cells-time.md). So a table whose time has passed an expiry has every commit that found that item, or a twin, alive.
 A reply now names the latest expiry for which one of its keys is absent, and its table's time. A query asks again for answers whose time is too early, and that cell's leader logs an empty entry to raise it.
+A leader with nothing unapplied goes by its clock instead, and tells its followers so.
 A copy is used only if the expiry is over a second old.
 
 A snapshot may also be a transaction. So each cell stores the latest time of its commits, and one on several keys that relies on an earlier expiry waits for that.
 
-**Two fixes were undone.**
+**Earlier fixes.**
 
-1. A commit that relied on an item with under 4 s to live took locks. A rate limiter with two windows fell from 41,666 requests in 10 s to 878.
+1. A commit that relied on an item with under 4 s to live took locks. A rate limiter with two windows fell from 41,666 requests in 10 s to 878, so that was undone.
 2. Each replica noted the first expiry that an unapplied entry relied on. That missed a follower that lacked the entry, an expiry that another unapplied entry set (15 of 16 tries, with right clocks), and a slower cell.
    It also made a lone `GET` wait, if its key's writers touched a short-lived key: a median of 46 ms with syncs of 10 ms. That is 2 ms again.
 
-Both looked at the writer, who can't know whether anybody will look. The reader knows that it has seen an expiry.
+We then deleted the second, and a model testing that showed two regressions. A snapshot can show an expiry by what others did about it, such as a lock's takeover. So that rule is back, but only between answers of different cells.
+And a quiet cell's time stood still, so its reads needed a leader. Hence the leader's clock.
 
-**Tests.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive` and the four after it, in `crates/node/tests/cluster/commits/expiry.rs`.
+**Tests.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive` and those after it, in `crates/node/tests/cluster/commits/expiry.rs`.
 The cases are `mixes/snapshot_misses_a_commit_before_expiry` and `record/snapshot_misses_a_commit_on_a_new_expiry`.
 
-**Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has had no entry since. It then needs that cell's leader. For a second after the expiry it uses no copies.
+**Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has a write under way and none since the expiry. It also needs that cell's leader, if the key expired after that one's last heartbeat. For a second after the expiry it uses no copies.
 Each replica remembers the last 32,768 to 65,536 expired keys, in about 2 MB.

@@ -6,8 +6,9 @@
 
 **Cause.** A commit waited out a doubt of up to a second with all its keys locked, so such commits went one at a time.
 
-**Fix.** In a doubt of up to a second, a time to live runs from its late end. The commit is decided at once, and its router confirms it once that time has surely come. In the same case, none of 458 transactions failed, and a plain `INCR` took 7 ms.
+**Fix.** A commit that sets a time to live waits out the doubt first, holding no key. [A first fix](../a-cells-time.md#a-time-to-live-in-doubt-three-times) waited afterwards, and was wrong.
+One that waits for a key to expire must hold its keys, and so ranks behind all others meanwhile. Reads of those keys still wait for it.
 
-**Test.** `in_a_short_doubt_times_to_live_are_set_side_by_side_and_confirmed_once_they_have_begun`, in `crates/node/tests/cluster/wrong_clocks.rs`, and the case `record/doubt_locks_plain_keys`.
+**Tests.** `in_a_short_doubt_times_to_live_are_set_side_by_side` and the next, in `crates/node/tests/cluster/wrong_clocks.rs`, and the case `record/doubt_locks_plain_keys`.
 
 **Cost.** None without a doubt.

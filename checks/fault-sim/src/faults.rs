@@ -120,7 +120,6 @@ impl World {
         self.note(format_args!("the storm ends"));
         self.is_fault_phase = false;
         self.network.cuts.clear();
-        self.commands.iter_mut().for_each(|it| it.wall_clocks.leave_one_far_off(&mut self.random));
         self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
         for process in self.processes() {
             self.schedule_within(100 * MILLISECOND, Event::Start(process));

@@ -156,7 +156,8 @@ pub struct Options {
 pub fn run(seed: u64, options: Options) -> Tally {
     let mut world = world::World::new(seed, options);
     if !options.wide && !options.panels {
-        world.foreign_folders = foreign::folders(world.scenario.founders);
+        // No earlier cluster has only one cell.
+        world.foreign_folders = foreign::folders(world.scenario.founders.max(6));
     }
     planted::plant(options.bug);
     probe::take();

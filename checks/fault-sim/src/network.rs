@@ -87,11 +87,13 @@ impl World {
             return;
         }
         let Some(waylaid) = self.waylay(&message) else { return };
+        let Some(plotted) = self.plotted_delay(machine, to, &message) else { return };
         let repeat = self.should_inject(self.scenario.repeat_odds).then(|| message.clone());
         for message in repeat.into_iter().chain([message]) {
             let is_delayed = self.should_inject(self.scenario.long_delay_odds);
             let delay = if is_delayed { self.random.random_range(0..3 * SECOND) } else { 0 };
-            let at = self.now + waylaid + delay + self.latency() + self.network_delay(false);
+            let at =
+                self.now + waylaid + plotted + delay + self.latency() + self.network_delay(false);
             self.schedule(at, Event::Peer { from, to, message: Box::new(message) });
         }
     }

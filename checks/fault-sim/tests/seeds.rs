@@ -364,6 +364,9 @@ fn every_planted_bug_is_caught() {
             | Bug::ExpireInMidCommit
             | Bug::ExpireInMidQuery
             | Bug::LiveFromOwnShare
+            | Bug::TakeEarlierClock
+            | Bug::TakeLaterClock
+            | Bug::SharpenLateAnswer
             | Bug::MixCopies
             | Bug::MixBundledCopies
             | Bug::ForgetDelete

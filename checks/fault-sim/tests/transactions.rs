@@ -133,6 +133,24 @@ fn one_wrong_clock_makes_no_life_shorter_or_longer() {
     check(100, Options { workload: Workload::Clocks, ..usual() }, &probes);
 }
 
+#[test]
+fn nor_does_it_beside_restarts_late_answers_or_an_absent_server() {
+    let options = Options { workload: Workload::Clocks, ..usual() };
+    let found = run_all(100..200, threads(), options).violations;
+    assert!(found.is_empty(), "{found:#?}");
+}
+
+/// These are bugs 255 to 257.
+#[test]
+#[cfg(debug_assertions)]
+fn planted_bugs_that_believe_one_wrong_clock_are_caught() {
+    for bug in [Bug::TakeEarlierClock, Bug::SharpenLateAnswer, Bug::TakeLaterClock] {
+        let options = Options { workload: Workload::Clocks, bug: Some(bug), ..usual() };
+        let found = run_all(100..160, threads(), options).violations;
+        assert!(found.values().any(|it| it.detail.contains("true time")), "{bug:?}: {found:?}");
+    }
+}
+
 /// The seed of bug 214.
 #[test]
 fn no_query_is_torn_when_a_spare_with_a_fast_clock_takes_over() {

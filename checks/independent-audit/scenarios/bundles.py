@@ -81,26 +81,29 @@ def write_past_holder(run, stops_clock):
         time.sleep(0.3)
         write_all(run, writer, keys, 40)
 
-    def isolate_holder(cluster, _rng):
+    def isolate_holder(cluster, _rng, with_time_of_day=False):
         time.sleep(3)  # routers trust it again, and copies are granted again
         holder = busiest_holder(cluster)
         # It would also answer for its own cell's keys as a follower.
         owners, cell = cluster.call("HUDDLE.LOCATE", *SHARED), holder.metric("huddle_server_cell")
         thread = threading.Thread(target=write_late, args=[[key for key, at in zip(SHARED, owners) if at != cell]])
         thread.start()
-        holder.shim.stop_clock(stops_clock)
+        holder.shim.stop_clock(stops_clock, with_time_of_day)
         cut_off(cluster, holder)
         holder.shim.stop_clock(False)
         thread.join()
+
+    def isolate_unwitting_holder(cluster, rng):
+        isolate_holder(cluster, rng, with_time_of_day=True)
 
     write_all(run, writer, SHARED, 40)
     with bundles_in_use(run), beside(run, sharer, sharer, sharer):
         time.sleep(15)
         admin(run, "pause")
-        for _ in range(5):
-            run.inflict(isolate_holder)
+        for fault in [isolate_unwitting_holder] * 5 * stops_clock + [isolate_holder] * 5:
+            run.inflict(fault)
     run.stop_load()
-    run.verdicts["no old value from a holder"] = list(stale_reads(run.record))
+    run.verdicts["no old value from a holder"] = list(map(str, stale_reads(run.record)))
 
 
 def cut_off_holders(run):

@@ -39,14 +39,14 @@ def outlive_leases(run, stops_clocks):
         time.sleep(0.3)
         write_all(run, writer, QUIET + SHARED, 40)
 
-    def named(name, choose, separate):
+    def named(name, choose, separate, with_time_of_day=False):
         def fault(cluster, rng):
             time.sleep(3)  # routers trust it again, and copies are granted again
             is_apart.set()
             time.sleep(0.1)
             process, thread, start = choose(cluster, rng), threading.Thread(target=write_late), time.monotonic()
             thread.start()
-            process.shim.stop_clock(stops_clocks)
+            process.shim.stop_clock(stops_clocks, with_time_of_day)
             separate(process)
             process.shim.stop_clock(False)
             thread.join()
@@ -77,6 +77,11 @@ def outlive_leases(run, stops_clocks):
             named("follower's main thread stopped", seat(1), stop_main_thread),
             named("gateway cut off", lambda cluster, _: cluster.gateways[0], cut_off),
         ]
+        if stops_clocks:
+            kinds += [
+                named("leader cut off, and its time of day stopped", seat(0), cut_off, True),
+                named("follower cut off, and its time of day stopped", seat(1), cut_off, True),
+            ]
         for fault in kinds * 3:
             run.inflict(fault)
     return spans
@@ -93,7 +98,7 @@ def frozen_leases(run):
     run.stop_load()
     stale = list(stale_reads(run.record))
     for name, own in spans.items():
-        run.verdicts[f"no old value: {name}"] = [start for start in stale if any(a < start < b for a, b in own)]
+        run.verdicts[f"no old value: {name}"] = [str(start) for start in stale if any(a < start < b for a, b in own)]
 
 
 def stale_reads(record):

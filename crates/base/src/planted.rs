@@ -215,14 +215,23 @@ pub enum Bug {
     ExpireInMidQuery,
     /// A time to live runs from its own share's time, and not from the commit's.
     LiveFromOwnShare,
+    /// Of two lone clocks that disagree and have no memory, the earlier is believed.
+    TakeEarlierClock,
+    /// If they have one, the later is.
+    TakeLaterClock,
+    /// A late answer counts as the time nearest to the asker's own.
+    SharpenLateAnswer,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 103] = [
+    pub const ALL: [Self; 106] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
+        Self::TakeEarlierClock,
+        Self::TakeLaterClock,
+        Self::SharpenLateAnswer,
         Self::CutBesideShares,
         Self::MixOwnersAnswers,
         Self::JudgeByLaterNews,

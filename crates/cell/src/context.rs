@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_base::{CellClock, Time};
+use huddle_base::{CellClock, Time, UnixMillis};
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub clock: CellClock,
     /// The last change to the cell's time that it has proposed, and what that makes of it.
     pub proposed_time: Option<(Position, CellTime)>,
+    /// The latest time of day at which the leader is known to have had no entry that this table lacks.
+    pub idle_through: UnixMillis,
     pub outbox: Outbox,
     round: Round,
     outputs: VecDeque<Output>,
@@ -70,6 +72,7 @@ impl Context {
             state: State::load(config.id, replica.table()),
             clock: CellClock::UNKNOWN,
             proposed_time: None,
+            idle_through: UnixMillis(0),
             outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),

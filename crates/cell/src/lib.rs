@@ -117,6 +117,7 @@ mod proposal;
 mod reachability;
 mod read_holds;
 mod reading;
+mod reliances;
 mod round;
 mod signs;
 mod space;
@@ -270,6 +271,7 @@ impl Cell {
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
         let clock = self.context.clock;
+        self.context.idle_through = self.context.idle_through(now);
         if self.leader.is_some() {
             self.context.follow_clocks_back(now);
         }

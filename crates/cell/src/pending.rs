@@ -17,7 +17,8 @@ use huddle_wire::copies::Fence;
 use huddle_wire::word::Word;
 
 use crate::last_changes::ChangeLog;
-use crate::state::{Command, Touched};
+use crate::reliances::Reliances;
+use crate::state::{Command, State, Touched};
 
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
 const SHARED_ITEMS_MAX: usize = 4096;
@@ -30,6 +31,7 @@ pub(crate) type PendingItems = Arc<SeededSet<KeyHash>>;
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     changes: ChangeLog,
+    pub reliances: Reliances,
     /// The commands of some unapplied entries, so that applying them needn't decode them again.
     decoded: VecDeque<(Position, Command)>,
     /// The last unapplied entry that touches each item.
@@ -51,11 +53,26 @@ pub(crate) struct Pending {
 
 impl Pending {
     /// Takes note of the log's new entries, and shows each to `inspect`.
-    pub fn track(&mut self, replica: &Replica, mut inspect: impl FnMut(u64, &Command)) {
+    pub fn track(
+        &mut self,
+        replica: &Replica,
+        state: &State,
+        mut inspect: impl FnMut(u64, &Command),
+    ) {
         for entry in replica.unapplied(self.tracked_through()) {
             self.changes.begin_entry(position(entry));
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
+            let is_getting_expiry = |key: &[u8]| {
+                self.last_expiry_index.contains_key(&KeyHash::of(key))
+                    || state.shares.sets_expiry(key)
+            };
+            self.reliances.track(
+                state,
+                replica.table(),
+                (entry.index, &command),
+                is_getting_expiry,
+            );
             match &command {
                 Command::SetCapacity(capacity) => {
                     self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
@@ -108,6 +125,7 @@ impl Pending {
     }
 
     pub fn applied(&mut self, index: u64) {
+        self.reliances.applied(index);
         while let Some((at, hash)) = self.in_order.pop_front_if(|(at, _)| *at <= index) {
             if self.last_expiry_index.get(&hash) == Some(&at) {
                 self.last_expiry_index.remove(&hash);

@@ -9,14 +9,37 @@ use std::time::Duration;
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_replica::ProposeError;
 
+use crate::Cell;
 use crate::context::Context;
 use crate::state::{CellTime, Command, TimeCommand};
 
 /// A cell waits for clocks that were set back by no more than this. Guessed: above what a time service
 /// steps on a running machine, and an outage that expiring keys can bear.
-const STEP_BACK_MAX: Duration = Duration::from_secs(5);
+pub(crate) const STEP_BACK_MAX: Duration = Duration::from_secs(5);
+
+impl Cell {
+    /// Its last applied entry, and a time of day before the date of every later one. So a quiet cell's readers
+    /// need no entry to see time pass.
+    pub fn idle_through(&self, now: Time) -> (u64, UnixMillis) {
+        (self.context.replica.applied(), self.context.idle_through(now))
+    }
+
+    /// Takes that from a peer.
+    pub fn note_idle_through(&mut self, (applied, time): (u64, UnixMillis)) {
+        if applied <= self.context.replica.applied() {
+            self.context.idle_through = time.max(self.context.idle_through);
+        }
+    }
+}
 
 impl Context {
+    pub fn idle_through(&self, now: Time) -> UnixMillis {
+        let (replica, past) = (&self.replica, self.clock.at(now).earliest.plus(-1));
+        let is_idle =
+            replica.leads() && replica.may_read(now) && replica.applied() == replica.last_index();
+        if is_idle { past } else { self.idle_through.min(past) }
+    }
+
     /// The times of day that it may be.
     pub fn time_of_day(&self, now: Time) -> TimeSpan {
         self.clock.at(now).through(self.state.time_reached())
@@ -50,8 +73,11 @@ impl Context {
     /// Slots are about to arrive, whose keys had expiries up to this one. They may be handed on at once.
     pub fn inherit_expiry(&mut self, now: Time, expiry: UnixMillis) -> Result<(), ProposeError> {
         let earliest = self.clock.at(now).earliest;
+        // One that is a little ahead puts this cell in doubt, as a step back would.
+        let expiry =
+            if expiry.since(earliest) < STEP_BACK_MAX { expiry } else { earliest.plus(-1) };
         match earliest.since(expiry) < STEP_BACK_MAX {
-            true => self.change_time(TimeCommand::Expired(expiry.min(earliest.plus(-1)))),
+            true => self.change_time(TimeCommand::Expired(expiry)),
             false => Ok(()),
         }
     }

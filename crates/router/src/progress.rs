@@ -37,6 +37,7 @@ pub struct Dating {
     /// What its replies' [expiries](huddle_wire::snapshot::Dates::expiries) have in common.
     pub(crate) expiries: Times,
     pub(crate) has_copies: bool,
+    pub(crate) relied: Option<UnixMillis>,
 }
 
 /// The last of those for a copy, at a query's `time`. No commit on its item is on its way, but its owner's clock
@@ -72,7 +73,11 @@ impl Dating {
             query.changes().for_each(|change| all.note_change(change));
             all.times = all.times.and(query.times);
             all.expiries = all.expiries.and(query.expiries);
+            all.relied = all.relied.into_iter().chain(query.relied).min();
             all.has_copies |= query.has_copies;
+        }
+        if queries.clone().count() > 1 && all.relied.is_some_and(|it| it < all.times.from) {
+            return false;
         }
         let mut heard = queries.flat_map(|query| &query.heard);
         !all.times.is_empty()

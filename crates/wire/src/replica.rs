@@ -42,8 +42,15 @@ pub enum ReplicaMessage {
     StaleToken(Token),
     /// The receiver has no seat in these, the newest that the sender knows.
     Unseated(Seats),
-    /// Everything else, with the receiver's token and the sender's term. Its node adds the time of day.
-    Linked { token: Token, term: u64, body: Body, time: Option<huddle_base::UnixMillis> },
+    /// Everything else, with the receiver's token and the sender's term. Its node adds the time of day. A
+    /// leader's also adds an applied entry, and a time of day before the date of every later one.
+    Linked {
+        token: Token,
+        term: u64,
+        body: Body,
+        time: Option<huddle_base::UnixMillis>,
+        idle_through: Option<(u64, huddle_base::UnixMillis)>,
+    },
     /// From a former holder: may its disk be deleted?
     Farewell(Standing),
     /// The answer, if the sender's history continues that disk's.

@@ -84,6 +84,8 @@ pub struct Dates {
     /// The first is the latest expiry for which one of their keys may be absent. No commit that they lack
     /// relies on an item that expires by the last.
     pub expiries: Times,
+    /// The first expiry that an unapplied commit on one of their keys relies on.
+    pub relied: Option<UnixMillis>,
 }
 
 /// The terms of a read whose query has been answered once already.

@@ -23,7 +23,7 @@ use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::checks::{Checked, Promise, ensure};
+use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, Micros, World};
 use crate::{Options, Workload};
@@ -37,6 +37,9 @@ const WRITERS_PER_KEY: usize = 3;
 /// too.
 const LISTERS: usize = 2;
 const DATABASES: [usize; 4] = [0, 0, 1, 15];
+
+/// Derived: a cell waits up to 5 s for clocks that were set back.
+const STEP_BACK_DOUBT: u64 = 5000 * MILLISECOND;
 
 pub(crate) struct Commands {
     pub wall_clocks: WallClocks,
@@ -79,6 +82,10 @@ enum Asked {
 }
 
 impl Commands {
+    fn has_read_all(&self) -> bool {
+        self.is_idle() && self.keys_unreachable == 0
+    }
+
     /// Such items are some hundred times as large as the others. A log must be able to pin all its unapplied entries.
     pub fn make_room_for_collections(scenario: &mut Scenario) {
         scenario.log_bytes_max = scenario.log_bytes_max.max(8 << 10);
@@ -358,18 +365,47 @@ impl World {
                 self.run_for(100 * MILLISECOND)?;
             }
         }
+        let all = Vec::from_iter(0..self.clients.keys.len());
+        if !self.can_read(&all)? && self.commands().wall_clocks.may_be_far_apart() {
+            probe::hit("sim: the last reads failed for clocks that were far apart");
+            let lasting = Vec::from_iter(all.iter().copied().filter(|&it| !self.has_expiry(it)));
+            for key in lasting {
+                ensure(self.can_read(&[key])?, Promise::Rest, || {
+                    format!("key {key} has no expiry, and can't be read with everything up")
+                })?;
+            }
+            self.commands
+                .iter_mut()
+                .for_each(|it| it.wall_clocks.leave_one_far_off(&mut self.random));
+            self.run_for(STEP_BACK_DOUBT)?;
+            self.can_read(&all)?;
+        }
+        ensure(self.commands().has_read_all(), Promise::Rest, || {
+            "some keys can't be read with everything up".into()
+        })?;
+        self.check_command_histories()
+    }
+
+    /// Has every router read the keys, and says whether all were answered.
+    fn can_read(&mut self, keys: &[usize]) -> Result<bool, Violation> {
         self.commands().keys_unreachable = 0;
         for router in 0..self.routers.len() {
-            self.send_reads(router, (0..self.clients.keys.len()).collect())?;
+            self.send_reads(router, keys.to_vec())?;
         }
         for _ in 0..100 {
             if !self.commands().is_idle() {
                 self.run_for(100 * MILLISECOND)?;
             }
         }
-        let is_whole = self.commands().is_idle() && self.commands().keys_unreachable == 0;
-        ensure(is_whole, Promise::Rest, || "some keys can't be read with everything up".into())?;
-        self.check_command_histories()
+        Ok(self.commands().has_read_all())
+    }
+
+    fn has_expiry(&self, key: usize) -> bool {
+        let cells = self.nodes().filter_map(|(_, node)| node.cell());
+        cells.map(|cell| cell.inspect(&self.clients.keys[key])).any(|it| {
+            let value = it.owned.and_then(|(_, value)| value);
+            it.expires_at.is_some() && value.is_some_and(|it| !huddle_commands::is_placeholder(&it))
+        })
     }
 
     pub fn check_command_histories(&mut self) -> Checked {

@@ -42,13 +42,14 @@ impl WallClocks {
         self.errors_seen = Span(self.errors_seen.0.min(error), self.errors_seen.1.max(error));
     }
 
-    /// Commands rightly fail beside several clocks that are seconds apart. So when the faults end, only one
-    /// is that wrong.
+    /// Whether a read may rightly fail, because its key expires between them.
+    pub fn may_be_far_apart(&self) -> bool {
+        2 * self.error_millis_max > CLOCK_WAIT_MAX.as_millis() as i64
+    }
+
     pub fn leave_one_far_off(&mut self, random: &mut SmallRng) {
-        if 2 * self.error_millis_max > CLOCK_WAIT_MAX.as_millis() as i64 {
-            self.errors_millis.fill(0);
-            self.set_one(random);
-        }
+        self.errors_millis.fill(0);
+        self.set_one(random);
     }
 
     pub fn true_time(now: Micros) -> i64 {

@@ -11,8 +11,9 @@ use huddle_router::{Found, Output, Uncommitted};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::clock_plots::Plot;
 use super::{LISTS, Transactions, twins};
-use crate::scenario::pick;
+use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, Micros, SECOND};
 
 /// The true time of day when a run begins.
@@ -27,10 +28,10 @@ pub(super) fn true_millis(now: Micros) -> i64 {
 
 /// The one server whose time of day goes wrong, and how.
 pub(crate) struct WrongClock {
-    server: usize,
-    since: Micros,
-    step_millis: i64,
-    drift_per_mille: i64,
+    pub(super) server: usize,
+    pub(super) since: Micros,
+    pub(super) step_millis: i64,
+    pub(super) drift_per_mille: i64,
 }
 
 impl WrongClock {
@@ -75,14 +76,17 @@ enum Sight {
 
 pub(crate) struct Lives {
     pub wrong_clock: WrongClock,
+    pub(super) plot: Option<Plot>,
     /// When each call began.
     starts: BTreeMap<usize, i64>,
     given: BTreeMap<usize, Given>,
 }
 
 impl Lives {
-    pub fn new(seed: u64) -> Self {
-        Self { wrong_clock: WrongClock::new(seed), starts: BTreeMap::new(), given: BTreeMap::new() }
+    pub fn plan(scenario: &mut Scenario, seed: u64) -> Self {
+        let (mut wrong_clock, plot) = (WrongClock::new(seed), Plot::of(seed));
+        plot.inspect(|it| it.plan(scenario, &mut wrong_clock));
+        Self { wrong_clock, plot, starts: BTreeMap::new(), given: BTreeMap::new() }
     }
 
     pub(super) fn begin(&mut self, call: usize, start: i64, life_millis: Option<i64>) {

@@ -7,9 +7,10 @@
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
 //! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and that of clocks
-//! judges their `lives`, and
+//! judges their `lives` through `clock_plots`, and
 //! that of `overwrites` uses those keys in its own way.
 
+mod clock_plots;
 mod cycles;
 mod lives;
 mod overwrites;
@@ -80,7 +81,7 @@ impl Transactions {
         scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
         scenario.write_odds = if overwrites { 0.7 } else { scenario.write_odds / 2.0 };
-        let lives = (workload == Workload::Clocks).then(|| Lives::new(seed));
+        let lives = (workload == Workload::Clocks).then(|| Lives::plan(scenario, seed));
         Self { has_twins, overwrites, seed, lives, ..Self::default() }
     }
 

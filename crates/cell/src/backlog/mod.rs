@@ -11,6 +11,7 @@
 
 mod fair_queue;
 mod settles;
+mod undated;
 mod work;
 
 use std::collections::VecDeque;
@@ -25,11 +26,11 @@ use huddle_wire::step::Step;
 
 use self::fair_queue::FairQueue;
 pub(crate) use self::settles::Settles;
+pub(crate) use self::undated::{Undated, Waiting};
 use self::work::Growth;
 pub(crate) use self::work::Work;
 use crate::context::Context;
 use crate::proposal::{Requester, ShareWrite};
-use crate::writing::Undated;
 
 /// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much
 /// of the widest sets takes about 0.2 s.

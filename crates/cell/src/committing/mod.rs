@@ -105,6 +105,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         clock,
         time: context.time_of_day(now),
         time_reached: context.state.time_reached(),
+        time_committed: context.state.time.unwrap_or_default().committed,
         is_logged,
         evicts: context.state.logged.rules.policy.is_some(),
         outcome,

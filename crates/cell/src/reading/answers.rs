@@ -16,6 +16,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use super::read_time::{ReadTime, Reliance};
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
+use crate::reliances::ReliedExpiries;
 use crate::state::{
     Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, expiry_behind,
     lend_all, missing_records,
@@ -87,11 +88,12 @@ pub(super) struct Holdings<'a> {
     /// The item that a move has staged here under a key.
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
+    pub relied: &'a ReliedExpiries,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged, changes }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -102,7 +104,7 @@ pub(super) fn look_up(
     let (records, framed) = get_records(table, &keys, read, since, time);
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
-    let mut expiries = Times { from: UnixMillis(0), until: time.of_cell.closed_through() };
+    let mut expiries = Times { from: UnixMillis(0), until: time.closed_through() };
     let mut note_date = |changed: u64| {
         shows_table |= time.held_for != Some(changed);
         age = age.and(Age { changed });
@@ -206,13 +208,18 @@ pub(super) fn look_up(
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
     let times = time.times(Reliance { shows_table, tells_life, first_expiry });
     expiries.from = expiries.from.min(times.from.plus(-1)).max(UnixMillis(0));
+    let relied = keys
+        .iter()
+        .map(|key| relied.limit_for(key.hash))
+        .min()
+        .filter(|&it| it < UnixMillis::NEVER);
     let behind_millis = times.from.0.saturating_sub(time.span.earliest.0);
     ReadResults {
         answers,
         framed,
         served,
         due,
-        dates: Dates { applied, age, times, behind_millis, expiries },
+        dates: Dates { applied, age, times, behind_millis, expiries, relied },
         lent: None,
         lent_items: Vec::new(),
         may_await: false,

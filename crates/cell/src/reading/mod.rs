@@ -308,7 +308,11 @@ impl Reading<'_> {
     }
 
     fn read_time(&self, now: Time) -> ReadTime {
-        ReadTime::new(self.context.clock.at(now), self.context.state.time.unwrap_or_default())
+        ReadTime::new(
+            self.context.clock.at(now),
+            self.context.state.time.unwrap_or_default(),
+            self.context.idle_through(now),
+        )
     }
 
     /// Answers a read that was held, as if it had only just come.
@@ -350,6 +354,7 @@ impl Reading<'_> {
             slots: &state.slots,
             staged,
             changes: &state.changes,
+            relied: &self.pending.reliances.expiries,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
         lending::look_up(now, self.bundles.held(), read, own)

@@ -19,6 +19,8 @@ pub(super) struct ReadTime {
     pub held_for: Option<u64>,
     /// As the table has it.
     pub of_cell: CellTime,
+    /// The table has every entry with a date up to this.
+    pub idle_through: UnixMillis,
 }
 
 /// What a reply's answers have to do with the time.
@@ -32,10 +34,10 @@ pub(super) struct Reliance {
 
 impl ReadTime {
     /// By a replica's clock, and its cell's time.
-    pub fn new(clock: TimeSpan, of_cell: CellTime) -> Self {
+    pub fn new(clock: TimeSpan, of_cell: CellTime, idle_through: UnixMillis) -> Self {
         let reached = of_cell.reached;
         let (span, of_table) = (clock.through(reached), clock.earliest.max(reached));
-        Self { arrived: clock.earliest, span, of_table, held_for: None, of_cell }
+        Self { arrived: clock.earliest, span, of_table, held_for: None, of_cell, idle_through }
     }
 
     /// A later round goes by its query's time, or a query might never catch up with keys that keep expiring.
@@ -44,10 +46,15 @@ impl ReadTime {
         Self { arrived: time.map_or(self.arrived, |it| it.min(self.arrived)), ..self }
     }
 
+    /// No entry that the table lacks relies on an item that expires by then.
+    pub fn closed_through(self) -> UnixMillis {
+        self.of_cell.closed_through().max(self.idle_through.min(self.span.latest))
+    }
+
     /// Whether its query shows an expiry that the table's time hasn't passed, and that an entry's would.
     pub fn needs_entry(self, read: &Read) -> bool {
         let next = self.of_cell.reaching(self.for_query_of(read).arrived);
-        let newly_closed = |at| self.of_cell.closed_through() < at && at <= next.closed_through();
+        let newly_closed = |at| self.closed_through() < at && at <= next.closed_through();
         read.repeat.as_ref().is_some_and(|it| newly_closed(it.expired))
     }
 

@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{CellClock, SeededSet, Time, WallClock, probe};
+use huddle_base::{CellClock, SeededSet, Time, UnixMillis, WallClock, probe};
 use huddle_copies::{Held, Lock};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
@@ -42,6 +42,7 @@ use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
+use crate::reliances::ReliedExpiries;
 use crate::state::{CellTime, Changes, Locks, Slots, Versions};
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
@@ -60,6 +61,7 @@ pub struct Reader {
     table: FrozenTable,
     slots: Slots,
     changes: Arc<Changes>,
+    relied: ReliedExpiries,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
@@ -72,6 +74,7 @@ pub struct Reader {
     advised: Arc<SeededSet<KeyHash>>,
     clock: CellClock,
     time: CellTime,
+    idle_through: UnixMillis,
     /// The server's own time of day, as it was when the cell's was agreed on.
     own_clock: WallClock,
     term: u64,
@@ -134,6 +137,7 @@ impl Cell {
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
             changes: Arc::clone(&state.changes),
+            relied: self.pending.reliances.expiries.clone(),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
             pending: if replica.leads() {
                 Some(PendingItems::default())
@@ -147,6 +151,7 @@ impl Cell {
             advised: self.traffic.advised.items.clone(),
             clock: self.context.clock,
             time: state.time.unwrap_or_default(),
+            idle_through: self.context.idle_through,
             own_clock,
             term: replica.term(),
             leader: replica.leader(),
@@ -237,7 +242,7 @@ impl Reader {
     }
 
     fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
-        let time = ReadTime::new(self.clock.at(now), self.time);
+        let time = ReadTime::new(self.clock.at(now), self.time, self.idle_through);
         let word = Word { time: time.span.earliest, ..word };
         let news = self.fences.news(read.fences_after, time.span.latest);
         if read.keys.is_empty() {
@@ -262,6 +267,7 @@ impl Reader {
             slots: &self.slots,
             staged,
             changes: &self.changes,
+            relied: &self.relied,
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =

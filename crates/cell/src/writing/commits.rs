@@ -137,7 +137,7 @@ impl Writing<'_> {
         {
             return Err(Refusal::Invalid);
         }
-        self.context.rank_clock = self.context.rank_clock.max(write.rank().clock);
+        self.context.rank_clock = self.context.rank_clock.max(write.rank().own_clock());
         let items = write.items();
         self.admit_items(now, &items)?;
         self.change_after_revoking(now, items, Change::Writes(requester, write));

@@ -4,21 +4,20 @@
 //! replicas carries its sender's time. So once a read check has passed, the leader's time is no earlier than
 //! when the request came, or else it is in doubt.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_commands::{is_blind, may_set_expiry};
-use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
+use huddle_replica::READ_CHECK_TIMEOUT;
 use huddle_store::HEADS_ONLY;
+use huddle_wire::KeyHash;
 use huddle_wire::commit::Commit;
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::Refusal;
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
-use huddle_wire::{ConnectionId, KeyHash};
 
 use super::Writing;
-use crate::context::Context;
+use crate::backlog::Waiting;
 use crate::proposal::Requester;
 use crate::state::{ItemKey, State, missing_records};
 
@@ -28,43 +27,6 @@ const WAIT_MAX: Duration = Duration::from_millis(600);
 const DOUBT_WAIT: Duration = Duration::from_millis(100);
 /// The most memory that waiting requests take. Guessed: the windows of eight routers.
 const WAITING_BYTES_MAX: usize = 32 << 20;
-
-/// Oldest first, and so in the order of their checks.
-#[derive(Default)]
-pub(crate) struct Undated {
-    waiting: VecDeque<Waiting>,
-    bytes: usize,
-    /// When to ask the peers again.
-    retry_at: Time,
-}
-
-struct Waiting {
-    requester: Requester,
-    request: CommitRequest,
-    bytes: usize,
-    check: ReadCheck,
-    since: Time,
-    /// Whether the time was in no doubt then.
-    was_sure: bool,
-}
-
-impl Undated {
-    pub fn poll_timeout(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.retry_at }
-    }
-
-    pub fn handle_closed(&mut self, connection: ConnectionId) {
-        self.waiting.retain(|it| it.requester.connection != connection);
-        self.bytes = self.waiting.iter().map(|it| it.bytes).sum();
-    }
-
-    /// This replica's time as leader has ended.
-    pub fn refuse_waiting(&mut self, context: &mut Context) {
-        for waiting in std::mem::take(self).waiting {
-            context.refuse(waiting.requester, Refusal::NotLeader);
-        }
-    }
-}
 
 impl Writing<'_> {
     /// Takes a router's request, at once or after a check.

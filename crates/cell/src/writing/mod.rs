@@ -13,7 +13,6 @@ use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
-pub(crate) use self::dating::Undated;
 use crate::backlog::{Backlog, Weighed};
 use crate::committing::Committing;
 use crate::context::Context;
@@ -128,6 +127,6 @@ impl Writing<'_> {
         let table = self.context.replica.table();
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
-        self.pending.track(&self.context.replica, prepare);
+        self.pending.track(&self.context.replica, &self.context.state, prepare);
     }
 }

@@ -19,6 +19,7 @@ use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
 use huddle_wire::ServerId;
 use huddle_wire::peer::{PeerMessage, TimeOfDay};
 
+use self::outsiders::APART_MICROS;
 pub(crate) use self::outsiders::outsiders;
 use self::verdict::{Belief, Clock, Clocks, Span, TOLERANCE_MICROS, verdict};
 
@@ -42,6 +43,8 @@ const SAVED_ERROR_MICROS_MAX: u64 = TOLERANCE_MICROS as u64;
 struct Reading {
     asked_at: Time,
     clock: Clock,
+    /// Whether this server's own clock has since stepped away from it. Its server may have done the same.
+    is_left: bool,
 }
 
 /// Times of day are offsets from the monotonic clock, in microseconds.
@@ -50,6 +53,8 @@ pub(crate) struct AgreedTime {
     own: i64,
     /// None before the first answer.
     agreed: Option<Span>,
+    /// When that was last made or widened.
+    agreed_at: Time,
     /// The last time that it had reason to believe, and when.
     memory: Option<(i64, Time)>,
     /// How far `own` is ahead of a memory that most of the cell's clocks have left. It outlasts a restart.
@@ -94,6 +99,10 @@ impl AgreedTime {
     pub fn set_own(&mut self, WallClock { offset_micros }: WallClock) {
         if offset_micros.abs_diff(self.own) > TOLERANCE_MICROS as u64 {
             (self.is_settled, self.asked_at, self.asks_outsiders_at) = (false, None, Time::ZERO);
+            for reading in self.readings.values_mut() {
+                reading.is_left |=
+                    reading.clock.shown.distance(Span::point(self.own)) <= APART_MICROS;
+            }
         }
         self.own = offset_micros;
     }
@@ -137,8 +146,16 @@ impl AgreedTime {
         outsiders: Vec<ServerId>,
     ) -> Vec<ServerId> {
         self.asked_at.get_or_insert((now, now)).1 = now;
+        // A whole round has gone unanswered, and clocks drift meanwhile.
+        if now - self.agreed_at > ASK_INTERVAL + ROUND_SPAN {
+            self.agreed = self.agreed.map(|span| span.aged(now - self.agreed_at));
+            self.agreed_at = now;
+        }
         // A silent server's last reading stays, since it may be of the only right clock.
-        self.readings.retain(|server, _| peers.contains(server) || outsiders.contains(server));
+        let is_outdated = |it: &Reading| it.is_left && now - it.asked_at > ANSWER_DELAY_MAX;
+        self.readings.retain(|server, it| {
+            peers.contains(server) || outsiders.contains(server) && !is_outdated(it)
+        });
         (self.peers, self.outsiders) = (peers, outsiders);
         if now < self.asks_outsiders_at {
             return self.peers.clone();
@@ -173,7 +190,7 @@ impl AgreedTime {
         // A late answer says little, so the last one still holds unless the two contradict each other.
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
         let clock = Clock { shown: known.unwrap_or(shown), memory: remembered_micros.map(offsets) };
-        self.readings.insert(from, Reading { asked_at, clock });
+        self.readings.insert(from, Reading { asked_at, clock, is_left: false });
         // The peers' earlier answers may be from before a freeze.
         let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
         if peers.any(|it| it.asked_at >= asked_at) {
@@ -254,7 +271,7 @@ impl AgreedTime {
             last.width() == 0 && last.least.abs_diff(agreed.least) < TOLERANCE_MICROS as u64 / 2
         };
         self.agreed = self.agreed.filter(|last| is_overruled && is_near(last)).or(Some(agreed));
-        self.is_settled = true;
+        (self.is_settled, self.agreed_at) = (true, now);
     }
 
     fn remember(&mut self, now: Time, belief: Belief) {

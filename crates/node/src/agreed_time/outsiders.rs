@@ -12,6 +12,8 @@ use super::verdict::{Clock, Span};
 const OUTSIDERS_MAX: usize = 6;
 /// Clocks that are this close back each other. Guessed: what a poor time service leaves.
 const ALIKE_MICROS: i64 = 100_000;
+/// Derived: commands can wait out a smaller difference between whole cells.
+pub(super) const APART_MICROS: i64 = CLOCK_WAIT_MAX.as_micros() as i64;
 
 /// Those whom the servers of `cell` ask: the next cells' servers, and spares if those are too few.
 pub(crate) fn outsiders(map: &Map, cell: CellId) -> Vec<ServerId> {
@@ -23,8 +25,7 @@ pub(crate) fn outsiders(map: &Map, cell: CellId) -> Vec<ServerId> {
 
 /// A clock that shows a rival of the time for which the cell has `voted`.
 pub(super) fn rival(voted: Span, inside: &[Clock], outside: &[Clock]) -> Option<Clock> {
-    // Commands can wait out a smaller difference between whole cells.
-    let between_cells = outside.iter().map(|&it| (it, CLOCK_WAIT_MAX.as_micros() as i64));
+    let between_cells = outside.iter().map(|&it| (it, APART_MICROS));
     let mut candidates = inside.iter().map(|&it| (it, ALIKE_MICROS)).chain(between_cells);
     let is_rival = |&(candidate, margin_micros): &(Clock, i64)| {
         let is_apart = |it: &Clock| it.shown.distance(voted) > margin_micros;

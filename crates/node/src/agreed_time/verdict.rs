@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::stretched;
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 
@@ -128,9 +129,19 @@ pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Be
         sharpest.shown.agrees_with(own.shown) && sharpest.shown.width() <= CONFIRMING_MICROS_MAX;
     let voted = match current_third {
         _ if is_confirmed => own.shown,
+        Some(third) if planted::is_on(Bug::SharpenLateAnswer) => median(
+            [own, peer, third]
+                .map(|it| Span::point(own.shown.least.clamp(it.shown.least, it.shown.most))),
+        ),
         Some(third) => median([own, peer, third].map(|it| it.shown)),
         None if overrules(own, peer) => own.shown,
         None if overrules(peer, own) => peer.shown,
+        None if planted::is_on(Bug::TakeEarlierClock) && own.memory.or(peer.memory).is_none() => {
+            Span::point(own.shown.or(peer.shown).least)
+        }
+        None if planted::is_on(Bug::TakeLaterClock) && own.memory.is_some() => {
+            Span::point(own.shown.or(peer.shown).most)
+        }
         None => own.shown.or(peer.shown),
     }
     .sharpened(own.shown);

@@ -448,11 +448,13 @@ impl Node {
 
     fn send(&mut self, to: ServerId, mut message: PeerMessage) {
         if let PeerMessage::Cell {
-            message: CellMessage::Replica(ReplicaMessage::Linked { time, .. }),
-            ..
+            message: CellMessage::Replica(ReplicaMessage::Linked { time, idle_through, .. }),
+            cell,
         } = &mut message
         {
             *time = self.time_of_day.earliest(self.advanced_at);
+            let led = self.cell().filter(|it| it.id() == *cell && it.replica().leads());
+            *idle_through = led.map(|it| it.idle_through(self.advanced_at));
         }
         if to == self.id() {
             self.to_self.push_back(message);

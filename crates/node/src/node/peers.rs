@@ -253,11 +253,16 @@ impl Node {
         cell: CellId,
         message: CellMessage,
     ) {
-        if let CellMessage::Replica(ReplicaMessage::Linked { time: Some(time), .. }) = message
+        if let CellMessage::Replica(ReplicaMessage::Linked {
+            time: Some(time), idle_through, ..
+        }) = message
             && self.cell().is_some_and(|it| it.id() == cell)
         {
             self.time_of_day.note_peers_time(now, time);
             self.tell_time_of_day();
+            if let Some((cell, idle)) = self.cell_mut().zip(idle_through) {
+                cell.note_idle_through(idle);
+            }
         }
         let is_from_successor =
             || self.map().is_some_and(|it| it.seating.successor_in(cell) == Some(from));

@@ -145,17 +145,31 @@ fn a_time_to_live_is_by_the_leaders_clock() {
 
 #[test]
 fn an_expired_key_stays_gone_when_every_clock_is_set_back_and_the_leader_dies() {
+    set_back_and_kill_the_leader(true);
+}
+
+#[test]
+fn so_it_does_if_that_dies_before_the_others_have_heard_its_clock() {
+    set_back_and_kill_the_leader(false);
+}
+
+fn set_back_and_kill_the_leader(is_heard: bool) {
     let mut shop = Shop::open(3, 3);
     run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 60_000)).collect());
     set_clocks(&mut shop, 0..3, HOUR_MILLIS);
     assert_eq!(count_present(&mut shop, CARTS), 0);
     set_clocks(&mut shop, 0..3, 0);
+    if is_heard {
+        shop.run(std::time::Duration::from_millis(20));
+    }
     let leader = shop.leader_of(CellId(0)).unwrap();
     shop.kill(leader);
     assert_eq!(count_present(&mut shop, CARTS), 0);
 
     // The hour that never was hasn't spoilt later expiries, once the third clock bears the other two out.
-    shop.start(leader);
+    if !is_heard {
+        shop.start(leader);
+    }
     shop.wait_until("there is a leader", |cluster| {
         cluster.nodes().any(|(_, node)| node.cell().is_some_and(|cell| cell.replica().leads()))
     });

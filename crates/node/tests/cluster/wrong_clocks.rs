@@ -245,7 +245,7 @@ fn in_doubt(millis: i64) -> Shop {
 }
 
 #[test]
-fn in_a_short_doubt_times_to_live_are_set_side_by_side_and_confirmed_once_they_have_begun() {
+fn in_a_short_doubt_times_to_live_are_set_side_by_side() {
     let mut shop = in_doubt(600);
     let (start, total) = (true_millis(&shop), "total".into());
     let log_in = |user| {
@@ -258,6 +258,21 @@ fn in_a_short_doubt_times_to_live_are_set_side_by_side_and_confirmed_once_they_h
     let right = start + 600 + 9000 - 20..=true_millis(&shop) + 9000 + 20;
     let expiry = replies(shop.commit(on_all("pexpiretime", &[key(0)], &[])));
     assert!(matches!(expiry[0], Reply::Integer(at) if right.contains(&at)), "{expiry:?}");
+}
+
+#[test]
+fn commits_that_wait_for_a_key_to_expire_in_it_yield_their_other_keys() {
+    let mut shop = in_doubt(600);
+    let incr = step("incr", &"total".into(), &[]);
+    let throttled = vec![step("set", &"throttle".into(), &["1", "nx", "px", "10"]), incr.clone()];
+    let tickets = [(); 20].map(|()| shop.begin(Commit::of(throttled.clone())));
+    for _ in 0..5 {
+        shop.run(seconds(1) / 5);
+        let start = shop.now;
+        shop.commit(Commit::of(vec![incr.clone()])).unwrap();
+        assert!(shop.now - start < seconds(1) / 3, "a key without an expiry waited");
+    }
+    assert!(tickets.into_iter().filter(|&it| shop.end(it).is_ok()).count() > 1);
 }
 
 #[test]
@@ -394,6 +409,16 @@ fn but_they_do_if_another_cells_clocks_leap_with_them() {
     set_clocks(&mut shop, (0..6).filter(|&it| it != dead), HOUR_MILLIS);
     shop.run(seconds(5));
     shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+}
+
+#[test]
+fn spares_that_were_stopped_dont_keep_all_other_clocks_from_being_set() {
+    let mut shop = Shop::open(6, 3);
+    shop.run(seconds(5));
+    (3..6).for_each(|spare| shop.kill(spare));
+    set_clocks(&mut shop, 0..3, HOUR_MILLIS);
+    shop.run(seconds(8));
+    shop.commit(on_all("set", &["session".into()], &["cart", "ex", "60"])).unwrap();
 }
 
 #[test]

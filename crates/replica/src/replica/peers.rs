@@ -111,7 +111,10 @@ impl Replica {
         let may_precede_welcome =
             matches!(body, Body::Pull(_) | Body::Pulled(_) | Body::Exclusions(_));
         (may_precede_welcome || self.fencing.is_answered(peer)).then(|| {
-            Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body, time: None })
+            Event::Send(
+                self.server(peer),
+                ReplicaMessage::Linked { token, term, body, time: None, idle_through: None },
+            )
         })
     }
 

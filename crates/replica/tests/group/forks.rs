@@ -262,7 +262,13 @@ fn a_sound_disk_does_not_fork_on_a_claim_that_only_it_has_heard() {
     group.deliver((
         2,
         0,
-        ReplicaMessage::Linked { token, term, body: Body::Claim(lineage), time: None },
+        ReplicaMessage::Linked {
+            token,
+            term,
+            body: Body::Claim(lineage),
+            time: None,
+            idle_through: None,
+        },
     ));
     group.cuts.insert((0, 2));
     group.run(300);

@@ -97,7 +97,11 @@ fn a_deposed_leader_withholds_its_vote_while_its_grants_live() {
 
     // As if server 2 had reached a higher term in an election that came to nothing.
     let body = Body::Raft(RaftMessage::Accepted { index: 0 });
-    group.deliver((2, 0, ReplicaMessage::Linked { token, term: 5, body, time: None }));
+    group.deliver((
+        2,
+        0,
+        ReplicaMessage::Linked { token, term: 5, body, time: None, idle_through: None },
+    ));
     group.heal();
     group.isolate(1);
     group.run(1);

@@ -388,7 +388,7 @@ fn nonsense_from_a_peer_panics_nobody() {
             replica.handle_message(
                 now,
                 from,
-                ReplicaMessage::Linked { token, term, body, time: None },
+                ReplicaMessage::Linked { token, term, body, time: None, idle_through: None },
             );
             replica.advance(now);
             while replica.next_to_apply(now, u64::MAX).is_some() {}

@@ -154,6 +154,21 @@ pub struct Rank {
     pub tie: u64,
 }
 
+impl Rank {
+    const YIELDS: u64 = 1 << 63;
+
+    /// The same, but behind all that don't yield.
+    #[must_use]
+    pub fn yielding(self) -> Self {
+        Self { clock: self.clock | Self::YIELDS, ..self }
+    }
+
+    /// The clock that later ranks must pass.
+    pub fn own_clock(self) -> u64 {
+        self.clock & !Self::YIELDS
+    }
+}
+
 /// A request for whole records, which also keeps other writers off their keys for a moment.
 ///
 /// It only helps a commit to succeed. It may be lost or taken away, and its answers may be old, so

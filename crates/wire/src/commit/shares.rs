@@ -173,6 +173,8 @@ pub struct CommitReply {
     pub time: TimeSpan,
     /// Its cell's time, which is after every expiry for which an item was deleted.
     pub time_reached: UnixMillis,
+    /// The latest time of a commit in which its cell had a share.
+    pub time_committed: UnixMillis,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
     /// Whether its cell has a policy for eviction.

@@ -12,7 +12,7 @@
 //! No share runs as of a time that its own cell's clock hasn't reached. A commit that needs one to waits for
 //! that. So does one whose cell is in doubt of the time, if the difference matters: it takes the latest time
 //! that is possible, and runs once that has surely come. One that only sets times to live needn't keep its keys
-//! locked for that: in a short doubt they run from the latest time, and only the confirmation waits.
+//! locked for that: it waits first, and then brings that time along.
 
 use std::time::Duration;
 

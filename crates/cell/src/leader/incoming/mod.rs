@@ -63,7 +63,7 @@ impl Arrival {
     ) -> bool {
         let at = *self
             .settles_at
-            .get_or_insert_with(|| clocks::passed_at(now, context, expired_through));
+            .get_or_insert_with(|| clocks::passed_for_slots_at(now, context, expired_through));
         if now < at {
             self.retry.insert(Retry::default()).put_off(at);
             timer.fire_by(at);

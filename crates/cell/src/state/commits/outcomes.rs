@@ -191,7 +191,7 @@ impl Applier<'_> {
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
         let mut run = self.run_share(id, share, Sharing::Nobody, setting)?;
-        self.postpone(&mut run, setting.wall_time, !has_other_shares);
+        self.postpone(&mut run, !has_other_shares);
         let Some(times) = self.times_to_decide(share, &run, setting.wall_time) else {
             probe::hit("cell: a commit's last share came too late");
             return Err(Outcome::Late);

@@ -172,7 +172,9 @@ impl Applier<'_> {
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        Ok(Run { keys, yielded: Committed { replies, versions }, times, first_expiry })
+        let mut run = Run { keys, yielded: Committed { replies, versions }, times, first_expiry };
+        self.limit_by_doubt(share, &mut run, wall_time);
+        Ok(run)
     }
 
     fn find_keys<'s>(

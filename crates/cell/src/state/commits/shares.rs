@@ -257,9 +257,8 @@ impl Applier<'_> {
     ) -> Result<(PreparedShare, Option<Growth>), Outcome> {
         let holders = sharing.of_keys();
         let mut run = self.run_share(id.commit, share, holders, setting)?;
-        match is_first {
-            true => self.postpone(&mut run, setting.wall_time, false),
-            false => self.limit_by_doubt(&mut run, setting.wall_time),
+        if is_first {
+            self.postpone(&mut run, false);
         }
         // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
         let replaces = |key: &RunKey<'_>| key.has_value() && holders == Sharing::Nobody;

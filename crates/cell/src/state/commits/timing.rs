@@ -6,7 +6,6 @@ use huddle_base::{UnixMillis, probe};
 use huddle_commands::Stored;
 use huddle_wire::commit::Times;
 use huddle_wire::commit::shares::Share;
-use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 
 use super::running::Run;
 use crate::state::Applier;
@@ -21,19 +20,8 @@ impl Applier<'_> {
         }
     }
 
-    /// Puts a share's first run off, as far as its cell's time calls for. Its commit may have other shares.
-    pub(super) fn postpone(&self, run: &mut Run<'_>, date: UnixMillis, is_alone: bool) {
-        let latest = self.span_of(date).latest;
-        // A time to live runs from the end of a short doubt, and the router confirms it only then.
-        if latest <= run.times.until && latest.since(date) <= CLOCK_WAIT_MAX {
-            let delay_millis = latest.since(run.times.from).as_millis() as i64;
-            for key in run.keys.iter_mut().filter(|it| it.is_expiry_relative && delay_millis > 0) {
-                (key.new, run.times.from) =
-                    (key.new.take().map(|it| delayed(it, delay_millis)), latest);
-            }
-        } else {
-            self.limit_by_doubt(run, date);
-        }
+    /// Puts a share's first run off, if it relies on an expiry that its cell's commits have passed.
+    pub(super) fn postpone(&self, run: &mut Run<'_>, is_alone: bool) {
         // A commit on one of its other keys may have found that item's twin gone, in a faster cell.
         let committed = self.state.time.unwrap_or_default().committed;
         if run.first_expiry < committed && (run.keys.len() > 1 || !is_alone) {
@@ -42,9 +30,13 @@ impl Applier<'_> {
         }
     }
 
-    /// A time to live can't run from a date that is in doubt, so its share must be run again.
-    pub(super) fn limit_by_doubt(&self, run: &mut Run<'_>, date: UnixMillis) {
-        if self.span_of(date).latest > date && run.keys.iter().any(|key| key.is_expiry_relative) {
+    /// A time to live can't run from a date that is in doubt, unless the router has a time for it.
+    pub(super) fn limit_by_doubt(&self, share: &Share, run: &mut Run<'_>, date: UnixMillis) {
+        let is_sure = match share.times {
+            Some(others) => self.state.time_reached() <= others.from.max(date),
+            None => self.span_of(date).latest == date,
+        };
+        if !is_sure && run.keys.iter().any(|key| key.is_expiry_relative) {
             run.times.until = run.times.until.min(date);
         }
     }
@@ -59,7 +51,8 @@ impl Applier<'_> {
         let mut times = share.times.map_or(run.times, |others| others.and(run.times));
         if let Some(own) = self.state.time.filter(|_| !share.commit.is_empty()) {
             times.from = times.from.max(own.reached);
-            if times.until < self.span_of(date).latest {
+            let is_overtaken = share.times.is_some_and(|others| others.until < own.committed);
+            if is_overtaken || times.until < self.span_of(date).latest {
                 return None;
             }
         }

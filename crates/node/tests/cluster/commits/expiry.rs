@@ -432,6 +432,33 @@ fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
 }
 
 #[test]
+fn a_quiet_cell_needs_no_leader_to_be_read_beside_a_key_that_expired_a_while_ago() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys[1..], &["1"])).unwrap();
+    shop.commit(on_all("set", &keys[..1], &["1", "px", "100"])).unwrap();
+    shop.run(seconds(1));
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.kill(leader);
+    assert_eq!(shop.values(&keys), ["-", "1"]);
+    assert_eq!(shop.leader_of(CellId(1)), None);
+}
+
+#[test]
+fn nor_in_a_third_cell_that_the_snapshot_didnt_ask() {
+    for [offered, held, paid] in [[0, 1, 2], [0, 2, 1]] {
+        let mut shop = Shop::open(9, 9);
+        set_ahead(&mut shop, offered, 200);
+        let [offer, hold, paid] = [offered, held, paid].map(|cell| shop.keys_of(cell, 1).remove(0));
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+        let seen = [offer, paid.clone()];
+        while replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null {}
+        let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
+        assert_eq!(replies(shop.commit(buying))[0], Reply::Integer(0));
+    }
+}
+
+#[test]
 fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry() {
     let mut shop = Shop::open(3, 3);
     let [throttle, total] = ["throttle", "total"].map(Bytes::from);

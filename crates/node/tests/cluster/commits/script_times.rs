@@ -39,8 +39,19 @@ fn a_script_that_comes_to_a_key_late_conflicts_with_one_that_saw_a_later_time() 
 
 #[test]
 fn the_next_script_sees_a_later_time_though_the_clocks_were_set_back_before_the_commit() {
+    set_all_clocks_back(900);
+}
+
+/// What is left of bug 261.
+#[test]
+#[should_panic(expected = "time < time_of")]
+fn so_it_does_though_all_were_set_back_by_an_hour() {
+    set_all_clocks_back(3_600_000);
+}
+
+fn set_all_clocks_back(millis: i64) {
     let mut shop = Shop::open(3, 3);
-    set_clocks(&mut shop, 0..3, 900);
+    set_clocks(&mut shop, 0..3, millis);
     shop.run(seconds(1));
     let time = time_of(&mut shop, &key(0));
     set_clocks(&mut shop, 0..3, 0);
@@ -53,9 +64,7 @@ fn so_it_does_after_the_key_has_moved_to_a_slower_cell() {
     move_from_a_cell_that_is_ahead(800);
 }
 
-/// What is left of bug 261.
 #[test]
-#[should_panic(expected = "time < time_of")]
 fn and_to_one_that_is_seconds_slower() {
     move_from_a_cell_that_is_ahead(2500);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, SILENCE_MAX, Share, ShareId};
 use huddle_wire::commit::{Committed, Times};
-use huddle_wire::snapshot::CLOCK_WAIT_MAX;
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
@@ -76,7 +76,11 @@ pub(super) struct Attempt {
     locked_at: Option<Time>,
     /// The latest time at which a share had locked its keys. It never falls, since a cell drops a run
     /// that doesn't hold until then.
-    time: Option<UnixMillis>,
+    pub time: Option<UnixMillis>,
+    /// Whether it ranks behind all others, which it must to keep its keys locked through a doubt of the time.
+    pub yields: bool,
+    /// Whether it would have to do that.
+    pub should_yield: bool,
     /// Whether it would have to keep its keys locked for too long, until a cell's clock reaches that.
     pub is_far_ahead: bool,
     /// Whether its recorded outcome is large.
@@ -94,6 +98,8 @@ impl Attempt {
             patience: SILENCE_MAX + Duration::from_secs_f64(cutter.bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
+            yields: false,
+            should_yield: false,
             is_far_ahead: false,
             is_large: false,
         }
@@ -147,14 +153,10 @@ impl Attempt {
     pub fn has_failed(&self, now: Time) -> bool {
         !self.is_in_doubt()
             && (self.is_far_ahead
+                || self.should_yield && !self.yields
                 || self.awaited_calls().next().is_none()
                 || self.awaited_calls().any(Call::is_failing)
                 || self.locked_at.is_some_and(|at| now - at >= self.patience))
-    }
-
-    /// When some cell's clock will surely have reached this time of day.
-    pub fn reaches(&self, time: UnixMillis) -> Option<Time> {
-        self.runs().map(|run| run.clock.1 + time.since(run.clock.0.earliest)).min()
     }
 
     /// What the replies of its prepared shares take.
@@ -212,7 +214,12 @@ impl Attempt {
             Times { from, until: until.unwrap_or(UnixMillis::NEVER) }
         });
         let cut = &self.shares[number].cut;
-        let share = |bytes_max| Share { times, ..cutter.share(cut, &search.per_key, bytes_max) };
+        let share = |bytes_max| {
+            let mut share = Share { times, ..cutter.share(cut, &search.per_key, bytes_max) };
+            share.commit.rank =
+                share.commit.rank.map(|it| if self.yields { it.yielding() } else { it });
+            share
+        };
         if number < self.shares.len() - 1 {
             let id = ShareId { commit: self.id, number: number as u32 };
             let share = share(cutter.commit.reply_bytes_max);
@@ -257,8 +264,11 @@ impl Attempt {
             if let Progress::Done(Run { times, clock: (clock, heard_at), .. }) = share.progress
                 && times.until < time
             {
-                let ready_at = heard_at + times.wait_for(time, clock.earliest);
+                // A time that only a doubt has given must surely have come.
+                let doubted = time.min(clock.latest).since(clock.earliest);
+                let ready_at = heard_at + times.wait_for(time, clock.earliest).max(doubted);
                 self.is_far_ahead |= ready_at - now > CLOCK_WAIT_MAX;
+                self.should_yield |= clock.doubt_millis() > CLOCK_TOLERANCE_MILLIS;
                 share.call.repeat(ready_at);
                 (share.progress, share.is_repeated) = (Progress::Open, true);
             }

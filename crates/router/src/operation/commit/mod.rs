@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, TimeSpan, backoff, probe};
+use huddle_base::{Time, TimeSpan, UnixMillis, backoff, probe};
 use huddle_commands::may_set_expiry;
 use huddle_wire::commit::shares::{
     CommitReply, MARK_LIFETIME, Outcome, Room, SMALL_OUTCOME_BYTES_MAX,
@@ -35,7 +35,7 @@ use huddle_wire::commit::shares::{
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::keyspace::unmarked;
-use huddle_wire::snapshot::CLOCK_WAIT_MAX;
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 use huddle_wire::step::Limit;
 use huddle_wire::{CellId, RequestId};
 
@@ -81,8 +81,10 @@ pub(crate) struct Committing {
     is_overdue: bool,
     contacts: BTreeSet<Contact>,
     result: Option<Result<Committed, Uncommitted>>,
-    /// The times to live that it has set begin by then, so it isn't confirmed sooner.
-    ends_at: Time,
+    /// A time of day since it began, which it has waited for because a cell was in doubt.
+    awaited_time: Option<UnixMillis>,
+    /// As in its next attempt.
+    yields: bool,
 }
 
 impl Committing {
@@ -112,7 +114,8 @@ impl Committing {
             is_overdue,
             contacts,
             result,
-            ends_at: Time::ZERO,
+            awaited_time: None,
+            yields: false,
         })
     }
 
@@ -122,7 +125,7 @@ impl Committing {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.ends_at <= now && (self.result.is_some() || self.search.deadline <= now)
+        self.result.is_some() || self.search.deadline <= now
     }
 
     /// Those that it takes its keys to be in.
@@ -170,9 +173,6 @@ impl Committing {
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
-        if self.result.is_some() {
-            return;
-        }
         if self.is_overdue || self.is_nearly_over(now, shared) {
             return match &mut self.attempt {
                 Some(attempt) if attempt.is_in_doubt() => {
@@ -184,6 +184,9 @@ impl Committing {
         self.drop_failed_attempt(now, shared);
         if self.attempt.is_none() {
             self.begin_attempt(now, shared);
+            self.attempt.iter_mut().for_each(|it| {
+                (it.time, it.yields) = (self.awaited_time, std::mem::take(&mut self.yields))
+            });
         }
         if let Some(attempt) = &mut self.attempt {
             for contact in attempt.send(now, &self.cutter, &self.search, shared) {
@@ -202,6 +205,7 @@ impl Committing {
         if !cells.is_empty() {
             self.pause(now, cells);
         }
+        self.yields = attempt.should_yield && !attempt.yields;
         if attempt.is_far_ahead {
             probe::hit("router: a commit waited for clocks that differ widely");
             self.next_at = now + CLOCK_PAUSE_MAX;
@@ -295,7 +299,11 @@ impl Committing {
                 }
                 attempt.is_large =
                     number == last && reply.outcome.size_bytes() > SMALL_OUTCOME_BYTES_MAX;
+                let (time, is_late) = (reply.time, reply.outcome == Outcome::Late);
                 self.take_outcome(now, number, reply, shared);
+                if time.doubt_millis() > if is_late { 0 } else { CLOCK_TOLERANCE_MILLIS } {
+                    self.wait_out_doubt(now, time, shared);
+                }
             }
             _ => attempt.handle_failure(now, (reply.id, part), Failure::Lost, shared),
         }
@@ -323,6 +331,25 @@ impl Committing {
         shared.write_windows.leave(self.search.ticket);
     }
 
+    /// A time to live runs from an instant of its commit. So it waits for the latest time that is possible now,
+    /// and holds no key meanwhile.
+    fn wait_out_doubt(&mut self, now: Time, time: TimeSpan, shared: &mut Shared) {
+        if self.result.is_some()
+            || self.awaited_time.is_some()
+            || !self.cutter.commit.steps.iter().any(may_set_expiry)
+        {
+            return;
+        }
+        let Some(attempt) = self.attempt.take_if(|it| !it.is_in_doubt()) else { return };
+        probe::hit("router: a commit waited out a doubt of the time");
+        attempt.close(Ending::Aborted, shared);
+        shared.write_windows.leave(self.search.ticket);
+        let wait = time.latest.since(time.earliest);
+        self.awaited_time = (wait <= CLOCK_WAIT_MAX).then_some(time.latest);
+        self.next_at = now + if wait <= CLOCK_WAIT_MAX { wait } else { CLOCK_PAUSE_MAX };
+        self.cutter.prepares_all = false;
+    }
+
     fn take_outcome(&mut self, now: Time, number: usize, reply: CommitReply, shared: &mut Shared) {
         let attempt = self.attempt.as_mut().expect("the outcome is of its attempt");
         let is_last = number == attempt.shares.len() - 1;
@@ -348,11 +375,6 @@ impl Committing {
                     clock: (reply.time, now),
                 });
                 if is_last {
-                    let begins_at = attempt.reaches(times.from).unwrap_or(now);
-                    if now < begins_at && self.cutter.commit.steps.iter().any(may_set_expiry) {
-                        probe::hit("router: a commit was confirmed only once its time had come");
-                        self.ends_at = begins_at.min(now + CLOCK_WAIT_MAX);
-                    }
                     let ending = Ending::Decided(index, times.from);
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
@@ -364,7 +386,7 @@ impl Committing {
                 attempt.note_prepared(
                     now,
                     number,
-                    locked_by.max(reply.time_reached).max(times.from),
+                    locked_by.max(reply.time_reached).max(reply.time_committed).max(times.from),
                 );
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }

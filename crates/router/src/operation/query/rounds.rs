@@ -33,6 +33,9 @@ struct Part {
     times: Times,
     /// As in its reply's dates.
     expiries: Times,
+    relied: Option<UnixMillis>,
+    /// Whether it says more than that earlier answers are unchanged.
+    has_news: bool,
     /// What that cell's clock had surely reached. None for copies.
     clock: Option<UnixMillis>,
 }
@@ -114,6 +117,17 @@ impl Rounds {
         part.clock.map_or_else(of_copies, |_| part.expiries.until) < self.expired()
     }
 
+    /// Within one cell, the log keeps the order.
+    fn lacks_overdue_commit(&self, part: &Part) -> bool {
+        let cell = |it: &Part| it.held_at.map(|entry| entry.cell);
+        let mut others = self.parts.iter().filter(|it| it.has_news && cell(it) != cell(part));
+        // A copy has no time of its own.
+        let time = |it: &Part| {
+            it.clock.map_or(self.time().filter(|_| it.asked >= part.asked), |_| Some(it.times.from))
+        };
+        part.relied.is_some() && others.any(|it| part.relied < time(it))
+    }
+
     /// Whether the key's cell must pass an expiry first, which only its leader can see to.
     pub fn needs_leader(&self, position: usize) -> bool {
         self.part_of(position).is_some_and(|part| self.may_lack_commits(part))
@@ -149,6 +163,7 @@ impl Rounds {
 
     fn may_be_mixed(&self) -> bool {
         self.has_young_part
+            || self.dating.relied.is_some_and(|it| Some(it) < self.time())
             || self.dating.may_lack_commits(self.time().unwrap_or_default())
             || self.times.is_some_and(|it| it.until.min(self.first_copy_expiry) < it.from)
     }
@@ -231,13 +246,24 @@ impl Rounds {
         asked: Round,
         origin: Origin,
         held_at: Entry,
-        Dates { times, behind_millis, expiries, .. }: Dates,
+        Dates { times, behind_millis, expiries, relied, .. }: Dates,
     ) {
         let clock = Some(times.from.plus(behind_millis.saturating_neg()));
+        self.dating.relied = self.dating.relied.into_iter().chain(relied).min();
+        let has_news = asked == 0 || origin.age.changed > 0;
         self.dating.expiries = self.dating.expiries.and(expiries);
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
-        self.begin_part(Part { asked, born, held_at: Some(held_at), times, expiries, clock });
+        self.begin_part(Part {
+            asked,
+            born,
+            held_at: Some(held_at),
+            times,
+            expiries,
+            relied,
+            has_news,
+            clock,
+        });
     }
 
     fn begin_part(&mut self, part: Part) {
@@ -277,6 +303,8 @@ impl Rounds {
                 held_at: None,
                 times: Times::default(),
                 expiries: Times::default(),
+                relied: None,
+                has_news: true,
                 clock: None,
             });
         }
@@ -305,7 +333,10 @@ impl Rounds {
         let is_outrun = |&(_, part): &(usize, u32)| {
             let other_born = if part == youngest { second_born } else { born(youngest) };
             let part = &self.parts[part as usize];
-            part.asked < other_born || self.has_expired(part) || self.may_lack_commits(part)
+            part.asked < other_born
+                || self.has_expired(part)
+                || self.may_lack_commits(part)
+                || self.lacks_overdue_commit(part)
         };
         standing().filter(is_outrun).map(|(position, _)| position).collect()
     }

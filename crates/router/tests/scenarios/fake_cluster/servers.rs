@@ -73,6 +73,7 @@ impl FakeCluster {
                 ReplyBody::Commit(CommitReply {
                     time: Default::default(),
                     time_reached: Default::default(),
+                    time_committed: Default::default(),
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,
