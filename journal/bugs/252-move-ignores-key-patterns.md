@@ -8,6 +8,6 @@
 
 **Fix.** The rows name them.
 
-**Tests.** `caches/move_ignores_key_patterns`, which fails on 0.6. `every_command_that_names_keys_keeps_to_the_users_patterns` tries every row.
+**Tests.** `caches/move_ignores_key_patterns`, which fails on 0.6. `every_command_that_names_keys_keeps_to_the_users_patterns` tries every row. The Rust test was seen to fail with the fix taken out.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A named user's successful login isn't counted. That of `default` still is, since it may have been a guess at the operator's password.
 
-**Tests.** `caches/right_password_refused`, which fails on 0.6, and `logins_that_need_no_password_are_not_counted_as_wrong`.
+**Tests.** `caches/right_password_refused`, which fails on 0.6, and `logins_that_need_no_password_are_not_counted_as_wrong`. The Rust test was seen to fail with the fix taken out.
 
 **Cost.** None.

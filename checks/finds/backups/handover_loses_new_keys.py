@@ -9,11 +9,8 @@ the tag and 10 others. A new gateway reads what was confirmed, at once and after
 import threading
 import time
 
-from case_rig import CONTROL
 from backup_cluster import Cluster
-from case_rig import Refused
-from case_rig import run
-from case_rig import until
+from case_rig import CONTROL, Refused, run, until
 from rig import within
 
 KEYS, HOME = 50_000, 2 if CONTROL else 0

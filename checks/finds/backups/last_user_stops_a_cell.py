@@ -30,7 +30,10 @@ def check():
         replies += client.pipeline([("SET", key, "v")]) + client.pipeline([("GET", key)])
         time.sleep(0.2)
     failed = [it for it in replies if isinstance(it, Refused)]
-    return failed, f"DELUSER gave {deleted!r}; {len(failed)} of {len(replies)} commands failed; the last: {replies[-2:]}"
+    return (
+        failed,
+        f"DELUSER gave {deleted!r}; {len(failed)} of {len(replies)} commands failed; the last: {replies[-2:]}",
+    )
 
 
 run(check)

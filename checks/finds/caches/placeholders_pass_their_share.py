@@ -7,8 +7,7 @@
 import random
 import time
 
-from case_rig import CONTROL
-from case_rig import main
+from case_rig import CONTROL, main
 
 CAPACITY = 1 << 20
 

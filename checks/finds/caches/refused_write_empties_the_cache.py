@@ -7,11 +7,7 @@ The control sends as much in one value.
 
 import time
 
-from case_rig import CONTROL
-from case_rig import existing
-from case_rig import main
-from case_rig import ok
-from case_rig import set_all
+from case_rig import CONTROL, existing, main, ok, set_all
 
 
 def case(cluster):

@@ -8,12 +8,7 @@ the same size under new names. With `--rename` it renames each key. In the contr
 import sys
 import time
 
-from case_rig import CONTROL
-from case_rig import existing
-from case_rig import info
-from case_rig import main
-from case_rig import ok
-from case_rig import set_all
+from case_rig import CONTROL, existing, info, main, ok, set_all
 
 VALUE = "x" * 10_000
 
