@@ -24,6 +24,11 @@ The same rule lets a transaction commit without a turn while there is no hub, so
 
 A gateway loses a turn only after 1.5 s of silence, and only if another waits for it. A limit on a turn's age would have closed subscribers for every slow commit.
 
+## What a tester of the fix found
+
+- **A dead cell held up sound ones.** Transactions kept their turns while they waited for it, and a script's turn covers all keys. A client of a sound cell finished 17 transactions in 25 s, where it had finished 411. For a minute after any such failure, a gateway now locates a transaction's keys before it asks for a turn. That client then finished 339. A script that needs the dead cell only for a key that it doesn't declare still holds others up.
+- **A paused hub failed writes.** Those that waited in line were refused as if others had held their keys. They now go on without a turn if the hub has been silent for a second.
+
 ## The cost
 
 Python clients on two gateways each repeated `MULTI`, `INCR`, `PUBLISH` and `EXEC` for 8 s, on six servers. These are single runs on a machine that was heavily overloaded, and only the old program was a release build. So they show no more than the size of the difference.

@@ -60,3 +60,5 @@ It returned after 43 s, and **Redis had applied the `INCR` seven times.** Huddle
 
 Two more cures were weighed, and not built. Treating a command that comes *soon* after a write's reply as pipelined would fail the long `KEYS` of every patient client that has just written.
 RESP3 pushes could keep a client's timer from firing, but RESP2 has none, a client that doesn't expect one takes it for its reply, and they would defeat a timeout that the user chose.
+
+We also built a gateway that recognises the second try, and closes its connection. [Bug 167's file](167-pipeline-cannot-be-sent.md#an-attempt-to-recognise-the-second-try) has the runs for both bugs, and why it wasn't kept.

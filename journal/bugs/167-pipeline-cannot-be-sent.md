@@ -47,3 +47,17 @@ redis-py 8.2, with its default timeout and one retry, sent Redis 8.8 a pipeline 
 So it does the same with less than the 32 MiB that a gateway reads ahead. Its limit of 1 GiB doesn't help, because it runs what it has read before it reads more.
 
 Spilling a pipeline to disk would only move the bound, and a gateway has no disk of its own. It wasn't built.
+
+## An attempt to recognise the second try
+
+If the resend can't be prevented, it might be refused. We built a gateway that remembers the first write of each pipeline of redis-py that has been unanswered for 4 s. It closes a new connection from the same address that begins with the same write.
+Default redis-py 8.2 then sent an `INCR` and 70,000 slow scripts of 1 KB through a proxy, for up to 35 s. For bug 158 it sent an `INCR` and a command of 6 s, which the proxy held back until the first had run. Each case ran once.
+
+| gateway | increments, bug 167 | increments, bug 158 | another caller's own `INCR` of that key |
+|---|---|---|---|
+| unchanged | 5 | 2 | succeeded |
+| the attempt | 1 | 1 | **failed** |
+| the attempt, with two gateways behind the proxy | **2** | **2** | **failed** |
+
+It wasn't kept. A second try has the same address and bytes as another worker's first, so one slow pipeline shuts out every new connection of its machine that begins with the same write. And it doesn't end the bug with the several gateways that the guide advises.
+To mend that, gateways would have to ask the cluster before each connection's first write, and the other caller would still fail. Only an id from the client could tell the two apart.

@@ -65,3 +65,16 @@ Releases 5.3.7 and 6.2.0 read the reply to such an `EXEC` with `atol` on all but
 So each reply that makes phpredis raise harms somebody more. Redis 7 gives 5.3.7 the same `[]` for an `EXECABORT`, and puts 6.2.0 out of step.
 `[]` is false in PHP, and no transaction that ran a command gives it. This is that client's limit, and the gateway's page says so. `.ci/stock/phpredis.php` checks that the result is false, and that the client stays in step.
 A user still meets it, so it stays among the known issues, and `a_failed_transaction_in_a_pipeline_raises` is expected to fail. No fix is left to try.
+
+## Connections that say who they are
+
+"No fix is left to try" was wrong for `pconnect`, the usual way to use phpredis in a web server. When it takes a connection from its pool, it sends `ECHO phpredis:` and a number. Such a connection now gets the array of errors for any failed `EXEC`, which harms no other client.
+
+We ran 5.3.7 and 6.2.0 against a full cluster, with three transactions each: a `SET`, a script, and nine commands of many types.
+
+| connection | both releases |
+|---|---|
+| from the pool, alone or in a pipeline | raised, and stayed in step |
+| new, in a pipeline | gave `[]`, and stayed in step |
+
+So the bug is left for `connect`, for a pooled connection's first use, and for gateways in cluster mode, where the same `ECHO` may be `RedisCluster`'s. The test is `phpredis_gets_an_error_for_each_command_of_a_failed_transaction`, in `crates/redis/src/connection/tests.rs`.

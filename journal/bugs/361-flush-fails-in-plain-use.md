@@ -16,7 +16,9 @@ Each cell is now asked for its horizon at once, and again after a second. The fi
 
 **What failed.** With the first answer alone, four of eight runs with a paused gateway left 1,024 keys or more. The last `MSET` had been confirmed, but one of its cells had only prepared it. A leader now answers once such shares are settled.
 
-**What is left.** If a client increments an old counter, or adds to an old hash, over a second into a slow flush, then deleting that key is bug 157 and `OK` is a wrong answer. So the flush still gives `UNKNOWN`. It also does if a leader that knew of a fresh key or a move is lost, or has had over 64 MiB of them.
+At first any `SET` counted as replacing its key. A model testing the fix showed that counters which a script or a watched transaction kept then outlived a flush that gave `OK`. Now only a `SET` counts that is the first step on its key, in a commit that expects no version. The test is in `fresh_keys.rs`.
+
+**What is left.** If a client increments an old counter, adds to an old hash, or has a script write an old key, over a second into a slow flush, then deleting that key is bug 157 and `OK` is a wrong answer. So the flush still gives `UNKNOWN`. It also does if a leader that knew of a fresh key or a move is lost, or has had over 64 MiB of them.
 Only an atomic flush would end that, since the write must find the key absent. Bug 157's file says what that needs. It wasn't built.
 
 **Tests.** `a_slow_flush_deletes_old_and_moved_keys_and_fails_only_beside_old_ones_that_were_changed` and `a_slow_flush_outlasts_a_pause_of_its_program`, in `huddle/tests/cluster/library.rs`. `a_slow_flush_succeeds_beside_increments_of_an_old_key` beside them is expected to fail.

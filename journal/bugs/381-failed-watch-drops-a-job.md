@@ -8,4 +8,6 @@
 
 **Fix.** redis-py raises for a failed `WATCH`, so its caller has heard of that. If a client has named itself so, its next `WATCH` begins afresh. Other clients may not have read the error, and still get nil.
 
+**What failed.** At first it also began afresh if an earlier `WATCH` had been confirmed. A model testing the fix repeated a failed second `WATCH`, and its transaction then overwrote a change of the first key. That transaction gives nil again.
+
 **Test.** `the_next_watch_of_redis_py_forgets_one_that_failed`, in `crates/redis/src/connection/tests.rs`.

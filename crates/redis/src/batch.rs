@@ -5,12 +5,12 @@ use huddle_base::Time;
 use huddle_commands::{Error, Reply};
 use huddle_router::{Dating, Uncommitted};
 use huddle_script::Part;
+use huddle_wire::ServerId;
 use huddle_wire::channels::Publication;
 use huddle_wire::commit::Commit;
 use huddle_wire::guard::Version;
 use huddle_wire::keys::Keys;
 use huddle_wire::step::Step;
-use huddle_wire::{KeyHash, ServerId};
 
 use crate::request::Task;
 use crate::values::Values;
@@ -54,9 +54,14 @@ pub enum Work {
     },
     /// It ends as [`Outcome::Replied`].
     Task(Task),
-    /// To wait for [a turn](huddle_wire::channels) on these keys, or else on all. It ends as [`Outcome::HasTurn`]. The
+    /// To wait for [a turn](huddle_wire::channels). It ends as [`Outcome::HasTurn`]. The
     /// caller keeps the turn while the connection [has it](crate::Connection::has_turn).
-    AwaitTurn(Option<Vec<KeyHash>>),
+    AwaitTurn {
+        /// Those that the transaction names.
+        keys: Vec<Bytes>,
+        /// Whether it could touch any other.
+        is_on_all_keys: bool,
+    },
     /// To send some messages of a transaction. It ends as [`Outcome::Published`].
     Publish {
         /// In order.

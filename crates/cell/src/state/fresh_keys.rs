@@ -7,7 +7,8 @@ use bytes::Bytes;
 use huddle_base::{SeededMap, UnixMillis};
 use huddle_commands::{Reply, is_blind};
 use huddle_wire::backup::FLUSH_SILENCE_MAX;
-use huddle_wire::step::Step;
+use huddle_wire::commit::Commit;
+use huddle_wire::step::Action;
 
 /// Guessed: several hundred thousand keys.
 const BYTES_MAX: usize = 64 << 20;
@@ -38,26 +39,35 @@ impl FreshKeys {
         self.keys.get(key).is_some_and(|it| it.index > index)
     }
 
-    /// The entry at `index` has run these steps. Each comes with its reply, and with whether its key existed before them.
+    /// The entry at `index` has run a commit. `ends` has each step's reply, and whether its key existed before the commit.
     pub(super) fn note_run<'a>(
         &mut self,
-        index: u64,
-        wall_time: UnixMillis,
-        steps: impl Iterator<Item = (&'a Step, &'a Bytes, bool)> + Clone,
+        (index, wall_time): (u64, UnixMillis),
+        commit: &Commit,
+        ends: impl DoubleEndedIterator<Item = (&'a Bytes, bool)> + ExactSizeIterator,
     ) {
         match self.wanted_until {
             None => return,
             Some(end) if end < wall_time => return *self = Self::default(),
             Some(_) => {}
         }
-        for (step, ..) in steps.clone() {
-            self.keys.get_mut(&step.key).into_iter().for_each(|it| it.is_to_be_replaced = false);
-        }
-        for (step, reply, existed) in steps {
-            if !existed {
-                self.place_for(&step.key).into_iter().for_each(|it| it.index = index);
-            } else if is_blind(step) && !matches!(Reply::decode(reply.clone()), Reply::Error(_)) {
-                self.place_for(&step.key).into_iter().for_each(|it| it.is_to_be_replaced = true);
+        // A key's first step has the last word.
+        for (step, (reply, existed)) in commit.steps.iter().zip(ends).rev() {
+            // A script or a watched transaction may have worked its value out from the old one.
+            let replaces = commit.expected.is_empty()
+                && matches!(step.action, Action::Call(_))
+                && is_blind(step)
+                && !matches!(Reply::decode(reply.clone()), Reply::Error(_));
+            let own = if replaces || !existed {
+                self.place_for(&step.key)
+            } else {
+                self.keys.get_mut(&step.key)
+            };
+            if let Some(own) = own {
+                *own = Freshness {
+                    index: if existed { own.index } else { index },
+                    is_to_be_replaced: replaces,
+                };
             }
         }
     }
@@ -75,5 +85,39 @@ impl FreshKeys {
             self.keys.insert(Bytes::copy_from_slice(key), Freshness::default());
         }
         self.keys.get_mut(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::commit::Version;
+    use huddle_wire::step::{Call, Step};
+
+    use super::*;
+
+    #[test]
+    fn an_old_key_is_fresh_only_if_its_commit_never_looked_at_it() {
+        for (names, is_watched, is_fresh) in [
+            (&["set", "incrby"][..], false, true),
+            (&["set"], true, false),
+            (&["incrby", "set"], false, false),
+        ] {
+            let step = |name: &&str| {
+                let command = huddle_commands::find(name.as_bytes()).unwrap().number().unwrap();
+                Step {
+                    key: "k".into(),
+                    action: Action::Call(Call { command, words: vec!["1".into()] }),
+                }
+            };
+            let expected = Vec::from_iter(is_watched.then(|| ("k".into(), Version::ABSENT)));
+            let commit =
+                Commit { steps: names.iter().map(step).collect(), expected, ..Commit::default() };
+            let (mut fresh, reply) = (FreshKeys::default(), Reply::OK.encode());
+            fresh.want(UnixMillis(0));
+            fresh.note_run((2, UnixMillis(0)), &commit, names.iter().map(|_| (&reply, true)));
+            assert!(!fresh.is_fresh_since(1, b"k"), "it may yet be cancelled");
+            fresh.note_stored(3, b"k");
+            assert_eq!(fresh.is_fresh_since(1, b"k"), is_fresh, "{names:?}");
+        }
     }
 }

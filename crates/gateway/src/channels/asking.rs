@@ -1,13 +1,17 @@
 //! Requests that outlast a change of hubs, and the turns of transactions.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use huddle_wire::KeyHash;
-use huddle_wire::channels::{HubAnswer, ToHub, TurnId};
+use huddle_wire::channels::{CHECK_INTERVAL, HubAnswer, ToHub, TurnId};
 use tokio::sync::oneshot::{self, error::RecvError};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Channels, lock};
+
+/// How long a wasted turn is remembered. Guessed: longer than clients back off.
+const WASTE_MEMORY: Duration = Duration::from_secs(60);
 
 /// A transaction's turn, which ends when this is dropped. The hub may have lost it, or never have heard of it.
 pub struct Turn<'a> {
@@ -51,18 +55,68 @@ impl Channels {
             lock(&self.state).turns.insert(turn.id, sender);
             match timeout_at(deadline, self.ask(ToHub::AwaitTurn(turn.id, keys.clone()))).await {
                 Ok(Ok(Some(answer))) if answer.is_full => return None,
-                Ok(Ok(Some(_))) => {
-                    if timeout_at(deadline, granted).await.ok()?.is_ok() {
-                        return Some(turn);
+                Ok(Ok(Some(_))) => match timeout_at(deadline, granted).await {
+                    Ok(Err(_)) => {}
+                    Err(_) if is_within(lock(&self.state).answered_at, 2 * CHECK_INTERVAL) => {
+                        return None;
                     }
-                }
+                    _ => return Some(turn),
+                },
                 Ok(_) if !lock(&self.state).has_no_hub => {}
                 _ => return Some(turn),
             }
         }
     }
 
+    /// A transaction that publishes has failed for want of a cell.
+    pub fn note_wasted_turn(&self) {
+        *lock(&self.turn_wasted_at) = Some(Instant::now());
+    }
+
+    /// If so, transactions make sure of their cells before they ask for a turn.
+    pub fn has_wasted_a_turn(&self) -> bool {
+        is_within(*lock(&self.turn_wasted_at), WASTE_MEMORY)
+    }
+
     pub(super) fn grant(&self, turn: TurnId) {
         _ = lock(&self.state).turns.remove(&turn).map(|waiter| waiter.send(()));
+    }
+}
+
+fn is_within(time: Option<Instant>, span: Duration) -> bool {
+    time.is_some_and(|it| it.elapsed() < span)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer_all(channels: &Channels) {
+        let unsent = std::mem::take(&mut lock(&channels.state).unsent);
+        unsent.into_iter().for_each(|(_, asker)| _ = asker.send(Some(HubAnswer::default())));
+        channels.note_answer();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transaction_is_refused_for_want_of_a_turn_only_while_the_hub_answers() {
+        for (answers, goes_on) in [(1, true), (6, false)] {
+            let channels = Channels::default();
+            let hub = async {
+                for _ in 0..answers {
+                    answer_all(&channels);
+                    tokio::time::sleep(CHECK_INTERVAL).await;
+                }
+            };
+            let waiting = channels.await_turn(None, Instant::now() + 6 * CHECK_INTERVAL);
+            assert_eq!(tokio::join!(waiting, hub).0.is_some(), goes_on);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_was_never_sent_goes_to_the_next_hub() {
+        let channels = Channels::default();
+        let asking = channels.insist(ToHub::Publish(Vec::new(), None));
+        channels.start_over(false);
+        assert!(tokio::join!(asking, async { answer_all(&channels) }).0.unwrap().is_some());
     }
 }

@@ -17,6 +17,7 @@ use huddle_wire::channels::{
     HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId, may_hear_events,
 };
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use crate::records::Record;
 pub use asking::Turn;
@@ -35,6 +36,7 @@ pub struct Channels {
     state: Mutex<State>,
     has_requests: Notify,
     turns_taken: AtomicU64,
+    turn_wasted_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -52,6 +54,7 @@ struct State {
     /// How many requests there have been for this link, and how many the hub has answered.
     asked: u64,
     answered: u64,
+    answered_at: Option<Instant>,
 }
 
 struct Subscription {
@@ -127,7 +130,7 @@ impl Channels {
 
     fn note_answer(&self) {
         let state = &mut *lock(&self.state);
-        state.answered += 1;
+        (state.answered, state.answered_at) = (state.answered + 1, Some(Instant::now()));
         state.ending.pop_front_if(|it| it.0 == state.answered);
     }
 

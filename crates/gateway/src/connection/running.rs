@@ -8,7 +8,7 @@ use bytes::Buf;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use huddle_base::Time;
-use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected};
+use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected, Uncommitted};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::table::TaskKind;
@@ -93,6 +93,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         }
         if self.socket.input.received_bytes > received_bytes {
             self.connection.note_backlog();
+        }
+        if self.turn.is_some()
+            && let Some(
+                Outcome::Unknown(..) | Outcome::Uncommitted(Uncommitted::Unreachable { .. }),
+            ) = outcome
+        {
+            gateway.channels.note_wasted_turn();
         }
         self.lacks_room = matches!(outcome, Some(Outcome::Postponed));
         if let Some(outcome) = outcome {
@@ -184,7 +191,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             Work::Task(task) => {
                 return Box::pin(self.run_task(task, ends_by, is_hasty, bytes)).await;
             }
-            Work::AwaitTurn(keys) => return Box::pin(self.await_turn(keys, ends_by)).await,
+            Work::AwaitTurn { keys, is_on_all_keys } => {
+                return Box::pin(self.await_turn(keys, is_on_all_keys, ends_by, is_hasty)).await;
+            }
             Work::Publish { messages, is_last } => {
                 return Box::pin(self.publish_by(messages, is_last, ends_by)).await;
             }

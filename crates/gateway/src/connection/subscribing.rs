@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use huddle_base::Time;
+use huddle_client::Questions;
 use huddle_commands::{Access, Error, Glob, Reply};
 use huddle_net::clock;
 use huddle_redis::failure::Failure;
@@ -122,11 +123,27 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
 
     pub(super) async fn await_turn(
         &mut self,
-        keys: Option<Vec<KeyHash>>,
+        keys: Vec<Bytes>,
+        is_on_all_keys: bool,
         ends_by: Time,
+        is_hasty: bool,
     ) -> Outcome {
-        let waiting = self.worker.gateway.channels.await_turn(keys, clock::instant(ends_by));
-        let other_bytes = self.command_bytes();
+        let (worker, other_bytes) = (self.worker, self.command_bytes());
+        let hashes = (!is_on_all_keys).then(|| keys.iter().map(|key| KeyHash::of(key)).collect());
+        // Others would wait behind it while it waits for that cell.
+        let needs_dead_cell = async {
+            let client = worker.client(ends_by).await.ok()?.hasty(is_hasty);
+            let cells =
+                client.query_replies(Questions::Cells(keys), false, usize::MAX).await.ok()?;
+            Some(cells.values.contains(&None))
+        };
+        if worker.gateway.channels.has_wasted_a_turn()
+            && self.socket.attend(needs_dead_cell, &self.holding, other_bytes).await == Some(true)
+        {
+            worker.gateway.channels.note_wasted_turn();
+            return Outcome::Refused(Refusal::Unavailable(String::new()));
+        }
+        let waiting = worker.gateway.channels.await_turn(hashes, clock::instant(ends_by));
         self.turn = self.socket.attend(waiting, &self.holding, other_bytes).await;
         match self.turn {
             Some(_) => Outcome::HasTurn,

@@ -1,7 +1,6 @@
 //! The work for a transaction that publishes: first its turn, and after its commit its messages, many at a time.
 
 use huddle_base::Time;
-use huddle_wire::KeyHash;
 use huddle_wire::channels::{MESSAGE_BYTES_MAX, MESSAGES_MAX, Publication};
 
 use super::Connection;
@@ -40,8 +39,10 @@ impl Request {
     pub(super) fn work_for_hub(&self) -> Option<Work> {
         let Self::Unit(unit) = self else { return None };
         let Some(place) = unit.next_task() else {
-            let keys = || self.touched_keys().map(|key| KeyHash::of(key)).collect();
-            let turn = || Work::AwaitTurn((!self.may_touch_any_key()).then(keys));
+            let turn = || Work::AwaitTurn {
+                keys: self.touched_keys().cloned().collect(),
+                is_on_all_keys: self.may_touch_any_key(),
+            };
             return (unit.turn == Turn::Wanted).then(turn);
         };
         let (members, mut bytes) = (unit.members[place..].iter().map(|(_, it)| it), 0);

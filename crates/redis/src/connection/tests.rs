@@ -143,10 +143,10 @@ impl Bench {
                 let letter = if batch.ends_by == Time::NEVER { 'T' } else { 't' };
                 (letter, Outcome::Replied(Reply::count(count), None))
             }
-            Work::AwaitTurn(Some(keys)) if keys.contains(&huddle_wire::KeyHash::of(b"held")) => {
+            Work::AwaitTurn { keys, .. } if keys.contains(&"held".into()) => {
                 ('H', Outcome::Refused(Refusal::Unavailable("no turn".into())))
             }
-            Work::AwaitTurn(_) => ('H', Outcome::HasTurn),
+            Work::AwaitTurn { .. } => ('H', Outcome::HasTurn),
             Work::Publish { messages, is_last } => {
                 let is_down = messages.iter().any(|it| it.channel.1 == "down");
                 self.now = if is_down { batch.ends_by } else { self.now + DEADLINE / 10 };
@@ -450,6 +450,9 @@ fn the_next_watch_of_redis_py_forgets_one_that_failed() {
     let mut bench = Bench::new();
     assert_eq!(bench.ask("CLIENT SETINFO LIB-NAME redis-py, WATCH down"), "+OK -UNAVAILABLE down");
     assert!(bench.ask("WATCH a, MULTI, INCR a, EXEC").ends_with("*1 :1"));
+    assert!(
+        bench.ask("WATCH a, WATCH down, WATCH b, SET a 5, MULTI, INCR a, EXEC").ends_with("*-1")
+    );
     assert!(bench.ask("WATCH down, MULTI, INCR a, EXEC").ends_with("its WATCH failed."));
 }
 

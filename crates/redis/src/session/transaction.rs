@@ -121,7 +121,7 @@ impl Session {
         let Queued::Commands(commands, held_bytes) = queued else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
-        if matches!(guard, Guard::Void | Guard::Failed) {
+        if matches!(guard, Guard::Void | Guard::Failed(_)) {
             let evals = commands
                 .iter()
                 .filter(|it| matches!(it.0.action, Action::Eval { is_digest: false }));
@@ -131,7 +131,7 @@ impl Session {
             Guard::Nothing => Vec::new(),
             Guard::Keys(all, _) => in_order(all),
             Guard::Void => return Ok(Request::Conflict),
-            Guard::Failed => {
+            Guard::Failed(_) => {
                 return Err("EXECABORT Transaction discarded because its WATCH failed.".into());
             }
         };

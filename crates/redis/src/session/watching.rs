@@ -6,7 +6,8 @@
 //! Invariant: a transaction runs only if every `WATCH` before it succeeded. Nothing shows whether a client has
 //! read an error, so a `WATCH` that failed aborts the next transaction, unless `UNWATCH` comes first. After another
 //! `WATCH` it gives nil instead, since some clients send no `UNWATCH` after an error, and must get on. But
-//! redis-py has raised by then, and its next `WATCH` is usually another caller's, so that one begins afresh.
+//! redis-py has raised by then, and its next `WATCH` is usually another caller's, so that one begins afresh, unless
+//! an earlier one was confirmed.
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
@@ -35,7 +36,8 @@ pub(super) enum Guard {
     Nothing,
     /// Each key's version, with its place in the order of watching, and the memory that they take.
     Keys(SeededMap<Bytes, (usize, Version)>, usize),
-    Failed,
+    /// With whether every `WATCH` so far has failed, so that no confirmed one is lost.
+    Failed(bool),
     /// A `WATCH` has followed one that failed.
     Void,
 }
@@ -70,7 +72,7 @@ impl Watching {
     }
 
     pub fn fail(&mut self) {
-        self.guard = Guard::Failed;
+        self.guard = Guard::Failed(matches!(self.guard, Guard::Nothing | Guard::Failed(true)));
     }
 
     pub fn note_unknown(&mut self, error: String, keys: Vec<Bytes>) {
@@ -108,8 +110,8 @@ impl Session {
                     return Err(Limit::KeyCount.into());
                 }
             }
-            Guard::Failed if self.settings.library.is_redis_py() => *guard = Guard::Nothing,
-            Guard::Failed | Guard::Void => (*guard, keys) = (Guard::Void, Vec::new()),
+            Guard::Failed(true) if self.settings.library.is_redis_py() => *guard = Guard::Nothing,
+            Guard::Failed(_) | Guard::Void => (*guard, keys) = (Guard::Void, Vec::new()),
         }
         Ok(if keys.is_empty() { Request::Reply(Reply::OK) } else { Request::Watch(keys) })
     }

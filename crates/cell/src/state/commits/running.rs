@@ -165,9 +165,12 @@ impl Applier<'_> {
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
-        let ran = commit.steps.iter().zip(&replies).zip(step_places);
-        let ran = ran.map(|((step, reply), &place)| (step, reply, keys[place as usize].exists()));
-        self.state.fresh_keys.note_run(self.index, wall_time, ran);
+        let existed = step_places.iter().map(|&place| keys[place as usize].exists());
+        self.state.fresh_keys.note_run(
+            (self.index, wall_time),
+            commit,
+            replies.iter().zip(existed),
+        );
         let first_expiry = first_expiry(commit, &keys, &places);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
