@@ -7,9 +7,7 @@
 import threading
 import time
 
-from case_rig import CONTROL
-from case_rig import main
-from case_rig import ok
+from case_rig import CONTROL, main, ok
 from rig import Client
 
 
