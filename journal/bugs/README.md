@@ -217,7 +217,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | **fixed in part** |
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | **fixed in part** |
-| [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **open** |
+| [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **fixed in part** |
 | [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | fixed |
 | [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | fixed |
 | [216](216-refused-set-erases-a-write.md) | A refused `SETEX` erases another client's confirmed write | fixed |
@@ -226,7 +226,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [219](219-work-limit-splits-reads.md) | A pipeline of reads with a few `LPOS` sees half of an `MSET` | fixed |
 | [220](220-phpredis-zscan.md) | After a failed `ZSCAN`, phpredis is given other keys' values | fixed |
 | [221](221-phpredis-cluster-crosses-replies.md) | After a failed `EXEC`, phpredis's `RedisCluster` is given other keys' values | fixed |
-| [222](222-phpredis-changes-database.md) | After a failed `EXEC`, phpredis 5 overwrites database 0 | **open** |
+| [222](222-phpredis-changes-database.md) | After a failed `EXEC`, phpredis 5 overwrites database 0 | fixed |
 | [223](223-failed-scan-changes-the-user.md) | A failed scan changes a Ruby client's user or database | fixed |
 | [224](224-silent-transaction.md) | An `EXEC` stays silent for 7 s, and default redis-py applies it 11 times | fixed |
 | [225](225-unknown-script-overtaken.md) | An `UNKNOWN` script takes effect after its connection's later read of an undeclared key | fixed |
@@ -264,7 +264,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [257](257-drifting-clock-beside-a-dead-server.md) | Beside a dead server, one drifting clock overrules the right one | fixed |
 | [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
 | [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
-| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
+| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | fixed |
 | [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | **fixed in part** |
 | [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
@@ -305,36 +305,36 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [298](298-transaction-stops-cell.md) | One small transaction stops its cell's writes for 35 s or more | fixed |
 | [299](299-readers-starve-a-write.md) | Readers keep a shared key from being written | fixed |
 | [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | fixed |
-| [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | **open** |
+| [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | fixed |
 | [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
 | [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
-| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **open** |
+| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | fixed |
 | [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | fixed |
 | [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
-| [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | **open** |
-| [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | **open** |
+| [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | fixed |
+| [308](308-bundle-order-hangs.md) | `HUDDLE.BUNDLE` takes 15 s beside one paused server | fixed |
 | [309](309-panic-while-applying.md) | A panic in a command would stop its cell at every start | fixed |
-| [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | **open** |
-| [311](311-write-each-drops-changes.md) | `write_each` doesn't take any number of changes | **open** |
-| [312](312-write-each-fails-sound-keys.md) | `write_each` fails sound keys beside one that moved to a dead cell | **open** |
-| [313](313-within-refuses-every-write.md) | `within(250 ms)` fails every write | **open** |
-| [314](314-paused-leader-sheds-sound-reads.md) | One paused leader makes a nearly idle gateway refuse other cells' reads | **open** |
-| [315](315-burst-ends-unknown.md) | With no fault, a burst of the library's writes ends as unknown | **open** |
+| [310](310-quiet-gateway-never-fails-fast.md) | On a quiet gateway, a dead cell delays sound cells' keys by 1.5 s | fixed |
+| [311](311-write-each-drops-changes.md) | `write_each` doesn't take any number of changes | fixed |
+| [312](312-write-each-fails-sound-keys.md) | `write_each` fails sound keys beside one that moved to a dead cell | fixed |
+| [313](313-within-refuses-every-write.md) | `within(250 ms)` fails every write | fixed |
+| [314](314-paused-leader-sheds-sound-reads.md) | One paused leader makes a nearly idle gateway refuse other cells' reads | fixed |
+| [315](315-burst-ends-unknown.md) | With no fault, a burst of the library's writes ends as unknown | fixed |
 | [316](316-subscriber-goes-deaf.md) | After publishing was out for some seconds, an ioredis subscriber is deaf for good | fixed |
 | [317](317-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` drops messages that `PUBLISH` had already counted | fixed |
 | [318](318-publish-stalls-a-connection.md) | Without the coordinator's leader, a connection that publishes falls behind without bound | fixed |
 | [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
-| [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | **open** |
+| [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | fixed |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
 | [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | fixed |
-| [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | **open** |
+| [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | fixed |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
 | [326](326-scripts-refused-without-waiting.md) | Scripts and `COPY` are refused for memory at once, where reads wait | fixed |
-| [327](327-large-tag-has-no-home.md) | Handing over a large `{tag}` refuses its new keys for many seconds | **open** |
-| [328](328-drain-of-a-tag-never-ends.md) | A drain never ends if no one cell has room for a tag's names | **open** |
+| [327](327-large-tag-has-no-home.md) | Handing over a large `{tag}` refuses its new keys for many seconds | fixed |
+| [328](328-drain-of-a-tag-never-ends.md) | A drain never ends if no one cell has room for a tag's names | **fixed in part** |
 | [329](329-restore-never-ends-with-large-items.md) | A restore of large items gets nowhere over links of 200 Mbit | fixed |
-| [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | **open** |
+| [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | fixed |
 | [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | **open** |
@@ -354,18 +354,18 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [347](347-every-backup-is-kept.md) | Every backup leaves a kept file if values vary in size | fixed |
 | [348](348-export-to-huddle-fails.md) | `export` to another Huddle fails | fixed |
 | [349](349-follow-repeats-a-write-in-doubt.md) | After a lost reply, `--follow` undoes a client's delete | fixed |
-| [350](350-new-certificates-fail-requests.md) | Replacing certificates fails a few `PUBLISH`es, and closes subscribers | **open** |
-| [351](351-commits-of-several-shares-evict-in-vain.md) | A commit of several shares evicts keys, though it fails or adds nothing | **open** |
+| [350](350-new-certificates-fail-requests.md) | Replacing certificates fails a few `PUBLISH`es, and closes subscribers | fixed |
+| [351](351-commits-of-several-shares-evict-in-vain.md) | A commit of several shares evicts keys, though it fails or adds nothing | fixed |
 | [352](352-follow-revives-a-renewed-key.md) | After a lost reply, `--follow` undoes a client's write to a renewed key | fixed |
 | [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | fixed |
 | [354](354-witnesses-starve-checks.md) | On a full network, a router that uses witnesses starves one that asks for checks | fixed |
-| [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | **open** |
-| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **open** |
-| [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | **open** |
-| [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | **open** |
-| [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | **open** |
-| [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **open** |
-| [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | **open** |
+| [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | fixed |
+| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | fixed |
+| [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | fixed |
+| [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | fixed |
+| [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | fixed |
+| [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **fixed in part** |
+| [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | fixed |
 | [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |
 | [364](364-handler-that-throws.md) | An `xpcall` handler that throws is taken for a limit | fixed |
 | [366](366-salvage-loses-an-unsettled-commit.md) | A salvage loses a transaction that was confirmed before the plan's time | fixed |
@@ -382,12 +382,13 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [377](377-distance-passes-for-a-queue.md) | Round trips that rise above 170 ms pass for a queue | fixed |
 | [378](378-stand-in-names-itself.md) | A script that follows a short chain of undeclared keys always fails | fixed |
 | [379](379-wide-call-fails-after-its-write.md) | A call with 7,990 arguments leaves its script half done | fixed |
-| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **open** |
-| [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | **open** |
-| [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
 | [380](380-refused-eval-is-not-cached.md) | After one `UNAVAILABLE`, ioredis's transactions commit without their script | fixed |
 | [381](381-failed-watch-drops-a-job.md) | After an outage, arq drops new jobs without an error | fixed |
 | [382](382-failed-scan-ends-fred.md) | One failed scan ends a default `fred` client for good | fixed |
 | [383](383-reset-drops-messages.md) | `RESET` drops the messages that are on their way | fixed |
 | [384](384-transaction-overtakes-its-settings.md) | A transaction's commands overtake its `CONFIG SET` or `ACL SETUSER` | fixed |
-| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |
+| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **open** |
+| [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | **open** |
+| [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
+| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
+| [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
