@@ -1,6 +1,6 @@
 # What the fixes of 0.7 cost
 
-Both comparisons alternated 0.6 (`03c64072`) with a later commit, three times each, on a virtual machine with 32 cores that ran nothing else. Its host had other tenants. Each cell below has all three runs in order. The workloads' seeds were new, and their traffic is uneven. `bench` checked every answer, and no run of it had an error or a wrong one. `redis-benchmark` picks keys evenly, and checks no answer.
+All comparisons alternated 0.6 (`03c64072`) with a later commit, three times each, on a virtual machine with 32 cores that ran nothing else. Its host had other tenants. Each cell below has all three runs in order. The workloads' seeds were new, and their traffic is uneven. `bench` checked every answer, and no run of it had an error or a wrong one. `redis-benchmark` picks keys evenly, and checks no answer.
 
     huddle up --servers 12 --dir FOLDER --port 6400      # 24 servers for bazaar
     huddle bench builtin:tallow,scale=0.3,hours=5,seed=70102 --gateway 127.0.0.1:6400 --warmup 12 --seconds 6
@@ -8,6 +8,29 @@ Both comparisons alternated 0.6 (`03c64072`) with a later commit, three times ea
     redis-benchmark -p 6400 -r 5000 -c 8 -P 1000 -n 400000 -d 100 -t set
     redis-benchmark -p 6400 -r 5000 -c 50 -n 30000 setex k:__rand_int__ 100 v
     redis-benchmark -p 6400 -c 1 -P 100 -n 5000 publish c v
+
+## All the fixes up to `d0c6cae2`
+
+The seed was 70201. The further rows have one client's `SETEX`, and 50 clients' `INCR` of those expiring keys and `HGET` of absent ones.
+
+| figure | 0.6 | `d0c6cae2` | ratio of the medians |
+|---|---|---|---|
+| `tallow`, queries a second | 16,900; 15,899; 16,699 | 16,761; 15,358; 17,626 | 1.00 |
+| its p99 in ms | 4.6; 5.3; 4.5 | 6.7; 8.0; 5.7 | 1.44 |
+| its fan-out | 1.65; 1.48; 1.55 | 1.65; 1.43; 1.60 | 1.03 |
+| `bazaar`, queries a second | 13,589; 14,123; 14,070 | 11,016; 10,222; 12,068 | 0.78 |
+| its p99 in ms | 11.2; 10.1; 10.1 | 14.2; 15.2; 12.2 | 1.41 |
+| its fan-out | 2.69; 2.75; 2.69 | 3.07; 3.08; 3.11 | 1.14 |
+| lone `SET`s a second | 715; 546; 537 | 640; 538; 670 | 1.17 |
+| lone `SETEX`s | 773; 565; 548 | 643; 461; 588 | 1.04 |
+| pipelined `SET`s, in thousands | 297; 281; 258 | 287; 235; 281 | 1.00 |
+| `SETEX` from 50 clients | 15,806; 15,152; 15,221 | 14,078; 12,558; 13,599 | 0.89 |
+| `INCR` of expiring keys | 16,376; 15,625; 16,968 | 14,151; 13,298; 14,232 | 0.86 |
+| `HGET` | 50,100; 54,555; 51,626 | 55,772; 49,044; 53,390 | 1.03 |
+| pipelined `PUBLISH`es | 4,146; 4,386; 4,000 | 2,698; 2,143; 2,626 | 0.63 |
+
+The host took 3, 32 and 11 s of CPU time from 0.6's runs, and 31, 41 and 1 s from the others. So `bazaar`'s true ratio may be nearer the 0.86 of the third pair, and the lone writes show only noise.
+Its higher fan-out is in every run, and we haven't traced it. No fix was timed alone, nor were the repairs after this commit, or a cache whose keys keep expiring.
 
 ## All the fixes up to `53cbd881`
 
