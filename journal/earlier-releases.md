@@ -531,6 +531,32 @@ the router, the gateway, the benchmark and the demo. See [its figures](first-ver
 
 These are the steps of 0.5 and 0.4, for somebody who upgrades straight to 0.6.
 
+### Of 0.6.0 (2027-01-09)
+
+Replace any dead server before you stop the cluster.
+
+| if you use | do this |
+|---|---|
+| any gateway | **Give it `--cluster-id`,** with the id that `HUDDLE.CLUSTER` returns and each server logs, or `any`. |
+| `--strict-multi`, `--loose-tags`, `--trust-clocks` or `--mirrors` | Remove them. Bundles replace mirrors, and their metrics are named `bundle_`. |
+| `--reads quorum` | Say `--reads leader`, which it now means. |
+| any server | Leave it 1 GiB more memory for bundles, or set `--bundle-memory`. |
+| `--trust-own-disk`, `admin rebuild-coordinator` or `admin write-off` | Use [`huddle recover`](../docs/recovery.md#recovering). Also run it once if an earlier `--trust-own-disk` makes the status say `NEEDS-RECOVERY`. |
+| a server's `--password-file`, without `--certs` or `--insecure` | It now guards all the server's ports, so give it to gateways, `init`, `recover` and `bench --direct`. |
+| `--evidence-bytes` | Double it, because half now goes to bundles. |
+| `restore`, `import` or `bench` over existing keys | Add `--replace` to overwrite them. |
+| `import` | Add `--allow-skipped` if it may leave keys behind. A replica or a cluster needs [more rights](../docs/coming-from-redis.md#what-an-import-copies), and a replica's primary must be reachable. |
+| `simulate` or `bench` | Give `--format` for an ambiguous log, and split queries of over 65,536 keys. Give `simulate --copies 10000` for a trace whose catalogue has its real size. |
+| `huddle status` in a script | Expect [exit codes 3 and 4](../docs/watching.md#the-status), or use `--json`. |
+| the JSON fields `overrides` or `histories` | Read `generation`. |
+| `admin replace` | It waits until the spare has copied the cell, unless you add `--now`. `HUDDLE.ADMIN REPLACE` says `PENDING` after 10 s. |
+| the keys in long errors | Read [their positions](../docs/gateway.md#errors). An error takes at most 4,000 bytes, or 250 for `EXEC`. |
+| a command on a whole database inside `MULTI` | Put it before or after all commands on named keys. |
+| Lua's `getfenv` or `setfenv`, or an unknown `#!lua` flag | Remove them. |
+| an unknown user name, a password with a space at either end, a seed without a port, or a `~` path in a configuration file | Change it, because each is now refused. |
+| the Rust library | Set `Options::cluster_id` or `takes_any_cluster`, and remove `trusts_clocks` and `Mirrors`. Use `Reads::Leader` for quorum reads, `Security::Password` for a server's password, and the crate `huddle-admin` for `admin`, `status` and `explain`. |
+| the library's `write`, `mset` or `del` | They are now atomic, on up to 65,536 keys and 64 MiB. Use `write_each` to let keys succeed separately. `Unsaved::in_part` and `after_writes` are gone. |
+
 ### Of 0.5.0 (2027-01-06)
 
 It fixed lost writes and wrong answers, and its reads stopped relying on clocks. If you come from 0.4 or 0.3:
