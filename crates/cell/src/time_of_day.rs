@@ -4,18 +4,13 @@
 //! its log (`state::time`). The clocks can be behind that, with a new leader or after a step back. The time
 //! is then in doubt until they have caught up, just as when they disagree.
 
-use std::time::Duration;
-
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_replica::ProposeError;
+use huddle_wire::snapshot::STEP_BACK_MAX;
 
 use crate::Cell;
 use crate::context::Context;
 use crate::state::{CellTime, Command, TimeCommand};
-
-/// A cell waits for clocks that were set back by no more than this. Guessed: above what a time service
-/// steps on a running machine, and an outage that expiring keys can bear.
-pub(crate) const STEP_BACK_MAX: Duration = Duration::from_secs(5);
 
 impl Cell {
     /// Its last applied entry, and a time of day before the date of every later one. So a quiet cell's readers

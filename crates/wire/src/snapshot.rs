@@ -25,6 +25,10 @@ pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
 /// third of a deadline.
 pub const CLOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// A cell waits for clocks that were set back by no more than this. Guessed: above what a time service
+/// steps on a running machine, and an outage that expiring keys can bear.
+pub const STEP_BACK_MAX: Duration = Duration::from_secs(5);
+
 /// A cell's clocks agree if they differ by no more than this. Guessed: well above what NTP leaves on one site.
 pub const CLOCK_TOLERANCE_MILLIS: i64 = 20;
 

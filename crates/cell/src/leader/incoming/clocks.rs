@@ -8,10 +8,9 @@
 use std::time::Duration;
 
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX, STEP_BACK_MAX};
 
 use crate::context::Context;
-use crate::time_of_day::STEP_BACK_MAX;
 
 /// When this cell may take keys whose expiry, if they have expired, was no later than `expiry`.
 pub(super) fn passed_at(now: Time, context: &Context, expiry: Option<UnixMillis>) -> Time {
