@@ -39,5 +39,5 @@ Python clients on two gateways each repeated `MULTI`, `INCR`, `PUBLISH` and `EXE
 | 64, each on its own key | 2,136 | 1,286 | not judged | not judged |
 | 64 on one key | 2,545 | 87 | 4,327 of 20,362 | 0 of 699 |
 
-**On one key, such transactions no longer share a sync.** With 400 clients there, 857 of 1,319 waited out their deadlines, and got `UNAVAILABLE` with nothing done.
+**On one key, such transactions no longer share a sync.** With 400 clients there, 857 of 1,319 waited out their deadlines, and got `UNAVAILABLE` with nothing done. That is [bug 391](bugs/391-publishing-transactions-queue.md).
 With 16 clients and one gateway paused for 4 s, the other's longest wait was 1.6 s, and no message was out of order.

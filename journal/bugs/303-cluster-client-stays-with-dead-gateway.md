@@ -6,6 +6,13 @@
 
 **Cause,** as the finder read it in the code. Standbys are named only to redis-py. A gateway that is cut off answers `UNAVAILABLE`, which no client takes for a node's failure.
 
-**What to try.** Have all gateways give one view with standbys, and have one that is cut off answer `MOVED` or stop listening. No fix has been tried.
+**Options.** These were only weighed. None has been built or run.
+
+| option | its danger |
+|---|---|
+| Name the standbys as replicas to every client | One that refreshes from any node [changes connections with commands in flight](../cluster-mode.md#when-a-gateway-dies), which breaks their order. It should help only clients that refresh after a failure. |
+| Name them as further primaries | A client that asks every primary would scan and count each key twice. |
+| All gateways give one view, with one primary | That one gets all the load. One primary for each client's address would spread it, if the gateways agree on who is alive. This is the one to try, and it should mend bug 321 too. |
+| A gateway that is cut off answers `MOVED` | It must know that the other isn't cut off too, or clients go round in circles. It also can't tell a cluster client's connection from a standalone one's. |
 
 **Test.** `library/cluster_client_stays_with_dead_gateway` in `checks/finds`, which is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause,** as the finder read it in the code. Each gateway calls itself the only primary, and that client seems to want a majority among its seeds' views.
 
-**What to try.** Have all gateways give one view, as bug 303 needs too. No fix has been tried.
+**What to try.** Have all gateways give one view to each client's address. [Bug 303](303-cluster-client-stays-with-dead-gateway.md) weighs the options. No fix has been tried.
 
 **Test.** `connectors/glide_cannot_connect_to_three_gateways` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail.

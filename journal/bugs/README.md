@@ -392,3 +392,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
+| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |
+| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | open |

@@ -21,7 +21,7 @@ def case():
     keys = [f"key{it}" for it in range(60)]
     ok(client, "MSET", *(word for key in keys for word in (key, 1)))
     cells = client("HUDDLE.LOCATE", *keys)
-    sound, dead = ([key for key, it in zip(keys, cells) if it == cell] for cell in (0, 1))
+    sound, dead = ([key for key, it in zip(keys, cells, strict=True) if it == cell] for cell in (0, 1))
 
     def publish(own, *commands):
         return own.pipeline([("MULTI",), *commands, ("PUBLISH", "news", 1), ("EXEC",)])[-1]

@@ -3,7 +3,8 @@
 
 ioredis sends a script's text once on a connection, and EVALSHA from then on. A cell is paused, so a write ends as
 UNKNOWN, and the first transfer (MULTI, a script that debits, INCRBY, EXEC) is refused. Once all is sound, five more
-follow. With --control the first transfer is refused too, but with no UNKNOWN before it. It needs `ioredis` in NODE_PATH.
+follow. With --control the first transfer is refused too, but with no UNKNOWN before it.
+It needs `ioredis` in NODE_PATH.
 """
 
 import subprocess
