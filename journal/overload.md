@@ -234,3 +234,21 @@ It then asks all four cells of each silent panel four times a second, and holder
 | 400 | **711** | 5.75 | 6,100 | 6,000 | most failed |
 
 Twelve gateways took nine of the 16 cores. The 400 were overloaded, so this doesn't show what they cost a sound cluster.
+
+## What servers should measure
+
+**This design isn't built.** Bugs [314](bugs/314-paused-leader-sheds-sound-reads.md), [377](bugs/377-distance-passes-for-a-queue.md) and the light loads of [125](bugs/125-goodput-falls-in-a-surge.md)
+each took another delay for a queue. Each got a plain fix, so there are now more rules that go by delay, and not fewer.
+
+1. Each reply says how long its request waited before the server looked at it. Today's `load` is an average over a second, which is too slow to steer by.
+2. A read that is refused for a lock or for its leader gets a refusal of its own. Today `Refusal::Overloaded` means those too.
+3. Each cell has one window, which that wait drives. Queries and commits both count in it. Commits already [wait for their cell unsent](bugs/315-burst-ends-unknown.md), but under a fixed bound.
+   A window below one request becomes a pause between requests, which would replace `starvation.rs`.
+4. A gateway sheds only while a window, its memory or its own thread is full. It then refuses old writes too, except deletes. In `bazaar`, [five times the writes alone](#one-gateway) fill the servers.
+
+What stands in its way:
+
+- No server sees a queue in the network, so [a full network](full-network.md) still needs a limit that goes by delay.
+- A starved server's requests wait in its sockets, so the wait must begin at the kernel's time of arrival.
+- The scripted tests in `crowds.rs` and `surging.rs` play a queue as a fixed delay, and in the traces that we read, simulated servers reported a full load throughout. Both need a model of the wait first.
+- It doesn't cure [bug 154](bugs/154-slow-pipeline-is-shed.md), whose gateway really is behind.

@@ -35,3 +35,6 @@ The test is `refusals_show_a_queue_only_if_their_own_servers_are_slow`, beside i
 
 **Wrong guesses.** We had blamed the limit on bytes. But in a scripted freeze of all servers, for up to 1.8 s, a light load was not refused: late queries stop counting toward it.
 Three scripted crowds didn't show the real cause either, so its test gives the samples directly.
+
+Afterwards, seeds 1000 to 1999 of that mode refused nothing. Other changes had redrawn their runs, and at the earlier rate about three would have.
+A zone's return wasn't tried again, nor were the two surges. [The design for those](../overload.md#what-servers-should-measure) isn't built.

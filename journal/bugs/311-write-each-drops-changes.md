@@ -13,4 +13,4 @@ The old code also sent a key's next change after one had ended as unknown, so th
 
 **Test.** `library::write_each_takes_more_keys_than_may_be_in_flight_and_more_of_one_key_than_a_commit_holds` in `huddle/tests/cluster`, a unit test of the order in `apart.rs`, and `library/write_each_drops_changes` in `checks/finds`.
 
-**Cost.** A large call may take longer than one deadline. Restores and imports use the same code, and weren't timed.
+**Cost.** A large call may take longer than one deadline. Restores and imports use the same code, and [may be slower](312-write-each-fails-sound-keys.md).

@@ -12,7 +12,7 @@
 **Fix.** A lone read that is crowded out is asked again, with twice the room (`crates/redis/src/connection/answering.rs`).
 One that gives way counts as crowded out, if its cell has sent anything in the last tenth of a deadline (`crates/router/src/operation/query/mod.rs`).
 
-On five cores of a very busy machine, the case had 3, 4, 1 and 2 early errors before, and 0, 0, 0, 0 and 1 afterwards. In all, 61 to 81% of reads failed before, and 71 to 90% afterwards. In the two pairs of runs that alternated, it was 76 and 81%, against 80 and 71%.
+On five cores of a very busy machine, the case had 3, 4, 1 and 2 early errors before, and 0, 0, 0, 0, 1 and 0 afterwards. In all, 61 to 81% of reads failed before, and 71 to 90% afterwards. In the two pairs of runs that alternated, it was 76 and 81%, against 80 and 71%.
 
 **What is left.** While memory is short, a cell that sends nothing for 0.3 s still passes for a dead one. Asking those queries again would let a dead cell's queries hold the gateway's memory, which was [bug 67](67-dead-cell-crowds-out-queries.md). We didn't try it.
 

@@ -17,3 +17,5 @@ Both passed, with 40 and 19 copies. But that machine was full of other work, and
 **Cost.** None.
 
 **Review.** A review got the same two thresholds from the rule. Twelve servers on two cores can't pass 17%, so the old sets were loud only with both cores nearly full. It ran `loud_sets` once more: 45 copies, with cells 11% busy.
+
+At `8703e1e8`, both passed once more, on five cores of a very busy machine.

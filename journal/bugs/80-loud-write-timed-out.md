@@ -33,3 +33,6 @@ If the lead itself starves whoever has it, it changes hands 11 times in the firs
 
 **What is left.** Neither scenario has been run with these fixes. Before them, `written_set_limited` failed on five cores, where its leader waited for a core 82 to 94% of the time.
 We had suspected revocations, but with a tenth of the load a trace showed under 0.4 s for those. Slow writes spent 0.6 to 1.6 s at the gate, probably behind the holds of queries that writes had overtaken.
+
+**It still shows on a crowded machine.** At `8703e1e8` the scenario failed twice of twice, with 6 and 8 writes out of time, and about 300 answered. It had five cores, and the machine's load average was 90 to 260. We didn't trace that.
+One run of `30f53588` gave nothing to compare with: it ended early, still waiting for a restarted server.
