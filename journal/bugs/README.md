@@ -328,6 +328,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
 | [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | fixed |
 | [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | fixed |
+| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | partly fixed |
+| [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | **open** |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
 | [326](326-scripts-refused-without-waiting.md) | Scripts and `COPY` are refused for memory at once, where reads wait | fixed |
@@ -394,3 +396,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | open |
+| [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | open |

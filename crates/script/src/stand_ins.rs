@@ -4,23 +4,26 @@
 //! But its keys are mostly alike. So a missing one gets the record of a key that the same command has just
 //! read, and whose name is the most like its own.
 
-use std::collections::VecDeque;
+use std::collections::{BinaryHeap, VecDeque};
 
 use bytes::Bytes;
 use huddle_base::{SeededMap, SeededSet};
 
 /// How many of the latest reads are remembered. Guessed: more than one turn of a loop has.
 const RECENT_MAX: usize = 16;
-/// A run that uses stand-ins so often, and comes to no new key, is going round in a circle. Guessed.
-const USES_MAX: usize = 16;
+/// A run is going round in a circle if it comes to no new key, and uses a stand-in so many times more than it
+/// used the keys that it was given. Guessed.
+const EXTRA_USES_MAX: usize = 16;
 
 pub(crate) struct StandIns<'a> {
     records: SeededMap<&'a Bytes, &'a Bytes>,
     /// Each command's name, key and record, the latest last.
     recent: VecDeque<(&'static str, &'a Bytes, &'a Bytes)>,
     stood_in: SeededSet<Bytes>,
-    /// How often those keys have been used since the run last came to a new one.
-    uses: usize,
+    /// How often each key has been used since the run last came to a missing one.
+    uses: SeededMap<Bytes, usize>,
+    /// How often the run used its second busiest key before it guessed. The busiest may serve every turn of a loop.
+    usual_uses: usize,
 }
 
 impl<'a> StandIns<'a> {
@@ -30,7 +33,8 @@ impl<'a> StandIns<'a> {
             records: existing.collect(),
             recent: VecDeque::new(),
             stood_in: SeededSet::default(),
-            uses: 0,
+            uses: SeededMap::default(),
+            usual_uses: 0,
         }
     }
 
@@ -45,13 +49,21 @@ impl<'a> StandIns<'a> {
 
     /// Counts a command on these keys. In a chain, a stand-in is the record that named it, and so names itself.
     pub fn is_circling(&mut self, keys: &[Bytes]) -> bool {
-        self.uses += usize::from(keys.iter().any(|key| self.stood_in.contains(key)));
-        self.uses > USES_MAX
+        keys.iter().any(|key| {
+            let uses = self.uses.entry(key.clone()).or_default();
+            *uses += 1;
+            *uses > self.usual_uses + EXTRA_USES_MAX && self.stood_in.contains(key)
+        })
     }
 
     pub fn record_for(&mut self, command: &str, key: &Bytes) -> Option<Bytes> {
+        let uses = std::mem::take(&mut self.uses);
+        if self.stood_in.is_empty() {
+            let mut counts = BinaryHeap::from_iter(uses.into_values());
+            counts.pop();
+            self.usual_uses = counts.pop().unwrap_or(0);
+        }
         self.stood_in.insert(key.clone());
-        self.uses = 0;
         let candidates = self.recent.iter().filter(|it| it.0 == command);
         candidates.max_by_key(|it| likeness(it.1, key)).map(|it| it.2.clone())
     }

@@ -816,3 +816,14 @@ fn after_a_watched_transaction_of_unknown_outcome_the_next_watch_fails_once() {
     assert_eq!(bench.ask("WATCH lost"), "-UNKNOWN lost");
     assert_eq!(bench.ask("UNWATCH, WATCH lost"), "+OK +OK");
 }
+
+/// Bug 392. A key of a commit stays locked until that is decided.
+#[test]
+#[should_panic(expected = "the read is part of an undecided commit")]
+fn a_pipelined_read_of_a_sound_key_does_not_wait_for_a_dead_cell() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("SET page tea"), "+OK");
+    let replies = bench.ask("INCR lost, GET page, INCR lost");
+    assert_ne!(bench.batches, ["C3"], "the read is part of an undecided commit: {replies}");
+    assert!(replies.contains("$3 tea"), "{replies}");
+}

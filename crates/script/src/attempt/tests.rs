@@ -388,3 +388,43 @@ fn a_chain_of_undeclared_keys_does_not_take_a_run_for_each() {
         false
     });
 }
+
+/// Adds to `sum` for each `id` up to 100, and fails unless a dozen runs are enough.
+fn sum_in_few_runs(store: &mut Store, turn: &str) -> Reply {
+    let text = format!("local sum = 0 for id = 1, 100 do {turn} end return sum");
+    let (mut caller, runs) = (Caller::script(text.leak(), &[]), std::cell::Cell::new(0));
+    caller.run_until(store, |next| {
+        runs.update(|count| count + usize::from(matches!(next, Next::Run(_))));
+        assert!(runs.get() <= 12, "too many runs: {turn}");
+        false
+    });
+    caller.finish(store)
+}
+
+#[test]
+fn a_loop_with_many_commands_on_each_key_takes_few_runs() {
+    for each in [
+        "sum = sum + redis.call('getrange', 'day:' .. id, at, at)",
+        "sum = sum + redis.call('get', 'day:' .. id):sub(1, 1)",
+        "sum = sum + redis.call('getrange', 'day:' .. id, at, at) redis.call('incr', 'new:' .. id)",
+    ] {
+        let store = &mut Store::default();
+        (1..=100).for_each(|id| store.set(format!("day:{id}"), &"1".repeat(24)));
+        let turn = format!("for at = 0, 23 do {each} end");
+        assert_eq!(sum_in_few_runs(store, &turn), Reply::Integer(2400));
+    }
+}
+
+/// Bug 322.
+#[test]
+#[should_panic(expected = "too many runs")]
+fn a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs() {
+    let store = &mut Store::default();
+    for id in 1001..=1100 {
+        store.set(format!("l:{id}"), &format!(r#"{{"item": {id}}}"#));
+        store.set(format!("p:{id}"), "1");
+    }
+    let turn = "local line = cjson.decode(redis.call('get', 'l:' .. 1000 + id))
+        sum = sum + redis.call('get', 'p:' .. line.item)";
+    assert_eq!(sum_in_few_runs(store, turn), Reply::Integer(100));
+}
