@@ -529,7 +529,7 @@ the router, the gateway, the benchmark and the demo. See [its figures](first-ver
 
 ## Skipping releases
 
-These are the steps of 0.5 and 0.4, for somebody who upgrades straight to 0.6.
+These are the steps of 0.6, 0.5 and 0.4, for somebody who skips those releases.
 
 ### Of 0.6.0 (2027-01-09)
 

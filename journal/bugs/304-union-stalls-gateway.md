@@ -1,6 +1,6 @@
 # 304. One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory
 
-**Fixed.** A model testing commands at their edges found it.
+**Partly fixed.** A model testing commands at their edges found it.
 
 **How it showed.** A `ZUNION` of nine sets of 500,000 members kept other clients' `PING`s waiting for 5 to 6 s. Four at once took 2.5 GB.
 
@@ -15,3 +15,6 @@ The same mistake was in the commands that run beside the gateway, such as `RENAM
 **Tests.** `a_large_join_waits_for_room_and_holds_up_no_small_one`, `much_work_on_small_items_stays_off_the_gateways_thread`, `huddle/tests/cluster/joins.rs`, and the case `edges/union_stalls_gateway`.
 
 **Cost.** A join that takes longer than the deadline now gets `UNAVAILABLE`. One that has begun runs to its end, and keeps its memory until then. The largest take turns.
+
+**What is left.** In a transaction that writes, a join still runs on the gateway's thread, since [it mustn't fail after the commit](389-transaction-loses-its-union.md). Next, try a task that no deadline or limit ends.
+`a_large_join_becomes_a_task_also_in_a_transaction_that_writes` is expected to fail.

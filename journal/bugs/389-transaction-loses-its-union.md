@@ -6,9 +6,10 @@
 
 **Cause.** A large join had become a task with a deadline, which ran after the commit.
 
-**Fix.** A transaction that has a join and a write runs beside the gateway, as one with `SUNIONSTORE` does. So it has every reply before it commits, or fails whole.
-Lifting the deadline after the commit would have kept the gateway silent, and a client that gives up sends its writes again.
+**Fix.** A transaction that writes works its joins out at once, as in 0.6. That leaves a part of [bug 304](304-union-stalls-gateway.md) open.
 
-**Test.** `joins::none_fails_after_its_transaction_has_committed`, in `huddle/tests/cluster`, and the case `edges/transaction_deletes_sets_and_loses_their_union --pause`.
+**What failed.** We first ran such a transaction beside the gateway, so that it had every reply before its commit. A tester showed that all its keys are then read whole. With one `PFCOUNT` beside a push to a list of 4 MB, 32 clients finished 3 transactions in 5 s, where 0.6 finished 9,723.
 
-**Cost.** Such a transaction reads its keys whole first, and is run again if they change. That includes one with `PFCOUNT` or `DUMP`.
+**Test.** The case `edges/transaction_deletes_sets_and_loses_their_union --pause`.
+
+**Cost.** None against 0.6.

@@ -308,7 +308,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | fixed |
 | [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
 | [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
-| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | fixed |
+| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **fixed in part** |
 | [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | fixed |
 | [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
 | [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | fixed |
@@ -397,3 +397,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | open |
 | [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | open |
+| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **open** |

@@ -228,11 +228,6 @@ impl Row {
         matches!(self.run, Run::Beside(_))
     }
 
-    /// Whether it is worked out from the whole items that its steps have read.
-    pub fn is_joint(&self) -> bool {
-        matches!(self.run, Run::Joint(_))
-    }
-
     /// What names it in a step.
     pub fn number(&self) -> Option<CommandNumber> {
         match self.run {

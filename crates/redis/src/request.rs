@@ -334,12 +334,12 @@ impl Unit {
         (self.data, self.logins, self.has_acted) = (None, Vec::new(), self.writes);
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
-                *member = Member::of_replies(
-                    combine,
-                    replies.by_ref().take(*count),
-                    joined_bytes,
-                    settings,
-                );
+                let own = replies.by_ref().take(*count);
+                *member = match self.writes {
+                    // It has committed, so no deadline or limit of a task may fail its joins.
+                    true => Member::Ready(combine.apply(own)),
+                    false => Member::of_replies(combine, own, joined_bytes, settings),
+                };
             }
         }
     }

@@ -91,16 +91,3 @@ fn a_reply_that_would_pass_the_limit_is_refused() {
     }
     assert!(talk.ask("ZUNION 1 ids WITHSCORES").starts_with("-ERR the replies exceed"));
 }
-
-#[test]
-fn none_fails_after_its_transaction_has_committed() {
-    let (_cluster, mut talk) = start();
-    talk.script(
-        "
-        MULTI      -> +OK
-        SINTERCARD 9 large large large large large large large large large -> +QUEUED
-        DEL large  -> +QUEUED
-        EXEC       -> *2 :10000 :1
-        ",
-    );
-}

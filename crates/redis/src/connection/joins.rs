@@ -129,3 +129,29 @@ impl Request {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use huddle_commands::{Command, dump, find};
+    use huddle_script::Part;
+    use huddle_wire::item::{Contents, Item};
+
+    use super::*;
+    use crate::Right;
+    use crate::request::Unit;
+
+    /// Bug 304.
+    #[test]
+    #[should_panic(expected = "it ran at once, and writes: true")]
+    fn a_large_join_becomes_a_task_also_in_a_transaction_that_writes() {
+        let contents = Contents::Set((0..100_000).map(|it: u32| it.to_string().into()).collect());
+        let item = Reply::bulk(dump::stored_of(&Item { contents, expires_at: None }));
+        let (row, settings) = (find(b"sunion").unwrap(), Settings::new(Right::Operator));
+        for writes in [false, true] {
+            let command = Command::new(row, Default::default(), vec!["k".into()]).unwrap();
+            let mut unit = Unit::of(Part::Command(command), writes, settings.protocol);
+            unit.take_replies(&mut [item.clone()].into_iter(), &mut 0, &settings);
+            assert!(unit.next_task().is_some(), "it ran at once, and writes: {writes}");
+        }
+    }
+}

@@ -194,12 +194,8 @@ fn within_limits(meaning: Meaning) -> Result<Meaning, Error> {
 fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
     let is_data = |(_, meaning): &(_, Meaning)| matches!(meaning, Meaning::Data { .. });
     let (first, last) = (meanings.iter().position(is_data), meanings.iter().rposition(is_data));
-    // A join can fail or take long, so it must be worked out before any write is committed.
-    let writes = meanings.iter().any(|it| matches!(it.1, Meaning::Data { writes: true, .. }));
     let runs_beside = meanings.iter().any(|(_, meaning)| match meaning {
-        Meaning::Data { part: Part::Command(command), .. } => {
-            command.row().runs_beside() || writes && command.row().is_joint()
-        }
+        Meaning::Data { part: Part::Command(command), .. } => command.row().runs_beside(),
         other => matches!(other, Meaning::Data { .. }),
     });
     let has_script =
