@@ -23,7 +23,7 @@ All of it is in `crates/copies/src/grantor`. Timers still decide only when a fen
 
 | choice | what lost, by reasoning alone |
 |---|---|
-| **Heralds save a fence, and then tell every cell.** Two are standing, and repeats also go to two that the time of day picks. | Heralds that the fence picks: a hundred deaths would again link every pair of leaders. An owner that falls back on asking the panels: all would, just when the cluster is slow. |
+| **Heralds save a fence, and then tell every cell.** Two are standing, and each repeat also goes to the next two of the other cells. | Two that the time of day picks: [they could be the standing pair](bugs/394-dead-heralds-delay-fences.md). Heralds that the fence picks: a hundred deaths would again link every pair of leaders. An owner that falls back on asking the panels: all would, just when the cluster is slow. |
 | **After 16 fences in 10 s, a silence must last 0.9 s.** Heralds apply that to all reports together, and an owner withdraws a report if the holder answers. | A rate for each leader: 333 leaders would still fence everybody. A rate for the cluster: a dead zone needs hundreds of fences within 2 s. |
 | **Beyond 4,000 revocations a second, a leader's widest items get fewer holders,** down to 16. | Longer batches: a client that writes in turn would get ten writes a second. |
 

@@ -1,6 +1,6 @@
 # 161. One slow follower makes large writes fail, though the other two servers are sound
 
-**Fixed.** Found by a tester of the core. It came with [bug 62](62-refused-writes-go-to-followers.md)'s fix.
+**Partly fixed.** Found by a tester of the core. It came with [bug 62](62-refused-writes-go-to-followers.md)'s fix.
 
 **How it showed.** 32 clients each wrote ten times a second, to a hash of 20,000 fields or with `SET`s of 200 KB. One follower then got little CPU, or 4 MB/s on its peer port.
 In 30 s about 150 writes failed, and a client went up to 9.3 s without a success. Killing that follower instead failed none.
@@ -48,6 +48,19 @@ We tried the second above, and it was worse: the cell looked whole, but its lead
 
 **What failed.** Telling a queue by offers within 5 ms of each other: an idle replica's clock moves in steps of 100 ms. Counting time in which the throttle was off as waiting: a sound follower then got needless openings, and one later second had only a fifth of the usual rate.
 
-**Test.** The three tests above pass unchanged. In `slow_follower_fails_large_writes`, 151 writes failed before the fix, and none after it. The cases of bugs 62 and 63 passed once each. The run on links of 50 Mbit/s, and the leader's memory, weren't measured again.
+**Test.** The three tests above pass unchanged. In `slow_follower_fails_large_writes`, 151 writes failed before the fix, and none after it. The cases of bugs 62 and 63 passed once each. The run on links of 50 Mbit/s wasn't measured again.
 
 **Cost.** Writers are still slowed, and a load of over a third of what the two sound servers take can still be refused. If the leader stops while a follower has been left behind, the cell waits until that one has caught up.
+
+**What is left.** A model testing the openings (`0e1a7dd2`) stored 200 MB, and had 200 clients each write 100 KB a second, on a very busy machine. One follower got 32 Mbit/s for 70 s, and then the leader got SIGTERM.
+
+| | With openings | Before them (`30f53588`) | No slow follower |
+|---|---|---|---|
+| Failed writes | 1,639 of 6,118, and 889 of 8,444 | about 70% | 0 of 14,028 |
+| Time without a write after the stop | over 93, over 83 and over 42 s (each run ended first) | 8.2, 5.7 and 6.4 s | 1.0 s |
+| The leader's peak memory | 665 and 666 MiB | 330 to 358 MiB | |
+
+So fewer writes fail, but the leader takes twice the memory, and a long outage after its stop seems likelier. That outage isn't new: in 0.6 it lasted 6.5 s and over 42 s.
+The likely cause is that openings push the follower off the log, which is why `64d5df5` was undone. No cure has been tried.
+
+`nor_does_one_under_half_the_load_that_the_others_can_take`, in `heavy_loads.rs`, is expected to fail. It shows the starved writers, but not the outage or the memory.

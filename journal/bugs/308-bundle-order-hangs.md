@@ -11,3 +11,13 @@
 **Test.** `record/bundle_order_hangs` in `checks/finds`.
 
 **Cost.** One probe before the order, and one each half second while it runs. An order whose server keeps answering may still take over 4 s, as `replace` and `panels off` do.
+
+## A leader that steps down
+
+A model testing that fix found a form that it missed. With the owner's leader paused twelve times for 1.5 s, 16 of 690 orders hung, for up to 15 s.
+
+**Cause.** A cell's leader that stopped leading, or lost its seat, dropped its orders for copies and moves unanswered. It still answered probes, so the client kept waiting.
+
+**Fix.** It answers them all. An order that hasn't begun is sent on to the next leader. One that has begun ends in `UNKNOWN` at once, since a second try would count too few items.
+
+**Test.** `a_leader_that_steps_down_answers_its_moves_and_copies` in `node`, and `bundles/bundle_order_hangs_after_a_short_pause` in `checks/finds`. In one run of that case after the fix, the longest of 1,905 orders took 1.7 s. The loss of a seat shares that code, and has no test of its own.

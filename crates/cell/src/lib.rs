@@ -126,6 +126,7 @@ mod state;
 mod time_of_day;
 mod writing;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -388,8 +389,11 @@ impl Cell {
         &mut self.context.replica
     }
 
-    /// Its replica alone, for a server that has lost its seat.
-    pub fn into_replica(self) -> Replica {
+    /// Its replica alone, for a server that has lost its seat. Every order that it has taken is answered.
+    pub fn into_replica(mut self, last_words: &mut VecDeque<Output>) -> Replica {
+        self.leader.into_iter().for_each(|leader| leader.step_down(&mut self.context));
+        let outputs = std::iter::from_fn(|| self.context.poll_output());
+        last_words.extend(outputs.filter(|it| matches!(it, Output::Notice(..))));
         self.context.replica
     }
 
@@ -425,7 +429,9 @@ impl Cell {
 
     /// Refuses whatever waits for a leader, and forgets what only a leader keeps.
     fn stop_leading(&mut self) {
-        self.leader = None;
+        if let Some(leader) = self.leader.take() {
+            leader.step_down(&mut self.context);
+        }
         self.context.abandon_round();
         self.writing().refuse_waiting();
         if let Some(committing) = self.committing.take() {

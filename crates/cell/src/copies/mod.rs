@@ -98,7 +98,7 @@ impl Copies {
         }
         let Some(grantor) = &mut self.grantor else { return };
         grantor.revoke_expiring(now, wall_clock.at(now));
-        grantor.advance((now, wall_clock.at(now)), &context.map, &context.state.roster.fences);
+        grantor.advance(now, &context.map, &context.state.roster.fences);
         grantor.propose(|change| context.propose_untracked(&Command::Roster(change)).is_ok());
         self.send(context);
     }

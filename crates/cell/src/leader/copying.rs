@@ -21,7 +21,7 @@ use huddle_wire::limits::COPY_BYTES_MAX;
 use huddle_wire::policy::Terms;
 
 use super::Leader;
-use super::orders::{ORDERS_MAX, PERMIT_WAIT, sort_out};
+use super::orders::{ORDERS_MAX, PERMIT_WAIT, abandon, sort_out};
 use crate::context::Context;
 use crate::proposal::Requester;
 use crate::state::{Command, ItemHeader, ItemKey, State};
@@ -88,6 +88,12 @@ impl Copying {
 
     pub fn permits_needed(&self) -> u64 {
         self.orders.iter().map(|order| permits_for(order.waiting.len())).sum()
+    }
+
+    pub fn abandon_orders(self, context: &mut Context) {
+        for order in self.orders {
+            abandon(context, order.requester, order.copied > 0);
+        }
     }
 
     pub fn answer_orders(&mut self, now: Time, context: &mut Context) {

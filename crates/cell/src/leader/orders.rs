@@ -2,7 +2,7 @@
 //!
 //! Operators can ask for any amount, as often as they like. So an order waits here while earlier
 //! ones to the same target add up to this cell's share of that target's inbound burst, and for a
-//! while after a refusal. Orders aren't durable: a change of leader drops them.
+//! while after a refusal. Orders aren't durable: a leader that steps down abandons them, and says so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_wire::control::Notice;
+use huddle_wire::coordination::Effect;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage};
@@ -83,6 +84,14 @@ impl Leader {
             moved: 0,
             not_owned,
         });
+    }
+
+    /// Answers every order for a move or a copy that is still open.
+    pub fn step_down(self, context: &mut Context) {
+        for order in self.orders.queue {
+            abandon(context, order.requester, order.open_moves > 0 || order.moved > 0);
+        }
+        self.copying.abandon_orders(context);
     }
 
     pub(super) fn spend_on_orders(&mut self, now: Time, context: &mut Context) {
@@ -170,6 +179,15 @@ impl Orders {
     pub fn poll_timeout(&self) -> Time {
         let waiting = self.queue.iter().filter(|order| !order.waiting.is_empty());
         waiting.map(|order| order.until).min().unwrap_or(Time::NEVER)
+    }
+}
+
+/// Only an order that hasn't begun may go to the next leader, whose count would leave out what was done here.
+pub(super) fn abandon(context: &mut Context, requester: Requester, has_begun: bool) {
+    let (connection, id) = (requester.connection, requester.id);
+    match has_begun {
+        true => context.notify(connection, Notice::Ordered { id, result: Ok(Effect::Unknown) }),
+        false => context.notify_not_leader(connection, Some(id)),
     }
 }
 

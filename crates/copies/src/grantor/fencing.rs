@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_base::{Time, UnixMillis, probe};
+use huddle_base::{Time, probe};
 use huddle_wire::copies::{Ending, Fence, FenceMessage, Silence};
 use huddle_wire::{CellId, Map, RouterId};
 
@@ -46,12 +46,12 @@ impl Everywhere {
 
 impl Grantor {
     /// Repeats what is unanswered, and gives up on silent sessions.
-    pub fn advance(&mut self, (now, wall_time): (Time, UnixMillis), map: &Map, fences: &Fences) {
+    pub fn advance(&mut self, now: Time, map: &Map, fences: &Fences) {
         if std::mem::replace(&mut self.uses_panels, map.uses_panels) != map.uses_panels {
             self.review_soon(now);
         }
         if now >= self.tick_at {
-            self.tick((now, wall_time), map, fences);
+            self.tick(now, map, fences);
         }
         self.herald.send(now, map, &mut self.outbox);
         while !self.outbox.to_itself.is_empty() {
@@ -62,7 +62,7 @@ impl Grantor {
         }
     }
 
-    fn tick(&mut self, (now, wall_time): (Time, UnixMillis), map: &Map, fences: &Fences) {
+    fn tick(&mut self, now: Time, map: &Map, fences: &Fences) {
         if now >= self.review_at {
             self.review_at = now + REVIEW_INTERVAL;
             self.busy.extend(self.links.keys());
@@ -70,7 +70,7 @@ impl Grantor {
         self.lateness.review(now, self.links.len());
         let busy = std::mem::take(&mut self.busy).into_iter();
         let reports = busy.filter_map(|holder| self.tick_link(now, holder, fences)).collect();
-        self.reports.renew(reports, (map, wall_time), &mut self.outbox);
+        self.reports.renew(reports, map, &mut self.outbox);
         self.herald.tick();
         self.breadth.tick(now);
         self.repeat_invitations();

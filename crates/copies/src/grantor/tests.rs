@@ -52,7 +52,7 @@ impl Owner {
             }
         }
         let (now, mut changes) = (self.now, Vec::new());
-        self.grantor.advance((now, UnixMillis::default()), &self.map, &Fences::default());
+        self.grantor.advance(now, &self.map, &Fences::default());
         self.grantor.propose(|change| {
             changes.push(change);
             true
@@ -110,4 +110,31 @@ fn one_that_is_written_less_often_keeps_all_its_holders() {
     let mut owner = Owner::new(&["warm"]);
     (0..50).for_each(|_| owner.write("warm", Duration::from_millis(125)));
     assert_eq!(owner.holders("warm"), SERVERS as usize);
+}
+
+#[test]
+fn each_repeat_of_a_report_reaches_two_heralds_that_have_not_been_tried() {
+    use huddle_wire::copies::{Ending, Fence, Place, Silence};
+    use huddle_wire::{CellEntry, CellStage};
+
+    let entry =
+        CellEntry { seats: map().coordinator, stage: CellStage::Active, founding_slots: None };
+    let map = Map { cells: vec![entry; 8], ..map() };
+    let (cell, last) = (CellId(8), Place { term: 1, position: 0 });
+    let mut outbox =
+        actions::Outbox { cell, last, actions: Default::default(), to_itself: Vec::new() };
+    let report = (Ending { fence: Fence { counter: 0, number: 1 }, panels: 1 }, Silence::Long);
+    let (mut reports, mut counts) = (reports::Reports::default(), Vec::new());
+    let mut tried = std::collections::BTreeSet::new();
+    for _ in 0..=reports::REPEAT_TICKS_MAX {
+        reports.renew([report].into(), &map, &mut outbox);
+        if !outbox.actions.is_empty() {
+            for action in outbox.actions.drain(..) {
+                let Action::Send { to, .. } = action else { panic!("{action:?}") };
+                tried.insert(to);
+            }
+            counts.push(tried.len());
+        }
+    }
+    assert_eq!(counts, [2, 4, 6, 8]);
 }

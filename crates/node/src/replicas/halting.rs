@@ -31,7 +31,7 @@ impl Replicas {
         self.understudy = None;
         // It stays open, since opening a large table takes long.
         if let Some(seat) = self.seat.take() {
-            self.halted.insert((seat.id, seat.cell.into_replica())).1.halt(now);
+            self.halted.insert((seat.id, seat.cell.into_replica(&mut self.last_words))).1.halt(now);
         }
     }
 

@@ -85,7 +85,7 @@ pub(crate) struct Replicas {
     kept_since: BTreeMap<Group, Time>,
     /// The removed cells among those. Nobody is left to release their disks.
     kept_for_good: BTreeSet<CellId>,
-    /// The answers of a coordinator that has been closed.
+    /// The answers of a coordinator or a cell that has been closed.
     last_words: VecDeque<Output>,
     random: SmallRng,
 }
@@ -132,7 +132,8 @@ impl Replicas {
         if let Some(seat) = self.seat.take_if(|seat| Some(seat.id) != seated) {
             probe::hit("node: lost a seat in a cell");
             self.sealed = seat.cell.is_sealed().then_some(seat.id).or(self.sealed);
-            let (group, mut replica) = (Group::Cell(seat.id), seat.cell.into_replica());
+            let (group, mut replica) =
+                (Group::Cell(seat.id), seat.cell.into_replica(&mut self.last_words));
             if seat.is_unstarted {
                 replica.resume(now);
             }

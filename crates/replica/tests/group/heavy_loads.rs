@@ -282,3 +282,21 @@ fn nor_does_one_beside_hundreds_of_writers() {
         group.run(1);
     }
 }
+
+/// What is left of bug 161. The two sound servers could take this load, but it is more than openings let through.
+#[test]
+#[should_panic(expected = "a writer starved")]
+fn nor_does_one_under_half_the_load_that_the_others_can_take() {
+    let mut group = group_of_slow_appliers();
+    let mut due = 0;
+    for now in 0..20_000_u64 {
+        group.servers[2].applies_max = usize::from(now % 100 == 0);
+        if let Some(waited) = now.checked_sub(due) {
+            assert!(waited < 1500, "a writer starved, at {now} ms");
+            if group.replica_mut(0).propose_work(1 << 20, "wide".into()).is_ok() {
+                due += 2;
+            }
+        }
+        group.run(1);
+    }
+}
