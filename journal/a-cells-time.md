@@ -76,5 +76,7 @@ The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic cloc
 ## What is left
 
 - The rest of bugs [211](bugs/211-entry-dated-before-an-expiry.md), [258](bugs/258-two-fast-clocks.md) and [261](bugs/261-script-time-goes-back.md). Each takes most of a cluster's clocks to be wrong, and has a test that is expected to fail.
+- The rest of [bug 260](bugs/260-snapshot-misses-a-commit-before-expiry.md), which takes three cells whose clocks differ.
+- Three waits: bugs [356](bugs/356-doubt-locks-plain-keys.md), [390](bugs/390-expired-key-waits-for-an-election.md) and [393](bugs/393-wide-reads-chase-expiries.md).
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

@@ -1,6 +1,6 @@
 # 260. A snapshot shows a key as expired, and lacks a transaction that found it alive
 
-**Fixed.** A model testing mixes of features found it.
+**Partly fixed.** A model testing mixes of features found it.
 
 **How it showed.** A buyer's transaction found a hold alive and wrote `paid`. A snapshot then showed the hold's twin as expired, and `paid` as absent: 34 times in 1,136 payments of the last 2 ms.
 
@@ -27,3 +27,7 @@ The cases are `mixes/snapshot_misses_a_commit_before_expiry` and `record/snapsho
 
 **Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has a write under way and none since the expiry. It also needs that cell's leader, if the key expired after that one's last heartbeat. For a second after the expiry it uses no copies.
 Each replica remembers the last 32,768 to 65,536 expired keys, in about 2 MB.
+
+**What is left.** With one cell 0.15 s ahead, a transaction can find a key expired there, and note that in a second cell. A query then shows the note, and lacks a later commit that finds the twin alive in a third.
+A model testing the fix showed that in 12 of 12 tries. Reads ignore the latest time of their cell's commits. We would have a reply name that as an expiry, while it is ahead of the clock, but haven't tried it.
+`nor_after_a_query_has_seen_a_note_of_the_expiry` is expected to fail.

@@ -399,3 +399,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | open |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **open** |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
+| [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | open |
+| [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | open |

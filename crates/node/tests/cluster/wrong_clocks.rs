@@ -276,6 +276,31 @@ fn commits_that_wait_for_a_key_to_expire_in_it_yield_their_other_keys() {
 }
 
 #[test]
+fn a_cell_in_a_long_doubt_lends_its_plain_keys_to_a_commit_that_sets_a_life_elsewhere() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    let [_, wrong @ ..] = shop.map().cell(CellId(0)).unwrap().seats.servers.map(|it| it.0);
+    set_clocks(&mut shop, wrong, HOUR_MILLIS);
+    shop.run(seconds(3));
+    let steps = vec![step("incr", &keys[0], &[]), step("set", &keys[1], &["1", "ex", "60"])];
+    shop.commit(Commit::of(steps)).unwrap();
+    assert_eq!(replies(shop.commit(on_all("ttl", &keys[1..], &[]))), [Reply::Integer(60)]);
+}
+
+/// What is left of bug 356.
+#[test]
+#[should_panic(expected = "a key without an expiry waited")]
+fn so_they_do_to_readers() {
+    let (mut shop, keys) = (in_doubt(600), ["throttle", "total"].map(Into::into));
+    shop.commit(on_all("set", &keys[..1], &["1", "px", "500"])).unwrap();
+    shop.begin(on_all("incr", &keys, &[]));
+    shop.run(seconds(1) / 10);
+    let start = shop.now;
+    shop.values(&keys[1..]);
+    assert!(shop.now - start < seconds(1) / 3, "a key without an expiry waited");
+}
+
+#[test]
 fn in_a_long_one_a_query_fails_only_for_the_keys_that_it_concerns() {
     let mut shop = in_doubt(2 * HOUR_MILLIS);
     let keys = ["order", "session", "missing"].map(Into::into);

@@ -433,15 +433,27 @@ fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
 
 #[test]
 fn a_quiet_cell_needs_no_leader_to_be_read_beside_a_key_that_expired_a_while_ago() {
+    read_beside_a_dead_leader(100);
+}
+
+/// Bug 390.
+#[test]
+#[should_panic(expected = "it waited for the election")]
+fn nor_beside_one_that_has_expired_since_its_leader_died() {
+    read_beside_a_dead_leader(1030);
+}
+
+fn read_beside_a_dead_leader(life_millis: u32) {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     shop.commit(on_all("set", &keys[1..], &["1"])).unwrap();
-    shop.commit(on_all("set", &keys[..1], &["1", "px", "100"])).unwrap();
+    shop.commit(on_all("set", &keys[..1], &["1", "px", &life_millis.to_string()])).unwrap();
     shop.run(seconds(1));
     let leader = shop.leader_of(CellId(1)).unwrap();
     shop.kill(leader);
+    shop.run(seconds(1) / 10);
     assert_eq!(shop.values(&keys), ["-", "1"]);
-    assert_eq!(shop.leader_of(CellId(1)), None);
+    assert_eq!(shop.leader_of(CellId(1)), None, "it waited for the election");
 }
 
 #[test]
@@ -456,6 +468,24 @@ fn nor_in_a_third_cell_that_the_snapshot_didnt_ask() {
         let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
         assert_eq!(replies(shop.commit(buying))[0], Reply::Integer(0));
     }
+}
+
+/// What is left of bug 260.
+#[test]
+#[should_panic(expected = "it paid after the offer had lapsed unpaid")]
+fn nor_after_a_query_has_seen_a_note_of_the_expiry() {
+    let mut shop = Shop::open(9, 9);
+    set_ahead(&mut shop, 0, 200);
+    let [offer, note] = [0, 1].map(|cell| shop.keys_of(cell, 1).remove(0));
+    let [hold, paid] = <[_; 2]>::try_from(shop.keys_of(2, 2)).unwrap();
+    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+    shop.run(seconds(1) / 8);
+    let noting = Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]);
+    assert_eq!(replies(shop.commit(noting))[0], Reply::Integer(0));
+    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
+    let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
+    let found = replies(shop.commit(buying)).remove(0);
+    assert_eq!(found, Reply::Integer(0), "it paid after the offer had lapsed unpaid");
 }
 
 #[test]

@@ -76,7 +76,9 @@ pub(super) struct Attempt {
     locked_at: Option<Time>,
     /// The latest time at which a share had locked its keys. It never falls, since a cell drops a run
     /// that doesn't hold until then.
-    pub time: Option<UnixMillis>,
+    time: Option<UnixMillis>,
+    /// As in its commit.
+    pub awaited_time: Option<UnixMillis>,
     /// Whether it ranks behind all others, which it must to keep its keys locked through a doubt of the time.
     pub yields: bool,
     /// Whether it would have to do that.
@@ -98,6 +100,7 @@ impl Attempt {
             patience: SILENCE_MAX + Duration::from_secs_f64(cutter.bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
+            awaited_time: None,
             yields: false,
             should_yield: false,
             is_far_ahead: false,
@@ -209,7 +212,8 @@ impl Attempt {
     }
 
     fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {
-        let times = self.time.map(|from| {
+        let follows_others = number == self.shares.len() - 1 || self.shares[number].is_repeated;
+        let times = self.time.filter(|_| follows_others).max(self.awaited_time).map(|from| {
             let until = self.runs().map(|run| run.times.until).min();
             Times { from, until: until.unwrap_or(UnixMillis::NEVER) }
         });
@@ -257,7 +261,7 @@ impl Attempt {
     pub fn note_prepared(&mut self, now: Time, number: usize, locked_by: UnixMillis) {
         self.locked_at.get_or_insert(now);
         if !self.shares[number].is_repeated {
-            self.time = self.time.max(Some(locked_by));
+            self.time = self.time.max(Some(locked_by)).max(self.awaited_time);
         }
         let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
         for share in &mut self.shares {

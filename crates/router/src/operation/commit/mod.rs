@@ -185,7 +185,7 @@ impl Committing {
         if self.attempt.is_none() {
             self.begin_attempt(now, shared);
             self.attempt.iter_mut().for_each(|it| {
-                (it.time, it.yields) = (self.awaited_time, std::mem::take(&mut self.yields))
+                (it.awaited_time, it.yields) = (self.awaited_time, std::mem::take(&mut self.yields))
             });
         }
         if let Some(attempt) = &mut self.attempt {
@@ -300,9 +300,11 @@ impl Committing {
                 attempt.is_large =
                     number == last && reply.outcome.size_bytes() > SMALL_OUTCOME_BYTES_MAX;
                 let (time, is_late) = (reply.time, reply.outcome == Outcome::Late);
+                let matters = is_late
+                    || matches!(reply.outcome, Outcome::Done { times, .. } if times.until < time.latest);
                 self.take_outcome(now, number, reply, shared);
                 if time.doubt_millis() > if is_late { 0 } else { CLOCK_TOLERANCE_MILLIS } {
-                    self.wait_out_doubt(now, time, shared);
+                    self.wait_out_doubt(now, time, matters, shared);
                 }
             }
             _ => attempt.handle_failure(now, (reply.id, part), Failure::Lost, shared),
@@ -333,9 +335,10 @@ impl Committing {
 
     /// A time to live runs from an instant of its commit. So it waits for the latest time that is possible now,
     /// and holds no key meanwhile.
-    fn wait_out_doubt(&mut self, now: Time, time: TimeSpan, shared: &mut Shared) {
+    fn wait_out_doubt(&mut self, now: Time, time: TimeSpan, matters: bool, shared: &mut Shared) {
         if self.result.is_some()
             || self.awaited_time.is_some()
+            || !matters && self.cutter.prepares_all
             || !self.cutter.commit.steps.iter().any(may_set_expiry)
         {
             return;
@@ -344,6 +347,11 @@ impl Committing {
         probe::hit("router: a commit waited out a doubt of the time");
         attempt.close(Ending::Aborted, shared);
         shared.write_windows.leave(self.search.ticket);
+        if !matters {
+            // A deciding share would trust this cell's time. A prepared one says whether it needs its own.
+            self.cutter.prepares_all = true;
+            return;
+        }
         let wait = time.latest.since(time.earliest);
         self.awaited_time = (wait <= CLOCK_WAIT_MAX).then_some(time.latest);
         self.next_at = now + if wait <= CLOCK_WAIT_MAX { wait } else { CLOCK_PAUSE_MAX };
