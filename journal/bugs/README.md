@@ -401,3 +401,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
 | [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | open |
 | [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | open |
+| [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | open |
