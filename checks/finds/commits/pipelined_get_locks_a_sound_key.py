@@ -8,8 +8,7 @@ in one commit, whose share keeps the key locked. `--control` sends the same comm
 import time
 
 import rig
-from case_rig import CONTROL
-from case_rig import main
+from case_rig import CONTROL, main
 
 
 def case(cluster):

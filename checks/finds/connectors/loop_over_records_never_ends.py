@@ -10,8 +10,7 @@ import json
 import sys
 import time
 
-from case_rig import CONTROL
-from case_rig import main
+from case_rig import CONTROL, main
 
 COUNT, FIELDS = 1500, 16 if CONTROL else 24
 HOURS = f"for hour = 1, {FIELDS} do sum = sum + redis.call('HGET', 'visits:' .. id, hour) end"
