@@ -264,7 +264,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [257](257-drifting-clock-beside-a-dead-server.md) | Beside a dead server, one drifting clock overrules the right one | fixed |
 | [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
 | [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
-| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | fixed |
+| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
 | [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | **fixed in part** |
 | [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
@@ -326,10 +326,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
 | [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | fixed |
 | [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
-| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | fixed |
+| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | **fixed in part** |
 | [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | fixed |
-| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | partly fixed |
-| [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | **open** |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
 | [326](326-scripts-refused-without-waiting.md) | Scripts and `COPY` are refused for memory at once, where reads wait | fixed |
@@ -362,7 +360,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | fixed |
 | [354](354-witnesses-starve-checks.md) | On a full network, a router that uses witnesses starves one that asks for checks | fixed |
 | [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | fixed |
-| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | fixed |
+| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **fixed in part** |
 | [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | fixed |
 | [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | fixed |
 | [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | fixed |
@@ -394,11 +392,10 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
-| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | partly fixed |
-| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | open |
-| [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | open |
+| [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **open** |
+| [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **open** |
+| [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | **open** |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
-| [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | open |
-| [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | open |
-| [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | open |
+| [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | **open** |
+| [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | **open** |

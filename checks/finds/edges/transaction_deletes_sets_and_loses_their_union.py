@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """MULTI, SUNION a b, DEL a b, EXEC commits its DEL, and then gives an error in place of the union.
 
-No node fails: 16 other clients count intersections of another set. With --pause there are none, and the gateway is paused for
-4 s once the DEL shows. --control leaves out both triggers.
+No node fails: 16 other clients count intersections of another set. With --pause there are none, and the gateway is
+paused for 4 s once the DEL shows. --control leaves out both triggers.
 """
 
 import contextlib
@@ -23,7 +23,7 @@ def case():
     until("it serves", lambda: client("DEL", *range(40)) == 0)
     for key in "a", "b", "shared":
         for at in range(0, MEMBERS, 10_000):
-            until("it is saved", lambda: isinstance(client("SADD", key, *range(at, at + 10_000)), int))
+            until("it is saved", lambda key=key, at=at: isinstance(client("SADD", key, *range(at, at + 10_000)), int))
     stop = threading.Event()
 
     def read():
@@ -55,7 +55,10 @@ def case():
         return False, "each EXEC failed whole"
     union, deleted = reply
     is_wrong = isinstance(union, str)
-    return is_wrong, f"SUNION gave {union if is_wrong else len(union)!r}, DEL gave {deleted}, EXISTS {client('EXISTS', 'a', 'b')}"
+    return (
+        is_wrong,
+        f"SUNION gave {union if is_wrong else len(union)!r}, DEL gave {deleted}, EXISTS {client('EXISTS', 'a', 'b')}",
+    )
 
 
 run(case)

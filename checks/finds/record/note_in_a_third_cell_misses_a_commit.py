@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Bug 260, if a cell that is 0.15 s ahead passes an expiry on to another cell through a write.
 
-One transaction gives `offer` (cell 1, which is ahead) and `hold` (cell 2, whose syncs take 0.2 s) one time to live. A buyer's
-MULTI, EXISTS hold, SET paid finds the hold alive. The seller's MULTI, EXISTS offer, SET note lapsed finds the offer gone. A snapshot
-then shows the note (cell 0), and nothing paid (cell 2). No order of the three gives that. --control has right clocks.
-With --after no sync is slow, and the buyer begins only after the snapshot.
+One transaction gives `offer` (cell 1, which is ahead) and `hold` (cell 2, whose syncs take 0.2 s) one time to live.
+A buyer's MULTI, EXISTS hold, SET paid finds the hold alive. The seller's MULTI, EXISTS offer, SET note lapsed finds
+the offer gone. A snapshot then shows the note (cell 0), and nothing paid (cell 2). No order of the three gives
+that. --control has right clocks. With --after no sync is slow, and the buyer begins only after the snapshot.
 """
 
 import sys

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """The last readings of servers that are no longer running keep a sound cell's time in doubt.
 
-One cell has three spares, and all clocks are a minute slow. The spares are stopped cleanly. Ten seconds later every clock is
-set right. The three running servers agree, but no time to live can be set any more. With --cell, a second cell is dead
-instead. In the control they keep running.
+One cell has three spares, and all clocks are a minute slow. The spares are stopped cleanly. Ten seconds later every
+clock is set right. The three running servers agree, but no time to live can be set any more. With --cell, a second
+cell is dead instead. In the control they keep running.
 """
 
 import signal

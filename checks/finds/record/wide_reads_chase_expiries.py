@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""With no fault and right clocks, wide MGETs of a cache fail, and so do INCRs of a key without an expiry that they read.
+"""With no fault and right clocks, wide MGETs of a cache fail, and so do INCRs of a key without an expiry that they
+read.
 
-Syncs take 5 to 10 ms. 3,000 keys expire at random times within 8 s, and nobody writes them. Four clients read 2,000 of them
-and a counter, which a fifth raises. In the control the keys live a thousand times as long.
+Syncs take 5 to 10 ms. 3,000 keys expire at random times within 8 s, and nobody writes them. Four clients read 2,000
+of them and a counter, which a fifth raises. In the control the keys live a thousand times as long.
 """
 
 import random
