@@ -130,7 +130,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [122](122-kept-disk-is-not-trusted.md) | The override doesn't use a kept disk once a second seat of its cell has moved | fixed |
 | [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |
 | [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | fixed |
-| [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **open** |
+| [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **fixed in part** |
 | [126](126-one-seat-moves-twice.md) | During an upgrade, two sound disks stop when one seat moves twice | fixed |
 | [127](127-disk-that-is-behind-stops.md) | During an upgrade, a disk that is only behind stops as a fork | fixed |
 | [128](128-old-host-passes-for-a-stand-in.md) | A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied | fixed |
@@ -210,13 +210,13 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [203](203-loud-set-stays-in-its-cell.md) | A gathered set that turns loud is copied only to its own cell | fixed |
 | [204](204-first-map-closes-connections.md) | A gateway's first map closes waiting connections with no reply | fixed |
 | [205](205-eviction-outlives-its-setting.md) | A cell goes on evicting after `CONFIG SET` has ended that | fixed |
-| [206](206-deleted-user-stays.md) | A deleted user keeps its access | **fixed in part** |
+| [206](206-deleted-user-stays.md) | A deleted user keeps its access | fixed |
 | [207](207-messages-at-a-start.md) | A forbidden message is published, and a new subscriber misses one | fixed |
-| [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **open** |
+| [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **fixed in part** |
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
 | [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | **fixed in part** |
-| [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | **fixed in part** |
+| [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **fixed in part** |
 | [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | fixed |
 | [215](215-time-stands-still-after-a-step-back.md) | Expiries are wrong just after a cell's clocks are set back a little | fixed |
@@ -399,3 +399,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
 | [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | **open** |
 | [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | **open** |
+| [397](397-damage-stalls-a-commit.md) | Damage to an open table can stall its commits for minutes before the server stops | **open** |
