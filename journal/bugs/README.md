@@ -400,3 +400,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | **open** |
 | [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | **open** |
 | [397](397-damage-stalls-a-commit.md) | Damage to an open table can stall its commits for minutes before the server stops | **open** |
+| [398](398-pinned-key-passes-for-expired.md) | A key that a handover left behind passes for expired, and reads fail if clocks differ | fixed |

@@ -377,7 +377,9 @@ impl Applier<'_> {
         old: Option<ItemHeader>,
         from: UnixMillis,
     ) -> bool {
-        let value = placeholder(from.plus(PLACEHOLDER_MILLIS));
+        // A plain placeholder tells readers of an expiry. Entries of format 8 leave one all the same.
+        let kind = if self.state.time.is_some() { watched_placeholder } else { placeholder };
+        let value = kind(from.plus(PLACEHOLDER_MILLIS));
         let fits = self.fits(charge_bytes(key.bytes, Some(&value)), u64::MAX);
         if fits {
             self.store(key, old, Some(&value), None);

@@ -1,0 +1,13 @@
+# 398. A key that a handover left behind passes for expired, and reads fail if clocks differ
+
+**Fixed.** The simulation found it, in seed 188 with `--freezes --bundles`. Bug 260's fix caused it, and no release had it.
+
+**How it showed.** With every server up, and cells' clocks minutes apart, queries failed for one cell's absent keys. No key had an expiry.
+
+**Cause.** A handover leaves a placeholder for an absent key that a commit has locked. It was of the kind that an expiry leaves, so queries waited for the slowest cell's clock to pass its time.
+
+**Fix.** It is now of the kind that a watch leaves. Entries of format 8 leave what they did.
+
+**Test.** So far only that seed, in `machines_that_are_paused_with_their_clocks_give_no_old_value`. It has no scripted test yet.
+
+**Cost.** None.
