@@ -25,3 +25,5 @@ Only an atomic flush would end that, since the write must find the key absent. B
 The case `transactions/flush_fails_in_plain_use` depends on the machine's speed, so CI leaves it out.
 
 **Cost.** For 20 s after any flush, a leader looks each written key up in one more table.
+
+The library's `set` and `mset` ask whether the key existed, so a slow flush beside them ends with `UNKNOWN` too. The library's test failed for that, and now sends a bare `SET`.

@@ -6,4 +6,4 @@
 
 **Cause,** as the finder read it in the code. Every `MGET` is now a snapshot (bug 228), and bug 299's fix lets commits that have waited pass a query's hold. No fix has been tried.
 
-**Test.** `transactions/mixed_writers_starve_a_read` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail. It has no twin in virtual time yet.
+**Test.** `record/mixed_writers_starve_a_read` in `checks/finds`. It depends on the machine's speed, so CI lets it pass or fail. It has no twin in virtual time yet.

@@ -295,7 +295,9 @@ fn flush_beside_writes(changes_one: bool) -> (String, Vec<Bytes>) {
     let flush_slowly = async |keys: &[Bytes]| {
         let mut flush = client.begin_flush().sparing_later_writes();
         tokio::time::sleep(RouterOptions::default().deadline).await;
-        client.set(keys[0].clone(), "2").await.ok()?;
+        // `Client::set` also asks whether the key existed, and so counts as building on it.
+        let set = huddle_wire::item::Operation::set("2", huddle_wire::item::Expiry::Never);
+        client.write(vec![huddle_client::Change::run(keys[0].clone(), vec![set])]).await.ok()?;
         client.del(keys[1].clone()).await.ok()?;
         for key in &keys[..2 + usize::from(changes_one)] {
             client.incr(key.clone(), 1).await.ok()?;
