@@ -50,6 +50,5 @@ only if a server that has restarted since leads its cell at the next look.
 
 ## What is still a guess
 
-- A user without `+info` sees no Sentinel's failover until the old primary is demoted.
 - A slot whose marks are gone from both nodes hides its moved keys from Redis's clients, and from us.
 - A client's delete in the last two seconds of a key's life looks like its expiry.

@@ -11,7 +11,7 @@ from lab import RedisCluster, free_ports, wait_until
 from support import PROGRAM, TlsClusterTest, run
 
 MIB = 1 << 20
-READER = "ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split()
+READER = "ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec +info +pubsub|numsub".split()
 READS = {"string": ["GET"], "hash": ["HGETALL"], "set": ["SMEMBERS"], "list": ["LRANGE", 0, -1],
          "zset": ["ZRANGE", 0, -1, "WITHSCORES"]}
 

@@ -12,7 +12,7 @@ from unittest import mock
 from lab import free_ports, wait_until
 from support import PASSWORD, run
 from test_following import WithTools, cluster_command
-from test_import_sources import ITEMS, READER
+from test_import_sources import BARE_READER, ITEMS, READER
 
 SHIFT = """
 #include <sys/syscall.h>
@@ -147,6 +147,16 @@ class DoubtfulCopies(WithTools):
         wait_until(lambda: old.pubsub_numsub("__sentinel__:hello")[0][1], "the Sentinel")
         self.tool("verify", old, failure="has failed over")
         self.tool("verify", new)
+
+        # A user who can't see the failover is told what it lacks. The new primary doesn't know it at all.
+        new.set("later", 1), old.execute_command(*BARE_READER)
+        for lack in "+info", "+pubsub|numsub", "+subscribe +ping &__sentinel__:hello", "":
+            for name in "import", "verify":
+                words = self.command(name, old, login="reader:word@")
+                done = subprocess.run(words, capture_output=True, text=True, check=False)
+                self.assertEqual(done.returncode, 1, done.stdout)
+                self.assertIn(lack or "has taken over", done.stderr)
+            old.execute_command("ACL", "SETUSER", "reader", *lack.split())
 
     def test_the_keys_of_an_abandoned_slot_are_neither_deleted_nor_missed(self):
         nodes, (bus,) = self.start_cluster(replicas=0), free_ports(1)

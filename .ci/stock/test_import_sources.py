@@ -12,7 +12,8 @@ from lab import free_ports, wait_until
 from support import PROGRAM, ClusterTest, run
 
 SERVERS = Path(__file__).resolve().parents[2] / "target/stock/servers"
-READER = ["ACL", "SETUSER", "reader", "on", ">word", "~*", "+@read", "+select", "+multi", "+exec"]
+BARE_READER = ["ACL", "SETUSER", "reader", "on", ">word", "~*", "+@read", "+select", "+multi", "+exec"]
+READER = [*BARE_READER, "+info", "+pubsub|numsub"]
 ITEMS = {f"key:{number}": b"%d" % number for number in range(1000)}
 
 
@@ -77,7 +78,7 @@ class ImportFromRedis7(BesideRedis):
     def test_a_cluster_is_recognised_with_the_least_rights(self):
         nodes = self.start_cluster()
         for node in nodes:
-            node.execute_command(*READER, "+cluster|nodes")
+            node.execute_command(*BARE_READER, "+cluster|nodes")
         self.assert_is_whole(nodes[0], login="reader:word@")
 
     def test_nodes_are_reached_as_clients_reach_them_whatever_names_they_announce(self):
@@ -96,7 +97,7 @@ class ImportFromRedis7(BesideRedis):
         primary.config_set("repl-diskless-sync-delay", 0)
         wait_until(lambda: replica.dbsize() == len(ITEMS), "the first sync")
         self.assert_is_whole(replica)
-        primary.execute_command(*READER), replica.execute_command(*READER)
+        primary.execute_command(*BARE_READER), replica.execute_command(*BARE_READER)
         self.assert_fails("+info", replica, login="reader:word@")
         primary.process.kill()
         self.assert_fails("import from its primary", replica)

@@ -9,7 +9,7 @@
 
 **Fix.** Before any tool reports success, it asks each replica that has stopped following, and the primary that the
 Sentinels announce on their channel. It fails if one has a history of its own, or neither answers nor refuses the
-connection. A user without `+info` can't find the replicas; `--follow` and `export` always have that right.
+connection. A user without the rights for that was let through until [bug 399](399-limited-import-misses-a-failover.md).
 
 **Test.** `test_a_primary_that_a_sentinel_has_replaced_does_not_count`, in `.ci/stock/test_doubtful_copies.py`.
 

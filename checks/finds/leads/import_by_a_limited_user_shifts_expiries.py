@@ -19,7 +19,7 @@ def case(cluster):
         "on",
         ">secret",
         "~*" if CONTROL else "~app:*",
-        *["+@read", "+select", "+multi", "+exec"],
+        *["+@read", "+select", "+multi", "+exec", "+info", "+pubsub|numsub"],
     )
     runs = [tool(client, "import", "--from=redis://app:secret@127.0.0.1:7000") for _ in range(2)]
     times = [it.pipeline([("PEXPIRETIME", key) for key in keys]) for it in (source, client)]

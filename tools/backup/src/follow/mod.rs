@@ -116,6 +116,7 @@ impl Follower<'_> {
     /// Runs one session after another, and says how many nodes the last one had.
     fn follow(&self, from: Address, line: &StatusLine) -> anyhow::Result<usize> {
         let mut session = Session::start(self.cluster, &self.copier, Layout::present(&from)?, &[])?;
+        Heirs::check_rights(&session.layout)?;
         let mut heirs = Heirs::default();
         let (mut broken_passes, mut lost_at) = (0, Instant::now());
         loop {

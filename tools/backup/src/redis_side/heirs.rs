@@ -2,6 +2,7 @@
 //!
 //! A Sentinel promotes a replica at once, and tells the old primary only seconds later, or never if it
 //! can't reach it. So that one's own word doesn't count: its replicas and its Sentinels are asked.
+//! A user who may not ask them can't tell, and so is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -13,11 +14,19 @@ use redis::cmd;
 use super::address::Address;
 use super::history::History;
 use super::kept_alive::KeptAlive;
+use super::layout::Layout;
 
 const SENTINELS_CHANNEL: &str = "__sentinel__:hello";
 /// Derived: each Sentinel announces its view every two seconds.
 const LISTENING_MAX: Duration = Duration::from_secs(3);
 const LISTENING_PAUSE: Duration = Duration::from_millis(20);
+
+const NOT_COUNTED: &str =
+    "can't tell whether Sentinels watch this Redis: its user needs +pubsub|numsub";
+const NOT_HEARD: &str = "can't tell whether Sentinels have replaced this Redis: its user needs \
+    +subscribe +ping &__sentinel__:hello";
+/// What the error says if a Redis doesn't know the user, or denies it `INFO`.
+const REFUSALS: [&str; 3] = ["WRONGPASS", "ERR AUTH", "+info"];
 
 type Place = (String, u16);
 
@@ -26,6 +35,17 @@ type Place = (String, u16);
 pub struct Heirs(BTreeSet<Place>);
 
 impl Heirs {
+    /// Fails before the work begins if [`Self::check`] would lack a right at its end.
+    pub fn check_rights(layout: &Layout) -> anyhow::Result<()> {
+        if !layout.is_cluster() {
+            let mut connection = layout.entry.connect()?;
+            if listen_to_sentinels(&mut connection)? > 0 {
+                connection.call::<()>(&cmd("PING")).context(NOT_HEARD)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn note(&mut self, history: &History) {
         self.0.extend(history.replicas.iter().map(|it| it.place.clone()));
     }
@@ -48,8 +68,12 @@ impl Heirs {
             let other = address.at(&host, port);
             let (old, new) = (&address.host_and_port, &other.host_and_port);
             let ask = |connection| History::demand(&KeptAlive::new(connection));
+            // One that refuses this user isn't the same server.
+            let is_excused = |error: &anyhow::Error| {
+                !must_answer && !REFUSALS.iter().any(|it| format!("{error:#}").contains(it))
+            };
             let theirs = (other.connect_if_running().and_then(|it| it.map(ask).transpose()))
-                .or_else(|error| if must_answer { Err(error) } else { Ok(None) })
+                .or_else(|error| if is_excused(&error) { Ok(None) } else { Err(error) })
                 .with_context(|| format!("can't tell whether {new} has taken over from {old}"))?;
             let has_taken_over = |it: History| {
                 id(&it.stream) != id(own) && (it.is_primary || id(&it.parent) == id(own))
@@ -63,13 +87,19 @@ impl Heirs {
     }
 }
 
-/// The newest epoch among the Sentinels that watch this Redis, and its primary, if the user may hear them.
-fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<(u64, Place)>> {
+/// Says how many watch this Redis, and subscribes to their channel if any do.
+fn listen_to_sentinels(connection: &mut Connection) -> anyhow::Result<usize> {
     let counted = connection.call(cmd("PUBSUB").arg("NUMSUB").arg(SENTINELS_CHANNEL));
-    let sentinels = counted.map_or(0, |(_, count): (String, usize)| count);
-    if sentinels == 0 || connection.call::<()>(cmd("SUBSCRIBE").arg(SENTINELS_CHANNEL)).is_err() {
-        return Ok(None);
+    let (_, sentinels): (String, usize) = counted.context(NOT_COUNTED)?;
+    if sentinels > 0 {
+        connection.call::<()>(cmd("SUBSCRIBE").arg(SENTINELS_CHANNEL)).context(NOT_HEARD)?;
     }
+    Ok(sentinels)
+}
+
+/// The newest epoch among the Sentinels that watch this Redis, and its primary.
+fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<(u64, Place)>> {
+    let sentinels = listen_to_sentinels(connection)?;
     let (mut views, started) = (BTreeMap::new(), Instant::now());
     while views.len() < sentinels && started.elapsed() < LISTENING_MAX {
         std::thread::sleep(LISTENING_PAUSE);

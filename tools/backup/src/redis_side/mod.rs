@@ -5,7 +5,6 @@ mod heirs;
 mod history;
 mod identity;
 mod kept_alive;
-mod landmarks;
 mod layout;
 mod nodes;
 mod recent_keys;

@@ -6,7 +6,6 @@ use anyhow::Context;
 
 use super::heirs::Heirs;
 use super::history::{History, Upheaval};
-use super::landmarks::Landmarks;
 use super::layout::Layout;
 use super::source::Source;
 use crate::snapshot::repeat_during;
@@ -21,9 +20,10 @@ pub enum Use {
     Write,
 }
 
-enum Evidence {
-    Told(History, Heirs),
-    Seen(Landmarks),
+struct Watched {
+    source: Source,
+    history: History,
+    heirs: Heirs,
 }
 
 pub fn while_steady<T>(
@@ -33,35 +33,33 @@ pub fn while_steady<T>(
 ) -> anyhow::Result<T> {
     let mut nodes = Vec::new();
     for node in layout.nodes() {
-        let mut source = layout.connect_unchanged(node)?;
-        let evidence = match History::ask(source.connection())? {
-            Some(history) => Evidence::Told(history, Heirs::default()),
-            None => Evidence::Seen(Landmarks::find(&mut source, layout.entry.database)?),
+        let source = layout.connect_unchanged(node)?;
+        // A cluster swaps no databases, and its layout shows a failover.
+        let history = match layout.is_cluster() {
+            true => History::ask(source.connection())?,
+            false => Some(History::demand(source.connection())?),
         };
-        nodes.push((source, evidence));
+        nodes.extend(history.map(|history| Watched { source, history, heirs: Heirs::default() }));
     }
-    let mut look = || nodes.iter_mut().try_for_each(|(source, it)| it.renew(source, usage));
+    Heirs::check_rights(layout)?;
+    let mut look = || nodes.iter_mut().try_for_each(|node| node.renew(usage));
     let mut failure = None;
     let chore = || failure = failure.take().or_else(|| look().err());
     let result = repeat_during(INTERVAL, chore, work)?;
     layout.check_unchanged()?;
     failure.map_or_else(look, Err).context("Redis has changed meanwhile")?;
-    if let (false, [(_, Evidence::Told(history, heirs))]) = (layout.is_cluster(), &nodes[..]) {
+    if let (false, [Watched { history, heirs, .. }]) = (layout.is_cluster(), &nodes[..]) {
         heirs.check(&layout.entry, history)?;
     }
     Ok(result)
 }
 
-impl Evidence {
-    fn renew(&mut self, source: &mut Source, usage: Use) -> anyhow::Result<()> {
-        match self {
-            Self::Seen(landmarks) => landmarks.check(source),
-            Self::Told(history, heirs) => {
-                heirs.note(history);
-                let earlier = std::mem::replace(history, History::demand(source.connection())?);
-                let matters = |it: &Upheaval| usage == Use::Write || *it != Upheaval::Flushed;
-                history.since(&earlier).filter(matters).map_or(Ok(()), |it| Err(it.into()))
-            }
-        }
+impl Watched {
+    fn renew(&mut self, usage: Use) -> anyhow::Result<()> {
+        let Self { source, history, heirs } = self;
+        heirs.note(history);
+        let earlier = std::mem::replace(history, History::demand(source.connection())?);
+        let matters = |it: &Upheaval| usage == Use::Write || *it != Upheaval::Flushed;
+        history.since(&earlier).filter(matters).map_or(Ok(()), |it| Err(it.into()))
     }
 }
