@@ -1,6 +1,6 @@
 # 158. A pipeline gets no reply for many deadlines, so its client sends it again
 
-**Fixed** in 0.6, as far as any system can: see [the end](#the-fix-in-06). Found by a tester of the clients.
+**Fixed:** see [the end](#notices-for-redis-py). Found by a tester of the clients.
 
 **How it showed.** On a healthy cluster, six default redis-py clients each sent 1,000 pairs of `HINCRBY` and `HGET` on hashes of 30,000 fields. They send a pipeline again after 5 s without a byte, and increments were applied up to 11 times.
 
@@ -62,3 +62,22 @@ Two more cures were weighed, and not built. Treating a command that comes *soon*
 RESP3 pushes could keep a client's timer from firing, but RESP2 has none, a client that doesn't expect one takes it for its reply, and they would defeat a timeout that the user chose.
 
 We also built a gateway that recognises the second try, and closes its connection. [Bug 167's file](167-pipeline-cannot-be-sent.md#an-attempt-to-recognise-the-second-try) has the runs for both bugs, and why it wasn't kept.
+
+## Notices for redis-py
+
+The objections to pushes fall if only one client gets them. Only redis-py 8 has a timeout by default. It also speaks RESP3 by default, and gives its name and release when it connects.
+
+**Fix.** While a command without a deadline runs, that client gets a push every 2 s (`crates/redis/src/resp/resending.rs`). So it doesn't give up, whatever was sent before, and however many gateways there are.
+
+By that library's source, a push of our own would mend only its synchronous client. `redis.asyncio` times the whole reply, pushes included, and starts its timer again only for Redis's notices of maintenance. So the gateway sends `MIGRATING` and at once `MIGRATED`.
+
+| redis-py 8.2.1, with an `INCR` and then a command of 7 s | before | after |
+|---|---|---|
+| synchronous | applied twice, and raised | applied once, and returned |
+| `redis.asyncio` | applied twice, and raised | applied once, and returned |
+
+Refusing the long command whenever that client had written would have been simpler. But it would fail a `DBSIZE` after a bulk load for users who have turned the timeout off.
+
+**Tests.** `clients/redis_py_repeats_a_pipeline --late` in `checks/finds`, and `nor_does_one_that_arrives_after_the_write_was_answered`, which now expects the notices.
+
+**Cost.** A timeout of over 2 s that the user chose no longer ends such a command. A gateway that is killed or paused still makes that client resend, as Redis does.

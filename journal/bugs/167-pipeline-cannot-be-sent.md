@@ -1,6 +1,6 @@
 # 167. A slow pipeline can't be sent for many seconds, so its client sends it again
 
-**Fixed** as far as any system can: see [the end](#in-06). Found by a tester of the clients. 0.4 has it too.
+**Fixed:** see [the end](#a-spool-and-a-refusal-that-is-not-retried). Found by a tester of the clients. 0.4 has it too.
 
 **How it showed.** With no fault, a default redis-py sent `INCR once` and 200,000 scripts in one pipeline. Its `send` blocked for over 5 s, so it sent everything again, and `once` became 3 and went on rising.
 
@@ -61,3 +61,26 @@ Default redis-py 8.2 then sent an `INCR` and 70,000 slow scripts of 1 KB through
 
 It wasn't kept. A second try has the same address and bytes as another worker's first, so one slow pipeline shuts out every new connection of its machine that begins with the same write. And it doesn't end the bug with the several gateways that the guide advises.
 To mend that, gateways would have to ask the cluster before each connection's first write, and the other caller would still fail. Only an id from the client could tell the two apart.
+
+## A spool, and a refusal that is not retried
+
+The proof above missed a third way out. A server can drop the rest unread, and fail the whole call with one line. redis-py tries again only after a timeout or a broken connection, and raises at once for a line that is no valid reply.
+
+**Fix.** For redis-py 8 and later, input that has been held back for half a second goes to a temporary file, as fast as it comes (`crates/gateway/src/connection/spool.rs`). All such files may take 4 GiB.
+If that or the disk runs out, the gateway runs no more of the pipeline, drops the rest, and sends such a line, which begins with `UNKNOWN`. A connection that is closed for want of memory gets that line too, unless replies are unsent.
+
+| option | why not |
+|---|---|
+| Only the refusal, once the sender has stalled | `redis.asyncio` allows 5 s for the whole send, so it resends a pipeline that never stalls. |
+| Only the refusal, after a fixed time | The synchronous client looks the same, and its long pipelines that work today would fail. |
+| A spool for every client | `redis-cli --pipe` and floods would fill it, where they now just wait. |
+
+| redis-py 8.2.1, with an `INCR` and 70 MB of slow scripts, after 20 s | before | after |
+|---|---|---|
+| synchronous | applied four times | once |
+| `redis.asyncio` | applied four times | once |
+| with no folder for temporary files | applied four times | once, and the call raised |
+
+**Tests.** `clients/redis_py_repeats_a_pipeline` in `checks/finds`, and the last two in `huddle/tests/cluster/hanging_up.rs`. The one that was expected to fail now names its client.
+
+**Cost.** A gateway may write clients' commands to its disk, in files without a name. Without room there, a long pipeline of that client fails although it might have been sent in time.

@@ -17,6 +17,7 @@ use crate::args::Args;
 use crate::backlog::Overload;
 use crate::budget::{Budget, Holding};
 use crate::channels::Channels;
+use crate::connection::SpoolRoom;
 use crate::join_lanes::JoinLanes;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
@@ -31,6 +32,7 @@ pub struct Gateway {
     pub budget: Budget,
     /// For connections that haven't logged in, so that they can take nothing from the others.
     strangers_budget: Budget,
+    pub spool_room: SpoolRoom,
     pub overload: Overload,
     pub metrics: Arc<Metrics>,
     pub connections: Connections,
@@ -91,6 +93,7 @@ impl Gateway {
             budget: Budget::new(args.buffer_bytes),
             strangers_budget: Budget::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             overload: Overload::default(),
+            spool_room: SpoolRoom::default(),
             standbys: Standbys::default(),
             move_counts: Default::default(),
             metrics,

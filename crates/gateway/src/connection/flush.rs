@@ -64,7 +64,7 @@ async fn delete_all(
             Presence::Gone => return Err(Error::Unknown(STOPPED.into())),
             _ if began.elapsed() < SLOW => {}
             Presence::Finished => return Err(Error::Unknown(STOPPED.into())),
-            Presence::Hidden if !socket.has_room_for_input() => {
+            Presence::Hidden if !socket.has_room_for_input() && !socket.client_resends => {
                 return Err(Error::Unknown(BLIND.into()));
             }
             Presence::Hidden | Presence::Present => {}

@@ -13,6 +13,7 @@ mod presence;
 mod querying;
 mod running;
 mod socket;
+mod spool;
 mod starting;
 mod stopping;
 mod subscribing;
@@ -41,6 +42,7 @@ use presence::Presence;
 pub use presence::Probing;
 use running::Doubts;
 use socket::{SLOW, Socket, SocketOf};
+pub use spool::SpoolRoom;
 use starting::Start;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 
@@ -162,6 +164,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             if self.worker.gateway.is_stopping() {
                 return Box::pin(self.send_last_replies()).await;
             }
+            if is_drained && let Some(failure) = self.socket.spool_failure() {
+                let reason = format!("send less at once, as the gateway can't store it: {failure}");
+                return Box::pin(self.fail_call(&reason)).await;
+            }
             if is_drained && !self.takes_input() && self.socket.is_written() {
                 if let Some(monitor) = self.monitor.take() {
                     self.record.unless_woken(Box::pin(self.serve_monitor(monitor))).await?;
@@ -234,6 +240,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     /// first case.
     async fn take_turns(&mut self) -> io::Result<bool> {
         while self.may_take_turn() {
+            if self.socket.spool_failure().is_some() {
+                self.connection.end();
+            }
             self.shed_waiting();
             let room = self.room();
             let is_heavy = self.parse_ahead(room);
@@ -303,7 +312,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
 
     /// Unless a command is still arriving, the client could now have every reply before it sends more.
     fn note_caught_up(&mut self) {
-        if self.socket.input.is_empty() {
+        if self.socket.input.is_empty() && !self.socket.has_spooled_input() {
+            self.socket.held_back_since = None;
             self.pacing.end_burst();
             self.start.has_waited = false;
             self.connection.note_caught_up();
@@ -351,10 +361,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
 
     /// Ready once any byte has gone either way, or the input has ended.
     fn poll_transfer(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let state = |socket: &Socket<S>| (socket.outbox.remaining(), socket.is_flushed);
+        let state =
+            |it: &Socket<S>| (it.outbox.remaining(), it.is_flushed, it.spool_failure().is_some());
         let before = state(&self.socket);
         let _ = self.socket.poll_write(context)?;
-        let has_read = self.takes_input() && self.socket.poll_read(context)?.is_ready();
+        let mut has_read = self.takes_input() && self.socket.poll_read(context)?.is_ready();
+        has_read |= self.socket.spool_input(context, !self.socket.has_room_for_input())?;
         if has_read || state(&self.socket) != before { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
@@ -367,7 +379,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     /// None of its unanswered commands has begun.
     async fn close_for_memory(&mut self) -> io::Result<()> {
         let error = self.cut_off();
-        if self.socket.is_written() {
+        if self.socket.is_written() && self.socket.client_resends {
+            Box::pin(self.fail_call("the gateway is short of memory")).await?;
+        } else if self.socket.is_written() {
             // With less, it might answer django-redis's `incr`, or the handshake before one.
             if self.socket.input.bytes.len() > INCREMENT_BYTES_MAX {
                 self.socket.outbox.error(OVERLOADED);
@@ -375,6 +389,22 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             Box::pin(self.close()).await?;
         }
         Err(error)
+    }
+
+    /// Ends the call of a client that would answer a closed connection by sending everything again.
+    async fn fail_call(&mut self, reason: &str) -> io::Result<()> {
+        self.connection.end();
+        (self.socket.input, self.socket.spool) = Default::default();
+        self.socket.outbox.fail_call(reason);
+        self.holding.end_batch(self.held_bytes());
+        let Socket { stream, outbox, .. } = &mut self.socket;
+        let ((mut reader, mut writer), mut sink) = (tokio::io::split(stream), tokio::io::sink());
+        let write = async {
+            writer.write_all_buf(outbox).await?;
+            writer.flush().await
+        };
+        let both = async { tokio::try_join!(write, tokio::io::copy(&mut reader, &mut sink)) };
+        timeout(STALL_TIMEOUT, both).await?.map(drop)
     }
 
     /// Closing with input unread would reset the connection, and could lose the last reply.

@@ -177,6 +177,7 @@ impl<S> Shell<'_, S> {
             self.connection.note_drained();
         }
         self.note_rights();
+        self.socket.client_resends = self.connection.client_resends();
         self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {
             self.pacing.note_reads(clock::now(), reads);

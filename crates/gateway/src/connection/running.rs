@@ -273,6 +273,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         if !tasks::is_instant(&task) {
             self.socket.failure = self.socket.send().await.err();
         }
+        // A subscriber would take a notice for a message.
+        if !task.kind.changes_subscriptions() {
+            self.socket.begin_notices();
+        }
         let holding = &self.holding;
         let setting = tasks::Setting { worker, record, holding, reserved_bytes, ends_by, is_hasty };
         let done = match task.kind {
@@ -294,6 +298,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 self.socket.attend(running, holding, other_bytes).await
             }
         };
+        self.socket.notices = None;
         if done.ends_connection {
             self.connection.take_no_more();
         }

@@ -15,10 +15,11 @@ use huddle_net::clock;
 use huddle_redis::resp::{Limits, Outbox};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Interval, Sleep, interval_at, sleep};
 
-use super::input::{Input, READ_BYTES_MAX};
+use super::input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use super::presence::{Presence, Probing, takes_replies};
+use super::spool::Spool;
 use crate::budget::Holding;
 use crate::gateway::Worker;
 
@@ -30,6 +31,10 @@ pub const SLOW: Duration = Duration::from_millis(250);
 /// Slow pipelines are read ahead until one part in this many of the budget is held. Derived: less than makes
 /// other connections read less.
 const SLOW_PIPELINES_DIVISOR: usize = 3;
+/// A spool is filled this much at a time, unless memory is scarce. Guessed.
+const SPOOL_CHUNK_BYTES: usize = 1 << 20;
+/// Derived: well within the 5 s that redis-py waits.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Gives the socket under a stream, if it has one.
 pub type SocketOf<S> = fn(&S) -> Option<BorrowedFd<'_>>;
@@ -44,7 +49,7 @@ pub(super) struct Socket<'a, S> {
     pub limits: Limits,
     /// Whether all that has left the outbox has also left TLS's buffer.
     pub is_flushed: bool,
-    /// Whether the socket refused the last write.
+    /// Whether something waits for the socket to take it.
     is_blocked: bool,
     /// When the socket last took a part of a reply.
     pub written_at: Instant,
@@ -52,6 +57,14 @@ pub(super) struct Socket<'a, S> {
     pub reads_only_after_sending: bool,
     /// Whether it must see the input's end, and so reads ahead for as long as memory isn't tight.
     pub watches_for_end: bool,
+    /// Whether its client must never be kept from sending, nor left without a word.
+    pub client_resends: bool,
+    /// When some of such a client's present pipeline was first left in the socket.
+    pub held_back_since: Option<Instant>,
+    /// What has come after `input`. While there is one, only it reads the stream.
+    pub spool: Option<Box<Spool<'a>>>,
+    /// While a command without a deadline runs, when to tell the client that it still does.
+    pub notices: Option<Interval>,
     /// What went wrong while a batch ran.
     pub failure: Option<io::Error>,
 }
@@ -70,6 +83,10 @@ impl<'a, S> Socket<'a, S> {
             written_at: Instant::now(),
             reads_only_after_sending: false,
             watches_for_end: false,
+            client_resends: false,
+            held_back_since: None,
+            spool: None,
+            notices: None,
             failure: None,
         }
     }
@@ -81,7 +98,21 @@ impl<'a, S> Socket<'a, S> {
     pub fn held_bytes(&self) -> usize {
         let has_tls = self.worker.gateway.args.tls_certificate.is_some();
         let tls_bytes = if has_tls && !self.is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 };
-        self.input.held_bytes() + tls_bytes + self.outbox.held_bytes()
+        let spool_bytes = self.spool.as_ref().map_or(0, |it| it.held_bytes());
+        self.input.held_bytes() + spool_bytes + tls_bytes + self.outbox.held_bytes()
+    }
+
+    pub fn has_spooled_input(&self) -> bool {
+        self.spool.as_ref().is_some_and(|it| !it.is_drained())
+    }
+
+    pub fn spool_failure(&self) -> Option<&io::Error> {
+        self.spool.as_ref()?.failure()
+    }
+
+    pub fn begin_notices(&mut self) {
+        let every = || interval_at(Instant::now() + NOTICE_INTERVAL, NOTICE_INTERVAL);
+        self.notices = self.client_resends.then(every);
     }
 
     pub fn has_room_for_input(&self) -> bool {
@@ -116,9 +147,30 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
     /// Ready once some input has come, or its end.
     pub fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let bytes_max = self.input_bytes_max();
-        let count = ready!(self.input.poll_read(context, &mut self.stream, bytes_max))?;
-        self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
+        self.spool.take_if(|it| it.is_drained());
+        let read = match &mut self.spool {
+            Some(spool) => self.input.poll_read(context, spool, bytes_max),
+            None => self.input.poll_read(context, &mut self.stream, bytes_max),
+        };
+        self.input.may_have_more |= self.spool.as_ref().is_some_and(|it| it.failure().is_none());
+        self.worker.counters().input_bytes.fetch_add(ready!(read)? as u64, Relaxed);
         Poll::Ready(Ok(()))
+    }
+
+    /// Fills its spool, and says whether anything came. It begins one if input that `is_overdue` holds up a client
+    /// that resends.
+    pub fn spool_input(&mut self, context: &mut Context, is_overdue: bool) -> io::Result<bool> {
+        if is_overdue
+            && self.client_resends
+            && self.spool.is_none()
+            && self.presence() == Presence::Hidden
+        {
+            let gateway = &self.worker.gateway;
+            let chunk_bytes =
+                gateway.budget.read_ahead_bytes().clamp(INPUT_BYTES_USUAL, SPOOL_CHUNK_BYTES);
+            self.spool = Some(Box::new(Spool::new(&gateway.spool_room, chunk_bytes)));
+        }
+        self.spool.as_mut().map_or(Ok(false), |it| it.fill(context, &mut self.stream))
     }
 
     /// Writes what the socket takes.
@@ -176,6 +228,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
             if self.failure.is_some() {
                 return result;
             }
+            while self.notices.as_mut().is_some_and(|it| it.poll_tick(context).is_ready()) {
+                if self.is_written() {
+                    self.outbox.keep_client_waiting();
+                    self.is_blocked = true;
+                }
+            }
             if self.is_blocked && result.is_pending() {
                 self.failure = if let Poll::Ready(Err(error)) = self.poll_write(context) {
                     Some(error)
@@ -187,6 +245,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
                 let Poll::Ready(read) = self.poll_read(context) else { break };
                 self.failure = read.err();
                 may_grow = holding.set(other_bytes + self.held_bytes());
+            }
+            if self.client_resends && self.failure.is_none() {
+                let reads = may_grow && self.may_read_ahead() && self.has_room_for_input();
+                // By then a slow pipeline has had what memory there is.
+                let is_overdue = !reads
+                    && self.held_back_since.get_or_insert_with(Instant::now).elapsed() >= 2 * SLOW;
+                self.failure = self.spool_input(context, is_overdue).err();
             }
             if result.is_pending() && !self.input.bytes.is_empty() {
                 let timer = timer.get_or_insert_with(|| Box::pin(sleep(SLOW)));
@@ -204,7 +269,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
     fn may_read_ahead(&self) -> bool {
         self.input.bytes.len() < READ_BYTES_MAX
             || self.watches_for_end
-            || self.input.backlog.keeps_sender_waiting(clock::now)
+            || self.spool.is_none()
+                && self.input.backlog.keeps_sender_waiting(clock::now)
                 && self
                     .worker
                     .gateway

@@ -241,6 +241,11 @@ impl Connection {
         self.is_broken
     }
 
+    /// Whether its client by default sends a whole pipeline again, once it has been kept waiting for some seconds.
+    pub fn client_resends(&self) -> bool {
+        self.quirks.resends() && !self.session.is_unauthenticated()
+    }
+
     /// Whether commands have been sent while a batch ran, since the client last had every reply.
     pub fn is_backlog(&self) -> bool {
         self.pipeline.is_backlog

@@ -25,6 +25,8 @@ use crate::table::{Action, Own, Spec};
 
 /// No `incr` of django-redis is longer. Derived: its key, and ample room for the rest.
 pub const INCREMENT_BYTES_MAX: usize = KEY_BYTES_MAX + 1024;
+/// The first release that has a timeout by default.
+const RESENDING_REDIS_PY_MIN: u32 = 8;
 /// A cursor that means a scan's start, where 0 would mean its end. It is exact even as a double.
 const START_AGAIN: &str = "9007199254740991";
 /// It follows the cursor of a page that stands for an error. A client that keeps cursors as text sends it back, one
@@ -60,6 +62,9 @@ pub(super) struct Quirks {
     /// Whether its last command was an `EXEC` that failed, and may have been a `RedisCluster`'s.
     has_exec_failed: bool,
     cursors: Cursors,
+    /// What it has said of itself, even if its user may not say that.
+    is_redis_py: bool,
+    major_version: u32,
 }
 
 /// What the only command that awaits its reply may be.
@@ -136,6 +141,7 @@ impl Quirks {
             // Even if its user may not run this, it shows that the client is another.
             Action::Own(Own::Client) if words.first().is_some_and(|verb| is(verb, "setinfo")) => {
                 self.cursors = Cursors::KeepsMark;
+                self.note_library(&words[1..]);
             }
             Action::Eval { is_digest: false }
                 if is_alone
@@ -155,6 +161,23 @@ impl Quirks {
             true => Awaited::Scan(Bytes::copy_from_slice(cursor)),
             false => Awaited::Other,
         }
+    }
+
+    fn note_library(&mut self, words: &[Bytes]) {
+        match words {
+            [field, name] if is(field, "lib-name") => {
+                self.is_redis_py = name.starts_with(b"redis-py");
+            }
+            [field, version] if is(field, "lib-ver") => {
+                let major = str::from_utf8(version).ok().and_then(|it| it.split('.').next());
+                self.major_version = major.and_then(|it| it.parse().ok()).unwrap_or(0);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn resends(&self) -> bool {
+        self.is_redis_py && self.major_version >= RESENDING_REDIS_PY_MIN
     }
 
     fn take_back(&mut self, cursor: &mut Bytes) {

@@ -8,6 +8,7 @@ mod outbox;
 mod oversized;
 mod parser;
 mod reply;
+mod resending;
 
 use bytes::{Bytes, BytesMut};
 
