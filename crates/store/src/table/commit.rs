@@ -24,6 +24,7 @@ use super::packs::Packs;
 use super::pages::read_ahead;
 use super::residency::{KEYS_PER_FETCH, read_leaves_ahead};
 use super::sweep::{Sweep, deferred_bytes_max};
+use super::tree::Cursor;
 use super::view::View;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
@@ -161,7 +162,7 @@ impl<'f> Commit<'f> {
             Vec::from_iter(deletions.chain(swept.iter().flat_map(|it| deferred::frames(it))));
         folded.chunks(KEYS_PER_FETCH).try_for_each(|frames| self.fold(frames))?;
         while let Some(run) = self.contents.sweep.take_passed_run() {
-            self.tree.delete(&mut self.transaction, &Space::Runs.name(&run.to_be_bytes()))?;
+            self.delete_stored(Space::Runs, run)?;
         }
         if deferred.bytes() > 0 {
             self.store_runs(&new)?;
@@ -290,9 +291,27 @@ impl<'f> Commit<'f> {
         Ok(checksum)
     }
 
+    /// LMDB frees as many pages as a value's header claims, which could be billions, or those of other
+    /// values. So it must find the value where the last commit has it, under a sound header.
+    fn delete_stored(&mut self, space: Space, number: u64) -> Result<(), DiskError> {
+        let name = space.name(&number.to_be_bytes());
+        if let Some(View { pages, root, .. }) = self.before
+            && let mut cursor = Cursor::seek(pages, root, space, &number.to_be_bytes())?
+            && !cursor.is_past_leaf()
+            && let node = cursor.node()?
+            && node.name == name
+            && node.in_leaf.is_none()
+        {
+            let found = self.tree.get(&self.transaction, &name)?;
+            pages.check_own_pages(node.stored, found.unwrap_or_default())?;
+        }
+        self.tree.delete(&mut self.transaction, &name)?;
+        Ok(())
+    }
+
     fn delete_empty_packs(&mut self) -> Result<(), DiskError> {
         while let Some(pack) = self.contents.packs.take_empty() {
-            self.tree.delete(&mut self.transaction, &Space::Packs.name(&pack.to_be_bytes()))?;
+            self.delete_stored(Space::Packs, pack)?;
         }
         Ok(())
     }

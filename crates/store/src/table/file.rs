@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 use super::commit::{Commit, Contents, HashedKeys};
 use super::deferred::Deferred;
-use super::inspect::inspect;
+use super::inspect::{inspect, inspect_free_pages};
 use super::location_cache::{LeafChanges, LocationCache};
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
@@ -157,6 +157,9 @@ impl TableFile {
     ) -> Result<HashedKeys, DiskError> {
         self.former_deferred = None;
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
+        if before.is_some() {
+            inspect_free_pages(&self.file)?;
+        }
         let transaction = self.environment.write_txn()?;
         let mut commit =
             Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps)?;

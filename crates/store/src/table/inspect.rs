@@ -47,8 +47,8 @@ struct Subtree {
     below: Option<Vec<u8>>,
 }
 
-struct Pages {
-    file: File,
+struct Pages<'f> {
+    file: &'f File,
     page_bytes: usize,
     file_bytes: u64,
     claimed: Vec<bool>,
@@ -61,9 +61,13 @@ pub fn check_table_file(path: &Path) -> Result<(), DiskError> {
     inspect(path).map(drop)
 }
 
-pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
-    let file = File::open(path)?;
-    let meta = newest_meta(&file)?;
+/// Checks only the headers and the list of free pages, which no checksum covers.
+pub(super) fn inspect_free_pages(file: &File) -> Result<(), DiskError> {
+    claim_free_pages(file).map(drop)
+}
+
+fn claim_free_pages(file: &File) -> Result<(Pages<'_>, Meta), DiskError> {
+    let meta = newest_meta(file)?;
     let file_bytes = file.metadata()?.len();
     require(
         meta.last_page < file_bytes / meta.page_bytes as u64 + UNWRITTEN_PAGES_MAX,
@@ -78,7 +82,12 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
     };
     pages.claim(0, 2)?;
     check_free_list(&mut pages, &meta)?;
+    Ok((pages, meta))
+}
 
+pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
+    let file = File::open(path)?;
+    let (mut pages, meta) = claim_free_pages(&file)?;
     let mut found = Found { transaction: meta.transaction, ..Found::default() };
     let mut large = Vec::new();
     found.leaves =
@@ -157,7 +166,7 @@ fn check_free_list(pages: &mut Pages, meta: &Meta) -> Result<(), DiskError> {
     Ok(())
 }
 
-impl Pages {
+impl Pages<'_> {
     /// Checks the shape of a tree, and visits the nodes of its leaves. Returns the leaves.
     fn walk(
         &mut self,
@@ -209,7 +218,7 @@ impl Pages {
     fn read_ahead(&self, page: u64) {
         let page_bytes = self.page_bytes as u64;
         let (offset, bytes) = (page.saturating_mul(page_bytes), page_bytes.try_into().ok());
-        _ = rustix::fs::fadvise(&self.file, offset, bytes, rustix::fs::Advice::WillNeed);
+        _ = rustix::fs::fadvise(self.file, offset, bytes, rustix::fs::Advice::WillNeed);
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -17,7 +17,7 @@ use heed::{Database, Env, RoTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
 
 use super::format::Space;
-use super::lmdb_format::{Meta, newest_meta, summary_offset};
+use super::lmdb_format::{Meta, PAGE_HEADER_BYTES, newest_meta, number, summary_offset};
 use crate::DiskError;
 use crate::error::{damaged, require};
 
@@ -83,6 +83,17 @@ impl Pages {
         // SAFETY: the span is inside the map, which the pin keeps. It lies on pages of this commit
         // (see the module's opening), which LMDB leaves alone for as long as the pin lives.
         Ok(unsafe { std::slice::from_raw_parts(self.address(span.start as usize), span.bytes()) })
+    }
+
+    /// Checks that LMDB has `found` the value at `stored`, and that its header names just its own pages.
+    pub fn check_own_pages(&self, stored: Span, found: &[u8]) -> Result<(), DiskError> {
+        let (start, page_bytes) =
+            (stored.start - PAGE_HEADER_BYTES as u64, self.meta.page_bytes as u64);
+        let header = self.copy(Span::at(start, PAGE_HEADER_BYTES))?;
+        let is_sound = found.as_ptr() == self.address(stored.start as usize)
+            && number(&header, 0, 8)? == start / page_bytes
+            && number(&header, 12, 4)? == (stored.end - start).div_ceil(page_bytes);
+        require(is_sound, "a large value has a bad header")
     }
 
     fn address(&self, offset: usize) -> *mut u8 {

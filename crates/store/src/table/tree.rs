@@ -232,9 +232,13 @@ impl<'a> Cursor<'a> {
         Ok(self)
     }
 
+    pub fn is_past_leaf(&self) -> bool {
+        self.place() >= self.leaf.node_count
+    }
+
     /// The node at this place, after moving on to the next leaf if this one has ended.
     pub fn node(&mut self) -> Result<Node, DiskError> {
-        if self.place() >= self.leaf.node_count {
+        if self.is_past_leaf() {
             require(self.change_leaf(Ordering::Greater)?, "the table ends early")?;
         }
         let (header, name, rest) = self.leaf.parts(self.place())?;

@@ -212,3 +212,37 @@ fn damage_to_an_open_table_never_gives_a_wrong_answer() {
     assert!(lines.is_empty(), "{lines:#?}");
     assert!(stops > seeds() / 4, "the damage missed");
 }
+
+/// Writes `values` values, deletes `deleted` of them, and then makes the large records whose bytes pass
+/// `is_hit` claim one page more than they have. Deleting the other values must then stop the table.
+fn miscounted_pages_stop_a_commit(values: u32, deleted: u32, is_hit: fn(&[u8]) -> bool) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut run = Run::new(folder.path(), 0);
+    (0..values).for_each(|key| run.disk.table.put(&key.to_be_bytes(), vec![7; 20_000]));
+    assert!(run.write(0, 1).is_ok());
+    (0..deleted).for_each(|key| run.disk.table.delete(&key.to_be_bytes()));
+    assert!(run.write(0, 1).is_ok());
+
+    let (file, mut hits) = (File::options().write(true).open(&run.path).unwrap(), 0);
+    for (number, page) in (0_u64..).zip(fs::read(&run.path).unwrap().chunks(PAGE_BYTES)) {
+        if page[..8] == number.to_ne_bytes() && page[10..12] == 4_u16.to_ne_bytes() && is_hit(page)
+        {
+            let count = u32::from_ne_bytes(page[12..16].try_into().unwrap()) + 1;
+            file.write_all_at(&count.to_ne_bytes(), number * PAGE_BYTES as u64 + 12).unwrap();
+            hits += 1;
+        }
+    }
+    assert!(hits > 0, "the damage missed");
+    (deleted..values).for_each(|key| run.disk.table.delete(&key.to_be_bytes()));
+    assert!(run.write(0, 1).is_err(), "LMDB was trusted with a wrong count of pages");
+}
+
+#[test]
+fn a_pack_that_claims_too_many_pages_is_not_freed() {
+    miscounted_pages_stop_a_commit(3, 0, |page| page[2000..2008] == [7; 8]);
+}
+
+#[test]
+fn nor_is_a_list_of_free_pages_that_does() {
+    miscounted_pages_stop_a_commit(200, 199, |page| page[18..24] == [0; 6]);
+}
