@@ -38,6 +38,23 @@ fn a_capture_is_played_by_its_own_clock_with_a_clusters_defaults() {
 }
 
 #[test]
+fn only_strings_gain_from_copies() {
+    let fan_out = |read: &'static str| {
+        // Each product is on three pages, and no two pages share more than one.
+        let page = move |number: u32| {
+            let (slope, start) = (number / 23 % 3, number % 23);
+            let reads = (0..23).map(move |x| format!("{read} {x}:{}", (start + slope * x) % 23));
+            ["MULTI".into()].into_iter().chain(reads).chain(["EXEC".into()])
+        };
+        let report = simulate((0..6000).flat_map(page), 0.01, "");
+        let line = report.lines().find_map(|line| line.trim().strip_prefix("fan-out")).unwrap();
+        line.split_whitespace().next().unwrap().parse::<f64>().unwrap()
+    };
+    let (of_strings, of_hashes) = (fan_out("GET"), fan_out("HGETALL"));
+    assert!(of_strings < 1.5 && of_hashes > 2.0, "{of_strings} and {of_hashes}");
+}
+
+#[test]
 fn the_verdict_names_what_limits_the_gain() {
     let limited = |options| simulate(pages(1500), 0.04, options);
     says(&limited("--move-budget 200"), &["The move budget limits the gain: with --move-budget"]);

@@ -30,6 +30,7 @@ impl Given {
             config.rate = (gaps * 1e6 / last_micros as f64).min(1e9);
             config.query_micros = Some(capture.query_micros.as_slice().into());
         }
+        config.uncopied = capture.uncopied.clone().into();
         // A capture has only the keys in use. A real cell makes room for them by moving others out.
         if !self.slack {
             let bytes = input.trace.catalogue().len() as f64 * config.value_bytes.max(1) as f64;

@@ -7,6 +7,8 @@ use clap::Parser;
 use huddle_base::Time;
 use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 use huddle_wire::{MoveBudget, ReadLimit, Settings};
+use huddle_workload::Item;
+use rustc_hash::FxHashSet;
 
 use crate::PolicyName;
 
@@ -96,6 +98,9 @@ pub struct Config {
     /// When each query comes, if not evenly. `rate` is then the mean.
     #[arg(skip)]
     pub query_micros: Option<Arc<[u64]>>,
+    /// The items that are never copied.
+    #[arg(skip)]
+    pub uncopied: Arc<FxHashSet<Item>>,
     /// Whether `move_price` only stands for the one that a real cluster would measure.
     #[arg(skip)]
     pub is_price_assumed: bool,

@@ -13,7 +13,7 @@ use huddle_router::{Hints, Options};
 use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bundles::Bundles;
 use crate::causes::Blame;
@@ -46,6 +46,7 @@ pub struct Routers {
     pub served: Vec<u64>,
     /// By router. Empty if they keep none.
     copies: Vec<OwnCopies>,
+    uncopied: FxHashSet<KeyHash>,
     finds_loud_items: bool,
     /// All routers hear the same feeds and prices, so one table and one planner stand for all of theirs.
     hints: Hints,
@@ -77,6 +78,7 @@ impl Routers {
             rounds: 0,
             served: vec![0; 3 * config.cells()],
             copies: (0..keepers).map(|_| OwnCopies::new(copies_max)).collect(),
+            uncopied: config.uncopied.iter().map(|&item| cluster.place(item).hash).collect(),
             // A capture is played at its own pace, which seldom keeps the modelled servers busy.
             finds_loud_items: is_adaptive && config.query_micros.is_none(),
             hints: Hints::new(Options::default().hint_bytes_max),
@@ -234,6 +236,7 @@ impl Routers {
         // Only a leader has a ledger to advise from.
         if let Some(copies) = self.copies.get_mut(router).filter(|_| seat.seat() == 0)
             && policy.is_shared(item, place)
+            && !self.uncopied.contains(&place.hash)
         {
             copies.advised(place);
         }
@@ -248,7 +251,8 @@ impl Routers {
             None => self.planner.summarize(&self.round.asked),
         };
         let Some(summary) = summary else { return };
-        let purchases = policy.round(now, &summary, &self.round);
+        let mut purchases = policy.round(now, &summary, &self.round);
+        purchases.retain(|purchase| !self.uncopied.contains(&purchase.hash));
         for (seat, visit) in self.round.visits() {
             self.asked.push(seat);
             self.served[usize::from(seat.0)] += visit.items();

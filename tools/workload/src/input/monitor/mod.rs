@@ -12,6 +12,8 @@ mod line;
 mod recording;
 mod shards;
 
+use rustc_hash::FxHashSet;
+
 use super::Input;
 use crate::Item;
 use bursts::Burst;
@@ -38,6 +40,8 @@ const NAMED_COMMANDS_MAX: usize = 200;
 pub struct Capture {
     /// When each query came, counted from the first.
     pub query_micros: Vec<u64>,
+    /// The items of which some read can't be answered by a copy.
+    pub uncopied: FxHashSet<Item>,
     /// The machines that clients ran on.
     pub hosts: usize,
     /// All commands, of every kind.
@@ -226,8 +230,8 @@ impl Recording {
             events.joined_commands, events.joined_queries,
         );
         let lacking = self.lacking.into_counts();
-        let (hosts, doubts) = (self.hosts.len(), events.doubts);
-        let capture = Some(Capture { query_micros, hosts, commands, lacking, doubts });
+        let (uncopied, hosts, doubts) = (self.uncopied, self.hosts.len(), events.doubts);
+        let capture = Some(Capture { query_micros, uncopied, hosts, commands, lacking, doubts });
         Input { trace: self.builder.finish(), understood_as, capture }
     }
 }
