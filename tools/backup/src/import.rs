@@ -89,7 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Ok(())
     };
     let produce = |sink: &mut Sink| while_steady(&layout, Use::Read, || copy_all(sink));
-    let ((), totals) = (cluster.without_evictions(|| loader::load(&cluster, &args.mode, produce)))
+    let ((), totals) = (cluster.without_losses(|| loader::load(&cluster, &args.mode, produce)))
         .context("the import is incomplete, and can be run again")?;
     let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());
     let report = Report { totals, skipped, nodes, seconds };

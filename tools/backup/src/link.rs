@@ -3,6 +3,7 @@
 //! Invariants: it never talks to another cluster than the first; and it gives up once it has got
 //! nowhere for `--retry-for` seconds.
 
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -58,6 +59,8 @@ pub struct Options {
 pub struct Cluster<'a> {
     options: &'a Options,
     pub id: String,
+    /// Every recovery changes it.
+    generation: String,
     pub connections: usize,
     /// How many have been opened. Each goes to the next gateway.
     turn: AtomicUsize,
@@ -71,6 +74,8 @@ pub struct Cluster<'a> {
 struct Identity {
     cluster_id: String,
     #[serde(default)]
+    generation: String,
+    #[serde(default)]
     cells: usize,
 }
 
@@ -82,8 +87,8 @@ impl<'a> Cluster<'a> {
         let wait = FIRST_CONTACT_WAIT.min(Duration::from_secs(options.retry_for.into()));
         let (deadline, mut has_warned) = (Instant::now() + wait, false);
         let turn = AtomicUsize::new(0);
-        let Identity { cluster_id: id, cells } = loop {
-            let error = match connect(options, &turn) {
+        let Identity { cluster_id: id, generation, cells } = loop {
+            let error = match connect(options, turn.fetch_add(1, Relaxed)) {
                 Ok((_, identity)) => break identity,
                 Err(error) => error,
             };
@@ -99,20 +104,32 @@ impl<'a> Cluster<'a> {
         let usual = (CONNECTIONS_PER_CELL * cells).clamp(CONNECTIONS_MIN, most);
         let connections = options.connections.map_or(usual, usize::from);
         let (clock, evicting, jammed_at) = Default::default();
-        Ok(Self { options, id, connections, turn, clock, evicting, jammed_at })
+        Ok(Self { options, id, generation, connections, turn, clock, evicting, jammed_at })
     }
 
     pub fn link(&self) -> Link<'_> {
-        Link { cluster: self, connection: None, is_abandoned: None }
+        Link { cluster: self, connection: None, first_gateway: None, is_abandoned: None }
+    }
+
+    /// Each link prefers its own gateway.
+    pub fn link_to_each(&self) -> impl Iterator<Item = Link<'_>> {
+        self.gateways().map(|it| Link { first_gateway: Some(it), ..self.link() })
+    }
+
+    fn gateways(&self) -> Range<usize> {
+        0..self.options.target.gateway_count()
     }
 
     /// Runs `work`, which writes items, and fails unless they have all stayed.
-    pub fn without_evictions<T>(
-        &self,
-        work: impl FnOnce() -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
+    pub fn without_losses<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         self.evicting.check(&self.link().rooms()?)?;
         let result = work()?;
+        // A gateway that took a write after a recovery knows of that.
+        let mut identities = self.gateways().filter_map(|it| connect(self.options, it).ok());
+        ensure!(
+            identities.all(|(_, it)| it.generation == self.generation),
+            "the cluster was recovered meanwhile, so some items that were written may be lost"
+        );
         self.evicting.check(&self.link().rooms()?).map(|_| result)
     }
 
@@ -134,8 +151,8 @@ impl<'a> Cluster<'a> {
     }
 }
 
-fn connect(options: &Options, turn: &AtomicUsize) -> anyhow::Result<(Connection, Identity)> {
-    let mut gateway = options.target.connect_from(turn.fetch_add(1, Relaxed))?;
+fn connect(options: &Options, first: usize) -> anyhow::Result<(Connection, Identity)> {
+    let mut gateway = options.target.connect_from(first)?;
     let identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
     Ok((gateway.into_connection(), identity))
 }
@@ -143,6 +160,7 @@ fn connect(options: &Options, turn: &AtomicUsize) -> anyhow::Result<(Connection,
 pub struct Link<'a> {
     pub cluster: &'a Cluster<'a>,
     connection: Option<Connection>,
+    first_gateway: Option<usize>,
     is_abandoned: Option<&'a AtomicBool>,
 }
 
@@ -219,9 +237,11 @@ impl Link<'_> {
     pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {
         let is_abandoned = self.is_abandoned.is_some_and(|it| it.load(Relaxed));
         ensure!(!is_abandoned, "another connection has failed");
+        let next_gateway = || self.cluster.turn.fetch_add(1, Relaxed);
+        let first = || self.first_gateway.unwrap_or_else(next_gateway);
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => match connect(self.cluster.options, &self.cluster.turn) {
+            None => match connect(self.cluster.options, first()) {
                 Ok((connection, it)) if it.cluster_id == self.cluster.id => connection,
                 Ok((_, it)) => bail!("a gateway serves another cluster, {}", it.cluster_id),
                 Err(error) => return Ok(Tried::Unavailable(error)),

@@ -84,7 +84,7 @@ pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<(
     if let Some(cluster) = &cluster {
         let join = |shard| SharedRestore::join(&mut cluster.link(), &origin, shard);
         let shared = shard.map(join).transpose().with_context(refusal)?;
-        let loaded = cluster.without_evictions(|| load(cluster, &inputs, shard, &mode));
+        let loaded = cluster.without_losses(|| load(cluster, &inputs, shard, &mode));
         let totals = totals.insert(loaded.context(INCOMPLETE)?);
         match shared {
             Some(it) => shards_left = it.finish(&mut cluster.link(), totals).context(INCOMPLETE)?,

@@ -24,6 +24,9 @@ use crate::shard::Shard;
 const RANGE_BITS: u32 = 6;
 /// Derived: a cell may miss several before it gives the snapshot up.
 const KEEP_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 6);
+/// So many gateways each ask the cells to keep it, since a silent one is waited for longer than a cell
+/// waits. Guessed: one in each zone.
+const KEEPERS_MAX: usize = 3;
 /// The least time between two attempts. Derived: longer than one makes writes wait.
 pub const ATTEMPT_GAP: Duration = Duration::from_secs(1);
 /// A page that fails after so long was still arriving. Derived: a gateway gives a silent cell up sooner.
@@ -92,15 +95,17 @@ impl Snapshot {
     pub fn keep_during<T>(
         &self,
         cluster: &Cluster,
-        grace: impl Fn(Duration) -> Duration + Send,
+        grace: impl Fn(Duration) -> Duration + Sync,
         work: impl FnOnce() -> T,
     ) -> T {
-        let (mut link, started) = (cluster.link(), Instant::now());
-        let keep = move || {
-            let seconds = grace(started.elapsed()).as_secs();
-            let _the_next_may_do = link.try_once::<()>(self.command("KEEP").arg(seconds));
-        };
-        repeat_during(KEEP_INTERVAL, keep, work)
+        let (grace, started) = (&grace, Instant::now());
+        let keepers = cluster.link_to_each().take(KEEPERS_MAX).map(|mut link| {
+            move || {
+                let seconds = grace(started.elapsed()).as_secs();
+                let _the_next_may_do = link.try_once::<()>(self.command("KEEP").arg(seconds));
+            }
+        });
+        repeat_each_during(KEEP_INTERVAL, keepers, work)
     }
 
     /// Each connection gives its own `visitor` the encoded entries of every page that has any.
@@ -200,18 +205,30 @@ fn read_page(
 /// Does `chore` on another thread, at once and then every so often, until `work` has ended.
 pub fn repeat_during<T>(
     interval: Duration,
-    mut chore: impl FnMut() + Send,
+    chore: impl FnMut() + Send,
     work: impl FnOnce() -> T,
 ) -> T {
-    let (is_working, has_ended) = mpsc::channel::<()>();
+    repeat_each_during(interval, [chore], work)
+}
+
+/// The same, with a thread for each chore.
+fn repeat_each_during<T>(
+    interval: Duration,
+    chores: impl IntoIterator<Item: FnMut() + Send>,
+    work: impl FnOnce() -> T,
+) -> T {
     std::thread::scope(|scope| {
-        scope.spawn(move || {
-            chore();
-            while has_ended.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+        let mut while_working = Vec::new();
+        for mut chore in chores {
+            let (is_working, has_ended) = mpsc::channel::<()>();
+            while_working.push(is_working);
+            scope.spawn(move || {
                 chore();
-            }
-        });
-        let _until_here = is_working;
+                while has_ended.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                    chore();
+                }
+            });
+        }
         work()
     })
 }

@@ -213,6 +213,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
     json!({
         "cluster": client.cluster(),
         "cluster_id": client.cluster_id().to_string(),
+        "generation": map.generation().to_string(),
         "cells": map.live_cells().count(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,

@@ -13,6 +13,7 @@ use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded};
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{DATABASES, Database};
+use huddle_wire::redis_cluster::redis_slot;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::reading::{Node, Task};
@@ -54,6 +55,8 @@ pub struct Record {
     pub has_compared_all: bool,
     /// The worst that may have happened to Redis since the last survey.
     pub upheaval: Option<Upheaval>,
+    /// Each slot's node before that.
+    pub former_owners: Vec<usize>,
     pub survey: Survey,
 }
 
@@ -119,9 +122,10 @@ impl Copier {
         })?;
         node.confirm()?;
         held.extend(absent.into_iter().map(|it| (it.key.clone(), None)));
-        let Record { copied, survey, .. } = &mut *self.record();
-        let tally = survey.0.entry((number, node.number)).or_default();
+        let Record { copied, survey, former_owners, .. } = &mut *self.record();
         for (key, theirs) in held {
+            let owner = former_owners.get(usize::from(redis_slot(&key))).unwrap_or(&node.number);
+            let tally = survey.0.entry((number, *owner)).or_default();
             let is_absent = theirs.is_none();
             tally.shared += u64::from(!is_absent);
             match copied[number].get(&self.hash(&key)) {

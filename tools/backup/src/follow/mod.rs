@@ -99,7 +99,7 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
     let follower = Follower { cluster, copier, standing: Mutex::default(), is_stopping };
     let line = StatusLine::new(as_json);
     let show = || line.show(&follower.status());
-    let follow = || cluster.without_evictions(|| follower.follow(from, &line));
+    let follow = || cluster.without_losses(|| follower.follow(from, &line));
     let nodes = repeat_during(STATUS_INTERVAL, show, follow)?;
     drop(line);
 
@@ -137,8 +137,7 @@ impl Follower<'_> {
             line.say(&format!("lost track of Redis, so all keys are compared again: {error:#}"));
             let mut entries = vec![from.clone()];
             entries.extend(session.layout.nodes().map(|node| session.layout.address(node)));
-            let earlier = session.histories();
-            drop(session);
+            let earlier = session.end();
             session = self.reconnect(&entries, &earlier, lost_at, error)?;
         }
     }

@@ -92,6 +92,15 @@ impl<'a> Session<'a> {
         self.histories.iter().map(|it| it.lock().expect("no thread panics").clone()).collect()
     }
 
+    /// Returns what it last heard from each node.
+    pub fn end(self) -> Vec<History> {
+        let mut record = self.copier.record();
+        if record.upheaval.is_none() {
+            record.former_owners = self.layout.owners().into();
+        }
+        self.histories()
+    }
+
     /// Sees that each of Redis's keys is compared from now on, since it leaves some changes unannounced.
     pub fn compare_again(&mut self) -> anyhow::Result<()> {
         if matches!(self.pass, Pass::Redis(..) | Pass::Done) {
@@ -126,9 +135,10 @@ impl<'a> Session<'a> {
             let source = self.connections[0].1.of(&self.layout, number)?;
             node(&self.layout, &self.histories, number, source).confirm()?;
         }
-        // The passes that follow it come to the keys that were heard of.
+        // The passes that follow it come to the keys that were heard of. It can't judge a slot that
+        // no node has.
         if let Pass::Survey(_) = self.pass {
-            return self.survey().map(|()| true);
+            return if is_whole { self.survey().map(|()| true) } else { Ok(false) };
         }
 
         // A listener hears no database, so the key may be in any that has keys, or had some.

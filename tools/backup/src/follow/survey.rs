@@ -14,7 +14,7 @@ const LOSS_PERCENT_MAX: u64 = 20;
 const STOPPED: &str = "Huddle keeps its keys, and follows no more. If Redis is right, follow again \
     with --replace --prune";
 
-/// What Redis has under the cluster's keys, by their database and their node.
+/// What Redis has under the cluster's keys, by their database and the node that had them.
 #[derive(Default)]
 pub struct Survey(pub BTreeMap<(usize, usize), Tally>);
 
@@ -40,8 +40,8 @@ impl Survey {
             let is_explained = match upheaval {
                 // It had every write, but a flush may have come unheard.
                 Upheaval::Succeeded => !is_much(missing, copied),
-                // These take all of a database's keys, so its fate shows even if most are back.
-                Upheaval::Flushed | Upheaval::Swapped => {
+                // These take all of a node's keys in a database, so their fate shows even if most are back.
+                Upheaval::Shrunk | Upheaval::Flushed | Upheaval::Swapped => {
                     !is_much(missing, copied)
                         && (copied == 0 || is_much(copied - missing - rewritten, copied))
                 }

@@ -22,10 +22,11 @@ use std::sync::{Mutex, RwLock};
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use huddle_wire::dump::{Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
+use huddle_wire::dump::{ABSENT, Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
 use huddle_wire::guard::Version;
 
 use self::sending::{Outcome, send};
+use crate::clock::SKEW_MILLIS_MAX;
 use crate::items::{digests, encoded, stub};
 use crate::link::{Cluster, Link};
 use crate::named::Named;
@@ -230,12 +231,18 @@ fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<(
     Ok(())
 }
 
-/// Those of the entries whose keys hold something else.
+/// Those of the entries whose keys hold something else, and haven't just expired.
 fn differing(link: &mut Link, kept: Vec<&Unsaved>) -> anyhow::Result<Vec<Entry>> {
     let held = digests(link, &Vec::from_iter(kept.iter().map(|it| &it.stub[..])))?;
-    let differing =
-        kept.into_iter().zip(held).filter(|(it, held)| it.entry().into_digest() != *held);
-    Ok(differing.map(|(it, _)| it.entry()).collect())
+    let mut differing = Vec::new();
+    for (kept, held) in kept.iter().zip(held).filter(|(it, held)| it.entry().into_digest() != *held)
+    {
+        let (entry, now) = (kept.entry(), link.clock()?.latest());
+        if held != ABSENT || entry.item.expires_at.is_none_or(|at| at > now.plus(SKEW_MILLIS_MAX)) {
+            differing.push(entry);
+        }
+    }
+    Ok(differing)
 }
 
 impl Totals {

@@ -15,6 +15,9 @@ pub enum Upheaval {
     /// Another process has taken over, with every write that was seen.
     #[error("Redis has failed over")]
     Succeeded,
+    /// Its slots have gone to others, with their keys or without.
+    #[error("a primary has left the Redis Cluster")]
+    Shrunk,
     #[error("a database of Redis was flushed")]
     Flushed,
     #[error("Redis's databases were swapped, or its statistics were reset, which could hide that")]
@@ -108,7 +111,10 @@ impl History {
     pub fn all_since(now: &[Self], earlier: &[Self]) -> Option<Upheaval> {
         let of_old = earlier.iter().filter_map(|old| now.iter().map(|new| new.since(old)).min());
         let of_new = now.iter().filter_map(|new| earlier.iter().map(|old| new.since(old)).min());
-        of_old.max().min(of_new.max()).flatten()
+        match (of_old.max().flatten(), of_new.max().flatten()) {
+            (Some(Upheaval::Replaced), of_new) => of_new.max(Some(Upheaval::Shrunk)),
+            (of_old, _) => of_old,
+        }
     }
 }
 
@@ -146,6 +152,7 @@ mod tests {
             assert_eq!(History::all_since(&[b.clone(), new], &[a.clone(), b.clone()]), expected);
         }
         let (one, two) = ([a.clone()], [a, b]);
-        assert_eq!(History::all_since(&one, &two).or(History::all_since(&two, &one)), None);
+        assert_eq!(History::all_since(&one, &two), Some(Shrunk));
+        assert_eq!(History::all_since(&two, &one), None);
     }
 }
