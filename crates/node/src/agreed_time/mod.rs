@@ -33,6 +33,12 @@ const ANSWER_DELAY_MAX: Duration = Duration::from_secs(7);
 /// One that was asked for so long before another may be from before a freeze. Derived: that of the
 /// question before is older.
 const ROUND_SPAN: Duration = ASK_INTERVAL.checked_div(2).unwrap();
+/// An agreement counts for this long, and then ages. Derived: a whole round has gone unanswered by then.
+const AGREEMENT_SPAN: Duration = ASK_INTERVAL.saturating_add(ROUND_SPAN);
+/// The quickest of a server's answers in so long shows its round trip. Guessed: ten urgent questions.
+const MEASURING_SPAN: Duration = Duration::from_millis(500);
+/// Guessed: that of the widest network.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 /// Outsiders are asked no more often, since an overload can put many cells in doubt at once. Guessed.
 const OUTSIDERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a cell that has just started waits for a silent server's clock. Guessed: less than its election takes.
@@ -45,6 +51,9 @@ struct Reading {
     clock: Clock,
     /// Whether this server's own clock has since stepped away from it. Its server may have done the same.
     is_left: bool,
+    /// When its server first answered, and the least that any answer has taken.
+    first_heard_at: Time,
+    quickest: Duration,
 }
 
 /// Times of day are offsets from the monotonic clock, in microseconds.
@@ -55,6 +64,8 @@ pub(crate) struct AgreedTime {
     agreed: Option<Span>,
     /// When that was last made or widened.
     agreed_at: Time,
+    /// Whether the answers since then were too late to renew it.
+    awaits_prompt_answer: bool,
     /// The last time that it had reason to believe, and when.
     memory: Option<(i64, Time)>,
     /// How far `own` is ahead of a memory that most of the cell's clocks have left. It outlasts a restart.
@@ -134,7 +145,8 @@ impl AgreedTime {
 
     pub fn poll_timeout(&self) -> Time {
         let is_sure = self.is_settled && self.agreed.is_some_and(|span| span.width() == 0);
-        let interval = if is_sure { ASK_INTERVAL } else { URGENT_INTERVAL };
+        let interval =
+            if is_sure && !self.awaits_prompt_answer { ASK_INTERVAL } else { URGENT_INTERVAL };
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
@@ -146,8 +158,7 @@ impl AgreedTime {
         outsiders: Vec<ServerId>,
     ) -> Vec<ServerId> {
         self.asked_at.get_or_insert((now, now)).1 = now;
-        // A whole round has gone unanswered, and clocks drift meanwhile.
-        if now - self.agreed_at > ASK_INTERVAL + ROUND_SPAN {
+        if now - self.agreed_at > AGREEMENT_SPAN {
             self.agreed = self.agreed.map(|span| span.aged(now - self.agreed_at));
             self.agreed_at = now;
         }
@@ -189,8 +200,16 @@ impl AgreedTime {
         let shown = offsets((own_micros, own_micros));
         // A late answer says little, so the last one still holds unless the two contradict each other.
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
-        let clock = Clock { shown: known.unwrap_or(shown), memory: remembered_micros.map(offsets) };
-        self.readings.insert(from, Reading { asked_at, clock, is_left: false });
+        let first_heard_at = last.map_or(now, |it| it.first_heard_at);
+        let quickest = last.map_or(ROUND_TRIP_MAX, |it| it.quickest).min(now - asked_at);
+        let is_measured = asked_at - first_heard_at >= MEASURING_SPAN;
+        let clock = Clock {
+            shown: known.unwrap_or(shown),
+            memory: remembered_micros.map(offsets),
+            round_trip_micros: if is_measured { quickest.as_micros() as i64 } else { 0 },
+        };
+        self.readings
+            .insert(from, Reading { asked_at, clock, is_left: false, first_heard_at, quickest });
         // The peers' earlier answers may be from before a freeze.
         let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
         if peers.any(|it| it.asked_at >= asked_at) {
@@ -222,7 +241,7 @@ impl AgreedTime {
     fn own_clock(&self, now: Time) -> Clock {
         let memory = self.memory.map(|(offset, since)| Span::point(offset).aged(now - since));
         let saved = self.disputed_lead.map(|lead| Span::point(self.own.saturating_sub(lead)));
-        Clock { shown: Span::point(self.own), memory: memory.or(saved) }
+        Clock { shown: Span::point(self.own), memory: memory.or(saved), round_trip_micros: 0 }
     }
 
     fn clocks(&self, now: Time) -> Option<Clocks> {
@@ -253,12 +272,28 @@ impl AgreedTime {
             || self.admitted_at.is_some_and(|at| now - at >= FIRST_ANSWERS_WAIT)
     }
 
+    /// Whether a `doubt` is only the width of a `reading` that fits the last agreement. That says no more than silence.
+    fn is_only_late(&self, now: Time, reading: Span, doubt: Span) -> bool {
+        let fits = |last: Span| {
+            last.width() == 0 && reading.agrees_with(last) && reading.or(last).covers(doubt)
+        };
+        self.is_settled
+            && now - self.agreed_at <= AGREEMENT_SPAN
+            && doubt.width() > 0
+            && self.agreed.is_some_and(fits)
+    }
+
     fn agree(&mut self, now: Time) {
         let Some(clocks) = self.clocks(now) else { return };
         if self.agreed.is_none() && !self.has_heard_enough(now, &clocks) {
             return;
         }
+        let newest = clocks.peer.shown;
         let (agreed, belief) = verdict(clocks);
+        self.awaits_prompt_answer = self.is_only_late(now, newest, agreed);
+        if self.awaits_prompt_answer {
+            return;
+        }
         self.remember(now, belief);
         let is_overruled = agreed.width() == 0 && agreed.least != self.own;
         if is_overruled {

@@ -16,8 +16,6 @@ use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use super::outsiders::rival;
 
 pub(super) const TOLERANCE_MICROS: i64 = CLOCK_TOLERANCE_MILLIS * 1000;
-/// A reading that is any wider confirms no clock. Guessed: the round trip of the widest network.
-const CONFIRMING_MICROS_MAX: i64 = 200_000;
 
 /// The offsets from this server's monotonic clock that a time of day may have, in microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,11 +48,15 @@ impl Span {
         Self { least: self.least.min(other.least), most: self.most.max(other.most) }
     }
 
+    pub fn covers(self, other: Self) -> bool {
+        self.or(other) == self
+    }
+
     fn widened(self, micros: i64) -> Self {
         Self { least: self.least.saturating_sub(micros), most: self.most.saturating_add(micros) }
     }
 
-    fn agrees_with(self, other: Self) -> bool {
+    pub fn agrees_with(self, other: Self) -> bool {
         self.distance(other) <= TOLERANCE_MICROS
     }
 
@@ -82,9 +84,18 @@ impl Span {
 pub(super) struct Clock {
     pub shown: Span,
     pub memory: Option<Span>,
+    /// The least that a round trip to its server takes. Zero if that isn't known.
+    pub round_trip_micros: i64,
 }
 
 impl Clock {
+    /// Whether it shows that `own` is off by no more than the tolerance and a round trip. No client can see
+    /// the latter: a life is dated a round trip after its request, and a delete takes one to commit.
+    fn confirms(self, own: Span) -> bool {
+        let allowed = own.widened(TOLERANCE_MICROS + self.round_trip_micros);
+        self.shown.agrees_with(own) && allowed.covers(self.shown)
+    }
+
     /// Whether it goes on from its own memory.
     pub fn is_steady(self) -> bool {
         self.memory.is_some_and(|it| it.agrees_with(self.shown))
@@ -125,10 +136,8 @@ pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Be
             && (wrong.memory.is_some() || wrong.shown.most < right.shown.least)
     };
     let sharpest = current_third.filter(|it| it.shown.width() < peer.shown.width()).unwrap_or(peer);
-    let is_confirmed =
-        sharpest.shown.agrees_with(own.shown) && sharpest.shown.width() <= CONFIRMING_MICROS_MAX;
     let voted = match current_third {
-        _ if is_confirmed => own.shown,
+        _ if sharpest.confirms(own.shown) => own.shown,
         Some(third) if planted::is_on(Bug::SharpenLateAnswer) => median(
             [own, peer, third]
                 .map(|it| Span::point(own.shown.least.clamp(it.shown.least, it.shown.most))),

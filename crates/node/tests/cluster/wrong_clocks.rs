@@ -165,24 +165,26 @@ fn a_late_answer_doesnt_side_with_a_fast_clock() {
     }
 }
 
-/// Bug 395.
 #[test]
-#[should_panic(expected = "it was free early")]
 fn nor_does_one_that_is_only_a_little_late() {
+    [150, 100, 60].into_iter().for_each(answer_late_beside_a_clock_that_is_fast_by);
+}
+
+fn answer_late_beside_a_clock_that_is_fast_by(millis: u64) {
     let mut shop = Shop::open(3, 3);
     let wrong = leader(&shop);
     let is_question = move |packet: &Packet| matches!(packet, Packet::Peer { from, message: PeerMessage::AskTimeOfDay { .. }, .. } if from.0 == wrong);
     shop.loses = Box::new(is_question);
     shop.run(seconds(10));
     let message = PeerMessage::AskTimeOfDay { asked_at: shop.now + seconds(1) / 100 };
-    set_clocks(&mut shop, [wrong], 150);
-    shop.run(Duration::from_millis(170));
+    set_clocks(&mut shop, [wrong], millis as i64);
+    shop.run(Duration::from_millis(millis + 20));
     let [from, to] = [wrong, (wrong + 1) % 3].map(huddle_wire::ServerId);
     let (now, sender) = (shop.now, shop.node(from.0).as_sender());
     shop.node(to.0).handle_peer(now, sender, message);
     let end = hold_lock(&mut shop, 1000);
     while !take_lock(&mut shop) {}
-    assert!(true_millis(&shop) > end - 100, "it was free early");
+    assert!(true_millis(&shop) > end - 20, "it was free early");
 }
 
 #[test]
