@@ -17,10 +17,10 @@ use crate::args::Args;
 use crate::backlog::Overload;
 use crate::budget::{Budget, Holding};
 use crate::channels::Channels;
-use crate::connection::SpoolRoom;
 use crate::join_lanes::JoinLanes;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
+use crate::spool::SpoolRoom;
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
 const STRANGERS_MEMORY_DIVISOR: usize = 8;

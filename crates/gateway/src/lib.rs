@@ -29,6 +29,7 @@ mod passwords;
 mod records;
 mod serve;
 mod service;
+mod spool;
 mod standbys;
 mod tasks;
 mod vouching;

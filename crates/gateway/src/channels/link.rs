@@ -113,7 +113,7 @@ async fn await_leader(client: &Client, host: ServerEntry) -> Result<Link> {
 /// Returns the `successor`, once the subscriptions have gone over to it.
 async fn serve(
     channels: &Channels,
-    Link { connection, first: HubAnswer { term, .. }, .. }: Link,
+    Link { connection, first: HubAnswer { term, link: own_link, .. }, .. }: Link,
     successor: impl Future<Output = Result<Link>>,
     patience: Duration,
 ) -> Result<Link> {
@@ -156,7 +156,10 @@ async fn serve(
                     channels.deliver(&publication, &topics)
                 }
                 Notice::Channels(FromHub::Answer(answer)) if answer.term == term => {
-                    channels.note_answer();
+                    // The move isn't among the requests by whose numbers subscriptions begin and end.
+                    if answer.link == own_link {
+                        channels.note_answer();
+                    }
                     _ = lock(&waiting).pop_front().map(|asker| asker.send(Some(answer)));
                 }
                 Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),

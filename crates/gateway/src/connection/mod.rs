@@ -13,7 +13,6 @@ mod presence;
 mod querying;
 mod running;
 mod socket;
-mod spool;
 mod starting;
 mod stopping;
 mod subscribing;
@@ -42,7 +41,6 @@ use presence::Presence;
 pub use presence::Probing;
 use running::Doubts;
 use socket::{SLOW, Socket, SocketOf};
-pub use spool::SpoolRoom;
 use starting::Start;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 

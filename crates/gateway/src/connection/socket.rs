@@ -19,9 +19,9 @@ use tokio::time::{Instant, Interval, Sleep, interval_at, sleep};
 
 use super::input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use super::presence::{Presence, Probing, takes_replies};
-use super::spool::Spool;
 use crate::budget::Holding;
 use crate::gateway::Worker;
+use crate::spool::Spool;
 
 /// What TLS keeps of replies that the socket doesn't take. Derived: the library's limit.
 pub const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;

@@ -40,7 +40,8 @@ impl Connection {
                 self.take_replies(running, replies, versions);
             }
             Outcome::Uncommitted(Uncommitted::Conflict) => {
-                self.queue[0].request = Request::Conflict
+                let request = std::mem::replace(&mut self.queue[0].request, Request::Conflict);
+                self.session.failed_scripts.extend(request.script_texts().cloned());
             }
             Outcome::Uncommitted(Uncommitted::Limit { limit: Limit::Work, .. })
                 if running.commands == 1 && self.queue[0].request.move_beside() =>

@@ -433,7 +433,12 @@ fn only_one_command_waits_in_vain_for_an_unknown_write() {
 #[test]
 fn the_text_of_a_script_that_was_refused_is_still_cached() {
     let mut bench = Bench::new();
+    let long = "x".repeat(500);
     for pipeline in [
+        &format!("EVAL text 1 {long}"),
+        &format!("MULTI, EVAL text 0, INCR {long}, EXEC"),
+        "MULTI, EVAL text 0, SORT a, EXEC",
+        "MULTI, SORT a, EVAL text 0, EXEC",
         "WATCH down, MULTI, EVAL text 0, EXEC",
         "WATCH down, WATCH a, MULTI, EVAL text 0, EXEC",
         "MULTI, KEYS down, EVAL text 0, EXEC",

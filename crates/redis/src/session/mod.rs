@@ -152,7 +152,9 @@ impl Session {
         name: &[u8],
         words: Words,
     ) -> Request {
-        let request = match self.admit(spec, name, &words) {
+        let admitted = self.admit(spec, name, &words);
+        let script = admitted.as_ref().ok().and_then(|spec| transaction::script_text(spec, &words));
+        let request = match admitted {
             Ok(spec) if spec.is(Own::Exec) => self.execute(),
             Ok(spec) if self.queued.is_some() => self.queue(spec, words),
             Ok(spec) => self.request(spec, words),
@@ -161,7 +163,10 @@ impl Session {
             }
             Err(error) => Err(self.refuse(spec, error)),
         };
-        request.unwrap_or_else(|error| Request::Reply(Reply::Error(error)))
+        request.unwrap_or_else(|error| {
+            self.failed_scripts.extend(script);
+            Request::Reply(Reply::Error(error))
+        })
     }
 
     /// Passes `error` on, and sees that no later command relies on the one that wasn't admitted.

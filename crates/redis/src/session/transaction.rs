@@ -44,6 +44,17 @@ impl Queued {
     pub fn held_bytes(&self) -> usize {
         if let Self::Commands(_, held_bytes) = self { *held_bytes } else { 0 }
     }
+
+    fn script_texts(&self) -> Vec<Bytes> {
+        let Self::Commands(commands, _) = self else { return Vec::new() };
+        commands.iter().filter_map(|(spec, words)| script_text(spec, words)).collect()
+    }
+}
+
+/// If the command is an `EVAL`, its script.
+#[inline]
+pub(super) fn script_text(spec: &Spec, words: &[Bytes]) -> Option<Bytes> {
+    matches!(spec.action, Action::Eval { is_digest: false }).then(|| words[0].clone())
 }
 
 /// About the memory that a command with these words keeps until it is answered.
@@ -73,6 +84,7 @@ impl Session {
 
     /// An `EXEC` that is refused still ends its transaction, as in Redis.
     pub(super) fn refuse_execution(&mut self, error: &Error) -> Error {
+        self.abort_transaction(error.clone());
         self.queued = None;
         self.watching.take();
         aborted(error.to_string().trim_start_matches("ERR ").into())
@@ -81,6 +93,7 @@ impl Session {
     /// Passes `error` on, and sees that an open transaction will be aborted.
     pub(super) fn abort_transaction(&mut self, error: Error) -> Error {
         if let Some(queued) = &mut self.queued {
+            self.failed_scripts.extend(queued.script_texts());
             *queued = Queued::Aborted;
         }
         error
@@ -111,22 +124,26 @@ impl Session {
             check_size(*held_bytes)?;
             // A view would keep the whole buffer that the command came in, which isn't counted.
             commands.push((spec, words.iter().map(|it| Bytes::copy_from_slice(it)).collect()));
+        } else {
+            self.failed_scripts.extend(script_text(spec, words));
         }
         Ok(())
     }
 
     pub(super) fn execute(&mut self) -> Result<Request, Error> {
         let queued = self.queued.take().ok_or("ERR EXEC without MULTI")?;
+        let (texts, request) = (queued.script_texts(), self.request_for(queued));
+        if !matches!(request, Ok(Request::Unit(_))) {
+            self.failed_scripts.extend(texts);
+        }
+        request
+    }
+
+    fn request_for(&mut self, queued: Queued) -> Result<Request, Error> {
         let guard = self.watching.take();
         let Queued::Commands(commands, held_bytes) = queued else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
-        if matches!(guard, Guard::Void | Guard::Failed(_)) {
-            let evals = commands
-                .iter()
-                .filter(|it| matches!(it.0.action, Action::Eval { is_digest: false }));
-            self.failed_scripts.extend(evals.map(|(_, words)| words[0].clone()));
-        }
         let expected = match guard {
             Guard::Nothing => Vec::new(),
             Guard::Keys(all, _) => in_order(all),

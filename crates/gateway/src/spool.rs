@@ -26,7 +26,7 @@ impl Default for SpoolRoom {
     }
 }
 
-pub(super) struct Spool<'a> {
+pub struct Spool<'a> {
     store: io::Result<Store<'a>>,
     /// What has come, and is yet to be stored.
     chunk: BytesMut,
