@@ -13,6 +13,7 @@ use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use rand::Rng;
 
+use crate::surge::Queued;
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +38,8 @@ pub(crate) struct Link {
     pub port: Port,
     /// Whether the server's present incarnation has accepted it, and not seen it close.
     pub is_accepted: bool,
+    /// When its requests in the server's queue will have their turns, and how long each will have waited.
+    waits: VecDeque<(Micros, Micros)>,
     pub to_server: VecDeque<ToServer>,
     pub to_router: VecDeque<ToRouter>,
 }
@@ -108,6 +111,7 @@ impl World {
             id,
             port,
             is_accepted: false,
+            waits: VecDeque::new(),
             to_server,
             to_router,
         });
@@ -120,10 +124,12 @@ impl World {
             matches!(what, ToServer::Request(_)) && self.should_inject(self.scenario.repeat_odds);
         for what in repeats.then(|| what.clone()).into_iter().chain([what]) {
             let (what, delay) = match what {
-                ToServer::Request(it) => match self.server_delay(self.network.links[link].server) {
-                    (delay, true) => (ToServer::OldRequest(it), delay),
-                    (delay, false) => (ToServer::Request(it), delay),
-                },
+                ToServer::Request(it) => {
+                    let Queued { waited, delay, is_old } =
+                        self.join_queue(self.network.links[link].server);
+                    self.network.links[link].waits.push_back((self.now + delay, waited));
+                    (if is_old { ToServer::OldRequest(it) } else { ToServer::Request(it) }, delay)
+                }
                 other => (other, 0),
             };
             self.network.links[link].to_server.push_back(what);
@@ -132,7 +138,14 @@ impl World {
         }
     }
 
-    pub fn send_to_router(&mut self, link: usize, what: ToRouter) {
+    pub fn send_to_router(&mut self, link: usize, mut what: ToRouter) {
+        if let ToRouter::Reply(reply) = &mut what {
+            let waits = &mut self.network.links[link].waits;
+            while waits.get(1).is_some_and(|&(turn_at, _)| turn_at <= self.now) {
+                waits.pop_front();
+            }
+            reply.waited_millis = waits.front().map_or(0, |it| (it.1 / MILLISECOND) as u32);
+        }
         let delay = self.network_delay(matches!(what, ToRouter::Reply(_)));
         self.network.links[link].to_router.push_back(what);
         let at = self.now + delay + self.latency();

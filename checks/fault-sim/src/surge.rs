@@ -42,6 +42,15 @@ enum Bottleneck {
     Servers(Vec<Micros>),
 }
 
+/// What becomes of a request in its server's queue.
+#[derive(Default)]
+pub(crate) struct Queued {
+    pub waited: Micros,
+    /// That wait, and the server's work on it.
+    pub delay: Micros,
+    pub is_old: bool,
+}
+
 struct Answer {
     began: Micros,
     ended: Micros,
@@ -185,15 +194,14 @@ impl World {
         *free_at - self.now
     }
 
-    /// How long a request waits for its server, and whether it is then too old.
-    pub fn server_delay(&mut self, server: usize) -> (Micros, bool) {
+    pub fn join_queue(&mut self, server: usize) -> Queued {
         let Some(Surge { bottleneck: Bottleneck::Servers(free_at), .. }) = &mut self.surge else {
-            return (0, false);
+            return Queued::default();
         };
         let waited = free_at[server].saturating_sub(self.now);
         let is_old = waited > QUEUE_DELAY_MAX;
         let delay = waited + if is_old { SERVER_COST / REFUSAL_COST_DIVISOR } else { SERVER_COST };
         free_at[server] = self.now + delay;
-        (delay, is_old)
+        Queued { waited, delay, is_old }
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_net::{Connection, FrameWriter};
 use huddle_router::{Port, Router};
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::{Request, RequestBody, Stamp};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::peer::Precedence;
 use huddle_wire::{RequestId, ServerId};
@@ -153,9 +153,10 @@ impl Link {
             return true;
         }
         let (is_control, mut room_bytes) = (self.queued.is_empty(), None);
-        while let Some(request) = self.queued.front()
+        while let Some(request) = self.queued.front_mut()
             && (!self.blocked || goes_between_pieces(writer, request))
         {
+            request.sent = Stamp::of(now);
             let is_alone = self.awaited == 0 && self.written.is_empty();
             let mut is_wanted = || self.held == 0 || release(request.id);
             if !matches!(&request.body, RequestBody::Commit(commit) if commit.is_long()) {
@@ -285,7 +286,13 @@ mod tests {
         let body = RequestBody::Commit(
             huddle_wire::commit::shares::CommitRequest::Lock { keys, rank, hold }.into(),
         );
-        link.queue(Request { id: RequestId(1), cell: CellId(0), history: 0, body });
+        link.queue(Request {
+            id: RequestId(1),
+            cell: CellId(0),
+            history: 0,
+            sent: Default::default(),
+            body,
+        });
     }
 
     fn is_written(link: &mut Link, value_bytes: usize) -> bool {
@@ -314,7 +321,13 @@ mod tests {
 
     fn queue_read(link: &mut Link, id: u64) {
         let body = RequestBody::Read(Read::sign_of_life());
-        link.queue(Request { id: RequestId(id), cell: CellId(0), history: 0, body });
+        link.queue(Request {
+            id: RequestId(id),
+            cell: CellId(0),
+            history: 0,
+            sent: Default::default(),
+            body,
+        });
     }
 
     #[tokio::test]

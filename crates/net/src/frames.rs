@@ -5,6 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use huddle_wire::codec::{LENGTH_BYTES, Malformed, Message};
@@ -52,6 +53,7 @@ impl Connection {
             pieces: Assembly::default(),
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
+            socket: None,
         };
         let (stream, outbox) = (Box::new(writer), Outbox::default());
         let (fails_cleanly, socket) = (false, None);
@@ -77,6 +79,8 @@ pub struct FrameReader {
     /// A decaying maximum of recent reads, so that the next frame usually takes one system call.
     usual_bytes: usize,
     frame_bytes_max: usize,
+    /// The socket under `stream`, if the connection was accepted.
+    pub(crate) socket: Option<RawFd>,
 }
 
 impl FrameReader {
@@ -109,6 +113,11 @@ impl FrameReader {
     /// Whether a whole frame or piece has been read from the stream, and waits to be handed over.
     pub fn has_frame(&self) -> bool {
         self.declared_bytes().is_some_and(|length| self.buffer.bytes.len() >= LENGTH_BYTES + length)
+    }
+
+    /// How long ago the last bytes that it has read reached this machine, if the kernel can tell. It takes system calls.
+    pub fn quiet_for(&self) -> Option<Duration> {
+        self.socket.and_then(tcp_state::quiet_for)
     }
 
     /// Refuses frames longer than this from now on.

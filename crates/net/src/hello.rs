@@ -146,7 +146,7 @@ pub async fn accept(
             Membership::new(handshake, socket.acceptor.clone()).guard(stream)
         }
     };
-    connection.writer.socket = Some(descriptor);
+    (connection.reader.socket, connection.writer.socket) = (Some(descriptor), Some(descriptor));
     let handshake = async {
         let verdict = match receive_greeting(&mut connection.reader).await {
             Ok(hello) => screen(&hello).and_then(|()| admit(&hello, me, port)).map(|()| hello),

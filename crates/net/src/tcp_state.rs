@@ -5,6 +5,7 @@
 #![allow(unsafe_code, reason = "`TCP_INFO` has no safe interface")]
 
 use std::os::fd::RawFd;
+use std::time::Duration;
 
 use huddle_wire::usage::Packets;
 
@@ -30,6 +31,7 @@ const SELECTIVELY_ACKNOWLEDGED: usize = 7;
 const LOST: usize = 8;
 const SENT_AGAIN: usize = 9;
 const MILLIS_SINCE_SENDING: usize = 11;
+const MILLIS_SINCE_RECEIVING: usize = 13;
 const MILLIS_SINCE_ACKNOWLEDGEMENT: usize = 14;
 const ROUND_TRIP_MICROS: usize = 17;
 const ROUND_TRIP_DEVIATION_MICROS: usize = 18;
@@ -75,6 +77,15 @@ fn shown_room(info: &Info, held_bytes: u32) -> usize {
     let last_third = own.min(info[RECEIVE_WINDOW] / segment_bytes).div_ceil(3);
     let segments = free.saturating_sub(last_third).max(free.min(1));
     segments.saturating_mul(segment_bytes).saturating_sub(unsent_bytes) as usize
+}
+
+/// How long ago the last bytes came that have been read. None if more have come since.
+pub(crate) fn quiet_for(socket: RawFd) -> Option<Duration> {
+    let millis = info_of(socket)?[MILLIS_SINCE_RECEIVING];
+    let mut unread_bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int`.
+    let result = unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut unread_bytes) };
+    (result == 0 && unread_bytes == 0).then(|| Duration::from_millis(millis.into()))
 }
 
 /// Whether more bytes would wait in the socket, for a peer that has fallen silent.

@@ -262,7 +262,8 @@ impl Cluster {
             true => self.map.history_and(true),
             false => self.common.user_news.history(&self.map),
         };
-        self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
+        let request = Request { id, cell, history, sent: Default::default(), body };
+        self.outputs.push_back(Output::Request(server, request));
     }
 
     /// Drops every connection.

@@ -4,7 +4,8 @@
 //! is then tried again as if it had only just come. Meanwhile the connection's later requests go
 //! on, so replies may overtake each other. Writes are never parked, and stay in order.
 //!
-//! A read is refused if it is old, or if too many are parked. Its router then asks elsewhere.
+//! A read is refused if it is old, or if too many are parked. Its router then asks elsewhere. Every reply says how long
+//! requests wait here, and routers send less while that is long.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -25,6 +26,7 @@ use huddle_wire::generation::Generation;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
 
+use crate::arrivals::Arrivals;
 use crate::fairness::Fairness;
 use crate::inbound::Inbound;
 
@@ -90,6 +92,9 @@ struct Source {
     reader: FrameReader,
     /// Since when requests have been waiting on it without a break.
     behind_since: Option<Time>,
+    arrivals: Arrivals,
+    /// Whether it has been left unread, since its router takes no replies.
+    is_backed_up: bool,
     parked: JoinSet<Arrival>,
     /// The frames of those reads, which count as memory that the connection holds.
     parked_bytes: usize,
@@ -99,6 +104,7 @@ struct Source {
 struct Arrival {
     request: Request,
     frame_bytes: usize,
+    waited: Duration,
     is_old: bool,
     fetches: u8,
 }
@@ -121,8 +127,15 @@ impl<A: RequestHandler> DataPort<A> {
         let hang_up = self.handler.borrow_mut().inbound().totals.end_of(generation);
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add_data(writer, task);
-        let mut source =
-            Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
+        let mut source = Source {
+            id,
+            reader,
+            behind_since: None,
+            arrivals: Arrivals::default(),
+            is_backed_up: false,
+            parked: JoinSet::new(),
+            parked_bytes: 0,
+        };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
         let ended = poll_fn(|context| self.fairness.poll_turn(context, &mut turn));
         let ended = tokio::select! {
@@ -154,17 +167,25 @@ impl<A: RequestHandler> DataPort<A> {
         handler: &mut A,
         source: &mut Source,
     ) -> Poll<Result<(), Error>> {
-        let ends = clock::now() + TURN;
+        let began = clock::now();
         for _ in 0..TURN_REQUESTS_MAX {
             if !handler.inbound().has_room(source.id).ok_or(Error::Closed)? {
+                source.is_backed_up = true;
                 return Poll::Pending;
             }
-            let arrival = std::task::ready!(source.poll_arrival(context))?;
+            if std::mem::take(&mut source.is_backed_up) {
+                source.arrivals.note_no_wait(began);
+            }
+            let Poll::Ready(arrival) = source.poll_arrival(context)? else {
+                source.arrivals.note_no_wait(began);
+                return Poll::Pending;
+            };
+            handler.inbound().set_waited(source.id, arrival.waited);
             let totals = &handler.inbound().totals;
             totals.requests.fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
             self.try_request(handler, source, arrival);
             let has_more = source.reader.has_frame() || !source.parked.is_empty();
-            if has_more && clock::now() >= ends {
+            if has_more && clock::now() >= began + TURN {
                 break;
             }
         }
@@ -197,18 +218,19 @@ impl Source {
             self.parked_bytes -= arrival.frame_bytes;
             return Poll::Ready(Ok(arrival));
         }
+        let needs_read = !self.reader.has_frame();
         let Poll::Ready(frame) = self.reader.poll_frame(context)? else {
             self.behind_since = None;
             return Poll::Pending;
         };
         let (now, frame_bytes) = (clock::now(), frame.len());
         let is_old = now - *self.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
-        Poll::Ready(Ok(Arrival {
-            request: Request::decode(frame)?,
-            frame_bytes,
-            is_old,
-            fetches: 0,
-        }))
+        let request = Request::decode(frame)?;
+        if needs_read {
+            self.arrivals.note_read(now, request.sent, || self.reader.quiet_for());
+        }
+        let waited = self.arrivals.wait_of(now, request.sent, self.reader.arrived_bytes() == 0);
+        Poll::Ready(Ok(Arrival { request, frame_bytes, waited, is_old, fetches: 0 }))
     }
 
     fn park(&mut self, mut arrival: Arrival, fetch: Fetch, place: OwnedSemaphorePermit) {
@@ -216,7 +238,8 @@ impl Source {
         self.parked_bytes += arrival.frame_bytes;
         self.parked.spawn_blocking(move || {
             arrival.fetches += 1;
-            arrival.is_old = clock::now() - parked_at > QUEUE_DELAY_MAX;
+            let waited = clock::now() - parked_at;
+            (arrival.waited, arrival.is_old) = (arrival.waited + waited, waited > QUEUE_DELAY_MAX);
             if !arrival.is_old {
                 fetch.run();
             }
@@ -279,7 +302,8 @@ mod tests {
                 RequestId(1),
                 RequestBody::Commit(huddle_wire::commit::shares::CommitRequest::Mark.into()),
             );
-            let request = Request { id, cell: CellId(0), history: 0, body };
+            let request =
+                Request { id, cell: CellId(0), history: 0, sent: Default::default(), body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
             spawn_local(port.clone().serve(served, Generation::FIRST));

@@ -23,7 +23,7 @@ use huddle_net::{Caller, Connection, Error, FrameReader, FrameWriter, Hello, clo
 use huddle_node::Node;
 use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::{Reply, Request, RequestBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
@@ -66,6 +66,8 @@ pub struct Server {
     pub wake: Arc<Notify>,
     /// The threads that answer reads, unless this one does.
     pub readers: Option<Rc<Readers>>,
+    /// How long the latest request from those threads had waited for this one.
+    waited: Duration,
     /// Frames taken from routers on the peer port, ever.
     pub controls: u64,
     /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
@@ -90,6 +92,7 @@ impl Server {
                 outbound,
                 wake,
                 readers: None,
+                waited: Duration::ZERO,
                 controls: 0,
                 map_frame,
             })
@@ -213,7 +216,8 @@ impl Server {
         }
         while let Some(output) = next {
             match (output, &self.readers) {
-                (Output::Reply(to, reply), Some(readers)) => readers.reply(to, reply),
+                (Output::Reply(to, reply), Some(readers)) => readers
+                    .reply(to, Reply { waited_millis: self.waited.as_millis() as u32, ..reply }),
                 (Output::Reply(to, reply), None) => self.inbound.push_reply(to, reply),
                 (Output::Notice(to, notice), _) => self.inbound.push(to, &notice),
                 (Output::Peer(to, message), _) => self.send(to, &message),
@@ -320,8 +324,10 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
     let mut turn_ends = Time::ZERO;
     while let Some(message) = from_threads.recv().await {
         match message {
-            ToNode::Request(connection, request, _place) => {
-                server.borrow_mut().answer(connection, request, 0)
+            ToNode::Request(connection, request, _place, queued_at) => {
+                let mut server = server.borrow_mut();
+                server.waited = clock::now() - queued_at;
+                server.answer(connection, request, 0)
             }
             ToNode::Closed(connection) => server.borrow_mut().handle_closed(connection),
         }

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use huddle_net::{FrameWriter, LossProbe};
 use huddle_wire::ConnectionId;
@@ -43,6 +44,8 @@ struct InboundConnection {
     task: Waker,
     receiving_bytes: usize,
     is_unflushed: bool,
+    /// How long its latest request had waited.
+    waited: Duration,
 }
 
 impl InboundConnection {
@@ -128,7 +131,13 @@ impl Inbound {
         let id = ConnectionId(self.last_id);
         self.open.insert(
             id,
-            InboundConnection { writer, task, receiving_bytes: 0, is_unflushed: false },
+            InboundConnection {
+                writer,
+                task,
+                receiving_bytes: 0,
+                is_unflushed: false,
+                waited: Duration::ZERO,
+            },
         );
         self.totals.connections.fetch_add(1, Relaxed);
         id
@@ -171,6 +180,11 @@ impl Inbound {
         self.shed();
     }
 
+    /// The connection's replies report this wait from now on.
+    pub fn set_waited(&mut self, id: ConnectionId, waited: Duration) {
+        self.open.entry(id).and_modify(|connection| connection.waited = waited);
+    }
+
     /// Queues a message, unless the connection has been closed.
     pub fn push(&mut self, id: ConnectionId, message: &impl Message) {
         self.push_with(id, message, Precedence::Urgent);
@@ -204,6 +218,7 @@ impl Inbound {
                 reply.body = ReplyBody::Refused(Refusal::Overloaded);
             }
         }
+        reply.waited_millis += self.open.get(&id).map_or(0, |it| it.waited.as_millis() as u32);
         self.push_with(id, &reply, Precedence::Unordered);
     }
 

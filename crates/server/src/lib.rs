@@ -5,6 +5,7 @@
 //! leases, so whatever the fault simulation shows of the node holds for the server.
 
 mod args;
+mod arrivals;
 mod cpu;
 mod data_port;
 mod disks;

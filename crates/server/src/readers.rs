@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwapOption;
+use huddle_base::Time;
 use huddle_net::{Port, Welcome, clock};
 use huddle_node::{Arrival, Attempt, Reader, Served};
 use huddle_store::Fetch;
@@ -45,8 +46,8 @@ pub type Published = Arc<ArcSwapOption<Reader>>;
 /// What a reading thread hands to the node.
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum ToNode {
-    /// It holds a place in the bounded queue.
-    Request(ConnectionId, Request, OwnedSemaphorePermit),
+    /// It holds a place in the bounded queue, since that time.
+    Request(ConnectionId, Request, OwnedSemaphorePermit, Time),
     /// It follows the connection's last request.
     Closed(ConnectionId),
 }
@@ -303,7 +304,8 @@ impl ReadingThread {
                 self.has_unchecked.notify_one();
             }
             Attempt::ForCell if let Some(place) = self.to_node.take(frame_bytes) => {
-                _ = self.shared.to_node.send(ToNode::Request(connection, received.request, place));
+                let queued = ToNode::Request(connection, received.request, place, clock::now());
+                _ = self.shared.to_node.send(queued);
             }
             Attempt::Unchecked | Attempt::ForCell => {
                 self.shared.totals.requests_old.fetch_add(1, Ordering::Relaxed);
@@ -315,10 +317,10 @@ impl ReadingThread {
     fn refuse(&mut self, connection: ConnectionId, request: &Request) {
         let (id, refusal) = (request.id, Refusal::Overloaded);
         let body = ReplyBody::Refused(refusal);
-        let bare = Reply { id, term: 0, leader: None, load: 0, body };
+        let bare = Reply { id, term: 0, leader: None, load: 0, waited_millis: 0, body };
         let reply =
             self.shared.published.load().as_ref().map_or(bare, |it| it.refusal(id, refusal));
-        self.inbound.push(connection, &reply);
+        self.inbound.push_reply(connection, reply);
     }
 
     fn note_served(&self, served: Served) {

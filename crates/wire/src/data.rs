@@ -1,6 +1,9 @@
 //! What a server's data port carries: routers' reads and writes, and the replies to them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
@@ -27,8 +30,29 @@ pub struct Request {
     pub cell: CellId,
     /// That of the router's map: see [`Map::history_and`](crate::Map::history_and). A server refuses one that is out of date.
     pub history: u64,
+    /// When it was written to its connection, so that the server can tell how long it has waited.
+    pub sent: Stamp,
     /// What is asked.
     pub body: RequestBody,
+}
+
+/// The last bits of the milliseconds on one process's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(u16);
+
+impl Stamp {
+    /// Stamps repeat after this long.
+    pub const SPAN: Duration = Duration::from_millis(1 << u16::BITS);
+
+    /// That of this time.
+    pub fn of(time: Time) -> Self {
+        Self((time.micros / 1000) as u16)
+    }
+
+    /// The time since an earlier one, less any whole spans.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.wrapping_sub(earlier.0).into())
+    }
 }
 
 /// The kinds of request.
@@ -116,6 +140,8 @@ pub struct Reply {
     pub leader: Option<ServerId>,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
+    /// How long the latest request of this connection had been on the server's machine before the server looked at it.
+    pub waited_millis: u32,
     /// The result.
     pub body: ReplyBody,
 }
@@ -180,7 +206,7 @@ pub enum Refusal {
     NotReady,
     /// The server has no seat in that cell, or is of another history: one of their maps is old.
     WrongCell,
-    /// A queue is full, the read waited too long, or a drain is moving the item.
+    /// The server has more work than it can do: a queue is full, or the request waited too long in one.
     Overloaded,
     /// The request breaks a limit.
     Invalid,
@@ -189,6 +215,8 @@ pub enum Refusal {
         /// That of the server's map.
         map_version: u64,
     },
+    /// The server has room, but the request can't wait any longer for something else, such as a lock, a peer or a drain.
+    Blocked,
 }
 
 /// A cell's answer for one key.

@@ -35,11 +35,24 @@ fn read_request() -> Request {
         reply_bytes_max: 70_000,
         summary,
     };
-    Request { id: RequestId(7), cell: CellId(2), history: 5, body: RequestBody::Read(read) }
+    Request {
+        id: RequestId(7),
+        cell: CellId(2),
+        history: 5,
+        sent: Default::default(),
+        body: RequestBody::Read(read),
+    }
 }
 
 fn reply(body: ReplyBody) -> Reply {
-    Reply { id: RequestId(7), term: 3, leader: Some(ServerId(5)), load: 900, body }
+    Reply {
+        id: RequestId(7),
+        term: 3,
+        leader: Some(ServerId(5)),
+        load: 900,
+        waited_millis: 300,
+        body,
+    }
 }
 
 fn read_reply() -> Reply {

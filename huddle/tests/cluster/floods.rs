@@ -60,6 +60,7 @@ async fn flood_without_reading(mode: ReadMode) {
             id,
             cell: CellId(0),
             history: 0,
+            sent: Default::default(),
             body: RequestBody::Read(read),
         });
     }

@@ -132,7 +132,7 @@ impl Gate {
             return Some(wish);
         }
         if self.waiters.len() >= WAITERS_MAX || self.bytes >= WAITING_BYTES_MAX {
-            context.refuse(requester, Refusal::Overloaded);
+            context.refuse(requester, Refusal::Blocked);
             return None;
         }
         probe::hit("cell: a commit waited for a locked key");
@@ -244,7 +244,7 @@ impl Gate {
                             Outcome::InDoubt(own.map(|it| it.0).collect()),
                         );
                     }
-                    (requester, _) => context.refuse(requester, Refusal::Overloaded),
+                    (requester, _) => context.refuse(requester, Refusal::Blocked),
                 }
             }
         }

@@ -66,7 +66,7 @@ impl Committing {
         index: u64,
     ) {
         if self.snapshots.waiting.len() >= WAITING_MAX {
-            return context.refuse(requester, Refusal::Overloaded);
+            return context.refuse(requester, Refusal::Blocked);
         }
         // Its own time begins with the answer.
         self.hold(now, requester, &lock, HOLD_MAX);

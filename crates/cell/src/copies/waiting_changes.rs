@@ -78,7 +78,7 @@ impl Copies {
             && self.are_too_many_waiting()
             && (joins_batch || self.must_wait(&items) || items.iter().any(|&it| self.is_held(it)))
         {
-            context.refuse(requester, Refusal::Overloaded);
+            context.refuse(requester, Refusal::Blocked);
             return None;
         }
         if !joins_batch {

@@ -127,7 +127,7 @@ impl Reading<'_> {
             return self.answer_checked(now, question, self.context.replica.leads(), u64::MAX);
         }
         if !self.unchecked.has_room() {
-            return self.give_up(question, Refusal::Overloaded);
+            return self.give_up(question, Refusal::Blocked);
         }
         match self.context.replica.request_read_check(now) {
             Some(check) => {

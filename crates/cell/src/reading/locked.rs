@@ -107,7 +107,7 @@ impl Reading<'_> {
             return self.answer_about_all(question);
         }
         if !self.locked_out.has_room() {
-            return self.give_up(question, Refusal::Overloaded);
+            return self.give_up(question, Refusal::Blocked);
         }
         probe::hit("cell: a scan waited for a prepared share");
         let until = now + LEADER_WAIT;
@@ -154,7 +154,7 @@ impl Reading<'_> {
                 self.serve_unlocked(now, requester, &read, PendingKeys::Answer)
             }
             question if is_free => self.answer_about_all(question),
-            question => self.give_up(question, Refusal::Overloaded),
+            question => self.give_up(question, Refusal::Blocked),
         }
     }
 }

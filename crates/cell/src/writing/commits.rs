@@ -147,7 +147,7 @@ impl Writing<'_> {
     fn lock(&mut self, now: Time, requester: Requester, lock: LockRequest) {
         let Some(committing) = self.committing.as_deref_mut() else { return };
         if self.context.backed_up_routers.contains(&requester.connection) {
-            return self.context.refuse(requester, Refusal::Overloaded);
+            return self.context.refuse(requester, Refusal::Blocked);
         }
         let wish = (requester, Wish::Lock(lock));
         if let Some(Wish::Lock(lock)) =
@@ -186,7 +186,7 @@ impl Writing<'_> {
             Role::Decide { ref prepared, .. }
                 if prepared.is_empty() && self.eviction.holds_back(state, &share.commit, bytes) =>
             {
-                return self.context.refuse(requester, Refusal::Overloaded);
+                return self.context.refuse(requester, Refusal::Blocked);
             }
             Role::Prepare { id, sharing, .. }
                 if !sharing.is_pooled()
@@ -216,7 +216,7 @@ impl Writing<'_> {
             }
             Role::Prepare { .. } if committing.holders.is_silent(now, requester.connection) => {
                 probe::hit("cell: a share had waited until its router was silent");
-                return self.context.refuse(requester, Refusal::Overloaded);
+                return self.context.refuse(requester, Refusal::Blocked);
             }
             Role::Prepare { id, sharing, patience } => {
                 // If it is run again, its keys must stay locked throughout.

@@ -36,7 +36,7 @@ impl Writing<'_> {
         };
         let undated = &mut self.backlog.undated;
         if undated.bytes >= WAITING_BYTES_MAX {
-            return self.context.refuse(requester, Refusal::Overloaded);
+            return self.context.refuse(requester, Refusal::Blocked);
         }
         let Some(check) = self.context.replica.request_read_check(now) else {
             return self.context.refuse(requester, Refusal::NotReady);

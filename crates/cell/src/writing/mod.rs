@@ -46,7 +46,7 @@ impl Writing<'_> {
         let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
         if leader.in_flight.is_any_frozen(now, items) {
             probe::hit("cell: a write was refused so that a drain could move its item");
-            return Err(Refusal::Overloaded);
+            return Err(Refusal::Blocked);
         }
         items.iter().for_each(|&item| leader.ledger.written(item));
         Ok(())
@@ -112,12 +112,12 @@ impl Writing<'_> {
         let requester = request.requester;
         // It may have been admitted before its item was frozen.
         if self.leader.as_ref().is_some_and(|it| it.in_flight.is_any_frozen(now, &request.items)) {
-            return self.context.refuse(requester, Refusal::Overloaded);
+            return self.context.refuse(requester, Refusal::Blocked);
         }
         // Its results may be large, and could no longer be refused.
         if self.context.backed_up_routers.contains(&requester.connection) {
             probe::hit("cell: a write was refused because its router's replies are backed up");
-            return self.context.refuse(requester, Refusal::Overloaded);
+            return self.context.refuse(requester, Refusal::Blocked);
         }
         self.propose_share(now, request);
     }

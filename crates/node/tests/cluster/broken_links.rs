@@ -48,7 +48,13 @@ fn a_router_goes_on_complaining_of_a_leader_that_must_wait_before_it_hands_over_
         let (leader, began) = (shop.leader_of(CELL).unwrap(), shop.now);
         while shop.leader_of(CELL).is_none_or(|it| it == leader) {
             let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
-            let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
+            let other_routers = Request {
+                id: RequestId(1),
+                cell: CELL,
+                history: 0,
+                sent: Default::default(),
+                body,
+            };
             shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
             shop.run(seconds(1) / 20);
             assert!(now - began < seconds(33), "it still leads");

@@ -200,7 +200,13 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     let ends = shop.now + Duration::from_millis(2900);
     while shop.now < ends {
         let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
-        let other_routers = Request { id: RequestId(1), cell: CellId(0), history: 0, body };
+        let other_routers = Request {
+            id: RequestId(1),
+            cell: CellId(0),
+            history: 0,
+            sent: Default::default(),
+            body,
+        };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         shop.step();
     }

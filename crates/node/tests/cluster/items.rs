@@ -248,7 +248,10 @@ fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
             let write = |item| set_for(format!("{item:0450}").into(), "tea", 5);
             let body =
                 write_request(CellId(0), &Vec::from_iter(items.by_ref().take(100).map(write)));
-            let (now, request) = (shop.now, Request { id, cell: CellId(0), history: 0, body });
+            let (now, request) = (
+                shop.now,
+                Request { id, cell: CellId(0), history: 0, sent: Default::default(), body },
+            );
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }
         shop.step();

@@ -39,8 +39,13 @@ fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply>
         asks: Default::default(),
         summary: None,
     };
-    let request =
-        Request { id: RequestId(1), cell: CELL, history: 0, body: RequestBody::Read(read) };
+    let request = Request {
+        id: RequestId(1),
+        cell: CELL,
+        history: 0,
+        sent: Default::default(),
+        body: RequestBody::Read(read),
+    };
     let (now, node) = (shop.now, shop.node(server));
     node.handle_request(now, Cluster::operator(server), request);
     node.poll_output().map(|output| match output {
@@ -360,8 +365,13 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         asks: [&vec![Ask::String; 1 << 20][..]].into_iter().collect(),
         summary: None,
     };
-    let request =
-        Request { id: RequestId(1), cell: CELL, history: 0, body: RequestBody::Read(read) };
+    let request = Request {
+        id: RequestId(1),
+        cell: CELL,
+        history: 0,
+        sent: Default::default(),
+        body: RequestBody::Read(read),
+    };
     let (now, node) = (shop.now, shop.node(leader));
     node.handle_request(now, Cluster::operator(leader), request);
     let Some(Output::Reply(_, reply)) = node.poll_output() else { panic!("it didn't reply") };

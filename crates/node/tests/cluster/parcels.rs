@@ -83,8 +83,13 @@ fn a_long_request_that_a_short_one_has_overtaken_is_no_repeat() {
     let (cell, now) = (CellId(0), shop.now);
     let leader = shop.leader_of(cell).unwrap();
     for (id, change) in [(2, Change::set("short", "1")), (1, Change::set("long", long(1)))] {
-        let request =
-            Request { id: RequestId(id), cell, history: 0, body: write_request(cell, &[change]) };
+        let request = Request {
+            id: RequestId(id),
+            cell,
+            history: 0,
+            sent: Default::default(),
+            body: write_request(cell, &[change]),
+        };
         shop.node(leader).handle_request(now, ConnectionId(u64::MAX), request);
     }
     assert_outlives_the_leader(&mut shop, 1);

@@ -371,6 +371,7 @@ fn a_write_that_was_refused_during_a_start_is_not_applied_if_its_frame_is_repeat
     (0..3).for_each(|server| shop.start(server));
     let request = Request {
         history: 0,
+        sent: Default::default(),
         id: ID,
         cell: CellId(0),
         body: write_request(CellId(0), &[Change::delete(key(item))]),

@@ -120,7 +120,9 @@ impl Router {
             cluster.server(server).refused_at = Some(now);
             // A follower that turns a write away may serve reads perfectly well. A leader that is
             // too busy for one is still the only server that can take it.
-            if sent.is_read() || !matches!(refusal, Refusal::NotLeader | Refusal::Overloaded) {
+            if sent.is_read()
+                || !matches!(refusal, Refusal::NotLeader | Refusal::Overloaded | Refusal::Blocked)
+            {
                 cluster.server(server).fail(now);
             }
             if sent.is_read() {

@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, proofs),
+//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, proofs, sent),
 //!          count: u32, then where each key ends: u32, then all the keys, end to end
-//! reply    1, postcard(id, term, leader, load, news, dates, word, lent),
+//! reply    1, postcard(id, term, leader, load, waited_millis, news, dates, word, lent),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then the block: all the values, as `framed` describes
@@ -66,7 +66,7 @@ impl Message for Request {
             head,
             &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
         );
-        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, proofs));
+        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, proofs, self.sent));
         head.put_u32_le(keys.len() as u32);
         keys.ends().iter().for_each(|end| head.extend_from_slice(&end.to_le_bytes()));
         head.extend_from_slice(keys.joined());
@@ -78,7 +78,7 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks, repeat, borrow, proofs) = cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat, borrow, proofs, sent) = cursor.postcard()?;
         let count = cursor.count()?;
         let ends = cursor.take(count * size_of::<u32>())?.as_chunks().0.iter();
         let keys =
@@ -95,7 +95,7 @@ impl Message for Request {
             repeat,
             borrow,
         };
-        Ok(Self { id, cell, history, body: RequestBody::Read(read) })
+        Ok(Self { id, cell, history, sent, body: RequestBody::Read(read) })
     }
 }
 
@@ -111,7 +111,20 @@ impl Message for Reply {
         };
         head.reserve(128 + answers.iter().map(|it| 5 + told_bytes(it)).sum::<usize>());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, word, lent));
+        put_postcard(
+            head,
+            &(
+                self.id,
+                self.term,
+                self.leader,
+                self.load,
+                self.waited_millis,
+                news,
+                dates,
+                word,
+                lent,
+            ),
+        );
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(
             answers.iter().filter_map(Answer::value_bytes).map(framed_bytes).sum::<usize>() as u32,
@@ -130,7 +143,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, news, dates, word, lent) = cursor.postcard()?;
+        let (id, term, leader, load, waited_millis, news, dates, word, lent) = cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
@@ -169,6 +182,7 @@ impl Message for Reply {
             term,
             leader,
             load,
+            waited_millis,
             body: ReplyBody::Read { answers, framed, news, dates, word, lent },
         })
     }

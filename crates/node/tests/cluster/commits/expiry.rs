@@ -346,8 +346,13 @@ fn the_entry_for_a_held_read_deletes_nothing_that_outlives_the_querys_time() {
         repeat,
         ..Read::sign_of_life()
     };
-    let request =
-        Request { id: RequestId(1), cell: CellId(0), history: 0, body: RequestBody::Read(read) };
+    let request = Request {
+        id: RequestId(1),
+        cell: CellId(0),
+        history: 0,
+        sent: Default::default(),
+        body: RequestBody::Read(read),
+    };
     let (now, connection) = (shop.now, ConnectionId(0));
     shop.node(leader).handle_request(now, connection, request);
     shop.loses = Box::new(|_| false);

@@ -62,6 +62,8 @@ pub struct FakeCluster {
     pub paused: BTreeSet<ServerId>,
     /// What is added to the time that these servers take over a request.
     pub delays: BTreeMap<ServerId, Duration>,
+    /// The same, for time that they measure as a wait.
+    pub queues: BTreeMap<ServerId, Duration>,
     /// Leaders that refuse every write as overloaded.
     pub busy: BTreeSet<ServerId>,
     /// Servers whose sockets take nothing.
@@ -152,6 +154,7 @@ impl FakeCluster {
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
             delays: BTreeMap::new(),
+            queues: BTreeMap::new(),
             requested_at: BTreeMap::new(),
             busy: BTreeSet::new(),
             clogged: BTreeSet::new(),
@@ -404,6 +407,7 @@ impl FakeCluster {
                 if self
                     .delays
                     .get(&server)
+                    .max(self.queues.get(&server))
                     .is_some_and(|&delay| now <= self.requested_at[&request.id] + delay) =>
             {
                 self.in_transit.push(output);

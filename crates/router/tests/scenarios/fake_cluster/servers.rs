@@ -83,7 +83,8 @@ impl FakeCluster {
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
-        Reply { id: request.id, term, leader, load, body }
+        let waited_millis = self.queues.get(&server).map_or(0, |it| it.as_millis() as u32);
+        Reply { id: request.id, term, leader, load, waited_millis, body }
     }
 
     fn look_up(&self, server: ServerId, key: &[u8], wants_value: bool) -> Answer {
