@@ -1,11 +1,10 @@
 //! The items that a leader keeps still for queries that writes have overtaken again and again.
 //!
-//! No commit on such an item enters the log, and it is neither swept nor gathered. Any number of
-//! queries may hold one item, so their holds may never all end. But a commit yields only to those that began
-//! before its patience ran out, and a query is overtaken only by commits that were waiting when its hold
-//! began. So neither starves. A backup holds all items, for its cut. No answer depends on any of this.
+//! No younger commit on such an item enters the log, and it is neither swept nor gathered. Queries are ranked
+//! among commits, by when they began. So each waits only for those that were under way by then, and neither
+//! starves. A backup holds all items, for its cut. No answer depends on any of this.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_base::{SeededMap, Time, probe};
@@ -17,14 +16,6 @@ use huddle_wire::{ConnectionId, KeyHash};
 const ITEMS_MAX: usize = 1 << 18;
 /// How often holds are looked at. Guessed: half of the time for which a share may be in their way.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
-/// After it first met a hold, a commit yields to new ones too, for this many times their span. Guessed: most commits get
-/// through by then, so a query is seldom passed. And meanwhile all cells prefer the query, so the two don't wait for
-/// each other in different ones.
-const PATIENT_SPANS: u32 = 2;
-/// But for no longer than this. Derived: a commit of several cells may wait twice, within one deadline.
-const PATIENCE_MAX: Duration = Duration::from_millis(700);
-/// So many commits that have met a hold are remembered. Derived: four times what can wait at the gate.
-const YIELDERS_MAX: usize = 1 << 14;
 
 type QueryId = (ConnectionId, u64);
 
@@ -32,19 +23,15 @@ type QueryId = (ConnectionId, u64);
 struct Holding {
     /// Each with whether it is held strictly.
     items: SeededMap<KeyHash, bool>,
-    /// A commit yields to it if this is less than [`PATIENCE_MAX`] after that first met a hold.
-    place: Time,
+    rank: Rank,
     until: Time,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ReadHolds {
     queries: BTreeMap<QueryId, Holding>,
-    /// The same by item, by strictness, and by place.
-    by_item: BTreeSet<(KeyHash, bool, Time, QueryId)>,
-    /// When each commit first met a hold, in any of its attempts, and the same with the earliest first.
-    yielders: BTreeMap<Rank, Time>,
-    yielders_in_order: VecDeque<Rank>,
+    /// The same by item, by strictness, and by rank.
+    by_item: BTreeSet<(KeyHash, bool, Rank, QueryId)>,
     all_until: Option<Time>,
     review_at: Time,
 }
@@ -55,48 +42,28 @@ impl ReadHolds {
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.has_before(key, &[false, true], Time::NEVER)
+        self.has_before(key, &[false, true], Rank::of_query(u64::MAX))
     }
 
     /// Whether the commit of this rank must leave the key to a query.
     pub fn keeps_from(&self, key: &[u8], rank: Rank) -> bool {
-        self.has_before(key, &[false, true], self.end_of_patience(rank))
+        self.has_before(key, &[false, true], rank)
     }
 
     /// The same, counting only strict holds.
     pub fn keeps_strictly_from(&self, key: &[u8], rank: Rank) -> bool {
-        self.has_before(key, &[true], self.end_of_patience(rank))
+        self.has_before(key, &[true], rank)
     }
 
-    fn end_of_patience(&self, rank: Rank) -> Time {
-        self.yielders.get(&rank).map_or(Time::NEVER, |&since| since + PATIENCE_MAX)
-    }
-
-    fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Time) -> bool {
+    fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Rank) -> bool {
         self.all_until.is_some()
             || !self.is_empty() && {
                 let (item, first) = (KeyHash::of(key), (ConnectionId(0), 0));
-                let holds =
-                    |&it| self.by_item.range((item, it, Time::ZERO, first)..(item, it, end, first));
+                let holds = |&it| {
+                    self.by_item.range((item, it, Rank::default(), first)..(item, it, end, first))
+                };
                 strictnesses.iter().flat_map(holds).next().is_some()
             }
-    }
-
-    pub fn has_met(&self, rank: Rank) -> bool {
-        self.yielders.contains_key(&rank)
-    }
-
-    /// The commit of this rank has had to wait for a hold, or to give way to one.
-    pub fn note_met(&mut self, now: Time, rank: Rank) {
-        if !self.has_met(rank) {
-            self.yielders.insert(rank, now);
-            self.yielders_in_order.push_back(rank);
-        }
-        if self.yielders.len() > YIELDERS_MAX
-            && let Some(earliest) = self.yielders_in_order.pop_front()
-        {
-            self.yielders.remove(&earliest);
-        }
     }
 
     /// Holds every item strictly, until the first [`Self::review`] from `until` on.
@@ -111,6 +78,7 @@ impl ReadHolds {
         now: Time,
         connection: ConnectionId,
         Hold { query, span, is_strict }: Hold,
+        rank: Rank,
         items: impl Iterator<Item = KeyHash>,
     ) {
         let id = (connection, query);
@@ -119,16 +87,15 @@ impl ReadHolds {
             self.review_at = now;
             return;
         }
-        let place = now + PATIENCE_MAX.saturating_sub(span.saturating_mul(PATIENT_SPANS));
         for item in items.take(ITEMS_MAX - self.by_item.len()) {
             probe::hit("cell: an item was held for a query");
-            let new = || Holding { items: SeededMap::default(), place, until: now };
+            let new = || Holding { items: SeededMap::default(), rank, until: now };
             let holding = self.queries.entry(id).or_insert_with(new);
             holding.until = now + span.min(HOLD_SPAN_MAX);
             if let Some(was_strict) = holding.items.insert(item, is_strict) {
-                self.by_item.remove(&(item, was_strict, holding.place, id));
+                self.by_item.remove(&(item, was_strict, holding.rank, id));
             }
-            self.by_item.insert((item, is_strict, holding.place, id));
+            self.by_item.insert((item, is_strict, holding.rank, id));
         }
     }
 
@@ -139,11 +106,11 @@ impl ReadHolds {
         }
         self.review_at = now + REVIEW_INTERVAL;
         let items_before = self.by_item.len();
-        for (id, Holding { items, place, .. }) in
+        for (id, Holding { items, rank, .. }) in
             self.queries.extract_if(.., |_, it| it.until <= now)
         {
             for (item, is_strict) in items {
-                self.by_item.remove(&(item, is_strict, place, id));
+                self.by_item.remove(&(item, is_strict, rank, id));
             }
         }
         Some(

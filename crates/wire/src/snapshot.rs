@@ -90,6 +90,9 @@ pub struct Dates {
     pub expiries: Times,
     /// The first expiry that an unapplied commit on one of their keys relies on.
     pub relied: Option<UnixMillis>,
+    /// The highest clock that the server has seen in a [rank](crate::commit::Rank), or zero. It answers a [`Hold`], or
+    /// else a router that never writes would always be the oldest.
+    pub rank_clock: u64,
 }
 
 /// The terms of a read whose query has been answered once already.
@@ -102,11 +105,13 @@ pub struct Repeat {
     pub time: Option<UnixMillis>,
     /// The latest expiry that the query shows. A leader makes its cell's time pass that, if its clock has.
     pub expired: UnixMillis,
+    /// What gives the query [its rank](crate::commit::Rank::of_query).
+    pub rank_clock: u64,
     /// For a query that writes have overtaken again and again.
     pub hold: Option<Hold>,
 }
 
-/// Asks a leader to keep writes, moves and sweeps away from a read's keys for a moment. It only helps
+/// Asks a leader to keep younger writes, moves and sweeps away from a read's keys for a moment. It only helps
 /// the query to end, and no answer depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {

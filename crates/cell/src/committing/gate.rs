@@ -209,15 +209,6 @@ impl Gate {
         self.has_changed = true;
     }
 
-    /// Tells the holds of the waiters that they keep out.
-    pub fn note_yielders(&self, now: Time, queries: &mut ReadHolds) {
-        for (&(rank, _), Waiter { wish, .. }) in &self.waiters {
-            if !queries.has_met(rank) && wish.any_key(|key| wish.yields_to(queries, key)) {
-                queries.note_met(now, rank);
-            }
-        }
-    }
-
     /// Refuses those that have waited too long or would, since they keep others from their free keys.
     /// Has younger holders give way. Says whether any waiter may be able to go on.
     pub fn review(&mut self, now: Time, context: &mut Context, holders: &mut Holders) -> bool {

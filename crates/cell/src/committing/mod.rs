@@ -62,15 +62,11 @@ impl Committing {
         }
     }
 
-    /// A query's hold goes before every commit that yields to it, as if it were the oldest.
-    pub fn yield_to_queries(&mut self, now: Time, context: &mut Context, has_any_ended: bool) {
-        let queries = &mut context.read_holds;
-        for rank in
-            self.holders.wound(now, Rank::default(), |key, rank, _| queries.keeps_from(key, rank))
-        {
-            queries.note_met(now, rank);
-        }
-        self.gate.note_yielders(now, queries);
+    /// Shares give way to an older query's hold. A turn needn't, since it keeps no reader out.
+    pub fn yield_to_queries(&mut self, now: Time, context: &Context, has_any_ended: bool) {
+        self.holders.wound(now, Rank::default(), |key, rank, is_turn| {
+            !is_turn && context.read_holds.keeps_from(key, rank)
+        });
         if has_any_ended {
             self.gate.note_cancelled();
         }

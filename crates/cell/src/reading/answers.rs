@@ -219,7 +219,7 @@ pub(super) fn look_up(
         framed,
         served,
         due,
-        dates: Dates { applied, age, times, behind_millis, expiries, relied },
+        dates: Dates { applied, age, times, behind_millis, expiries, relied, rank_clock: 0 },
         lent: None,
         lent_items: Vec::new(),
         may_await: false,

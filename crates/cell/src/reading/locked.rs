@@ -2,7 +2,7 @@
 //!
 //! A commit may have been decided in another cell, and its client told. So nobody is answered for a
 //! locked key, and a scan or a count waits for every share that was prepared when it came. A reader at
-//! the leader also keeps later commits from taking its keys, or a busy key might never be free.
+//! the leader also keeps younger commits from taking its keys, or a busy key might never be free.
 
 use std::time::Duration;
 
@@ -77,7 +77,8 @@ impl Reading<'_> {
         probe::hit("cell: a read waited for a locked key");
         let wanted = self.committing.as_deref_mut().map(|committing| {
             let items = Vec::from_iter(read.keys.iter().map(KeyHash::of));
-            let rank = Rank { clock: self.context.rank_clock, tie: u64::MAX };
+            let own_clock = read.repeat.as_ref().map_or(u64::MAX, |it| it.rank_clock);
+            let rank = Rank::of_query(own_clock.min(self.context.rank_clock));
             committing.gate.want(&items, rank);
             (committing.term, items, rank)
         });

@@ -26,8 +26,10 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_copies::Bundles;
 use huddle_store::Fetch;
+use huddle_wire::commit::Rank;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
+use huddle_wire::snapshot::Repeat;
 use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, Placement};
 
@@ -204,13 +206,14 @@ impl Reading<'_> {
     fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
-        if let Some(hold) = read.repeat.as_ref().and_then(|repeat| repeat.hold)
+        if let Some(&Repeat { hold: Some(hold), rank_clock, .. }) = read.repeat.as_deref()
             && admission.is_ok()
             && self.committing.is_some()
             && !planted::is_on(Bug::IgnoreHold)
         {
-            let items = read.keys.iter().map(KeyHash::of);
-            self.context.read_holds.set(now, requester.connection, hold, items);
+            let (items, rank) = (read.keys.iter().map(KeyHash::of), Rank::of_query(rank_clock));
+            self.context.rank_clock = self.context.rank_clock.max(rank.own_clock());
+            self.context.read_holds.set(now, requester.connection, hold, rank, items);
         }
         if read.mode == ReadMode::Witnessed
             && (admission.is_err()
@@ -361,7 +364,10 @@ impl Reading<'_> {
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults { mut answers, framed, served, dates, lent, lent_items, .. } = results;
+        let ReadResults { mut answers, framed, served, mut dates, lent, lent_items, .. } = results;
+        if read.repeat.is_some() {
+            dates.rank_clock = self.context.rank_clock;
+        }
         self.advise(read, &mut answers);
         let news = LoggedFences::of(&self.context.state, self.pending)
             .news(read.fences_after, self.context.time_of_day(now).latest);

@@ -157,6 +157,12 @@ pub struct Rank {
 impl Rank {
     const YIELDS: u64 = 1 << 63;
 
+    /// That of a query which began when this was the highest clock heard of. Queries don't exclude each other, so
+    /// they may share one.
+    pub fn of_query(clock: u64) -> Self {
+        Self { clock, tie: u64::MAX }
+    }
+
     /// The same, but behind all that don't yield.
     #[must_use]
     pub fn yielding(self) -> Self {

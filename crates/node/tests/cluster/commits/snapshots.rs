@@ -5,12 +5,13 @@ use huddle_base::planted::{self, Bug};
 use huddle_commands::{Reply, ask};
 use huddle_router::{Answered, Dating, Found, Output, QueryRequest, Ticket, Want};
 use huddle_wire::commit::Commit;
-use huddle_wire::data::{Read, ReadMode, Request, RequestBody};
+use huddle_wire::data::{Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::snapshot::{Hold, Repeat};
 use huddle_wire::step::Action;
 use huddle_wire::{CellId, ConnectionId, RequestId};
 
 use super::{is_decide, on_all, step};
+use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{Shop, hashed};
 
@@ -86,6 +87,43 @@ fn it_ends_with_the_right_total_beside_transfers_that_always_lock_its_keys() {
     assert_eq!(numbers(&answered).map(|all| all.iter().sum()), Some(0), "{answered:?}");
 }
 
+/// Bug 396. Each entry is slow, as a large one is, so a reader waits long for a locked key.
+#[test]
+fn queries_and_commits_all_end_where_some_overwrite_their_keys_and_others_raise_them() {
+    for apply_millis in [2, 5, 10, 15, 20] {
+        let mut shop = Shop::open_with(6, 6, hashed());
+        let [first, second] = [0, 1].map(|cell| shop.keys_of(cell, 3));
+        let keys = [&first[..2], &second[..2], &first[2..], &second[2..]].concat();
+        shop.commit(on_all("set", &keys, &["0"])).unwrap();
+        shop.servers.iter_mut().for_each(|it| it.apply_time = seconds(apply_millis) / 1000);
+        let (end, mut clients) = (shop.now + seconds(10), [None; 50]);
+        while shop.now < end {
+            for (number, ticket) in clients.iter_mut().enumerate() {
+                match ticket.map(|it| shop.finished.remove(&it)) {
+                    Some(None) => continue,
+                    Some(Some(Output::Answered(_, answered))) => {
+                        let all = numbers(&answered)
+                            .unwrap_or_else(|| panic!("a query failed at {apply_millis} ms"));
+                        assert!(all[0] == all[3] && all[4] == all[5], "{all:?}");
+                    }
+                    Some(Some(Output::Committed(_, ended, _))) => drop(ended.unwrap()),
+                    _ => {}
+                }
+                let (now, mut commit) =
+                    (shop.now, on_all("set", &keys[..4], &[&number.to_string()]));
+                if number % 6 == 0 {
+                    commit.steps.extend(on_all("incr", &keys[4..], &[]).steps);
+                }
+                *ticket = Some(match number {
+                    0..48 => shop.begin(commit),
+                    _ => shop.router().read(now, keys.clone(), Want::Values).unwrap(),
+                });
+            }
+            shop.step();
+        }
+    }
+}
+
 #[test]
 fn writes_to_other_keys_cost_a_query_no_second_round() {
     let mut shop = Shop::open_with(9, 9, hashed());
@@ -109,18 +147,18 @@ fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
     let keys = shop.spread_keys();
     let first = shop.begin(on_all("set", &keys[..1], &["0"]));
     shop.wait_until("it is sent", |shop| shop.network.iter().any(is_decide));
-    let Some(crate::harness::Packet::Request(_, model)) =
-        shop.network.iter().find(|it| is_decide(it))
-    else {
+    let Some(Packet::Request(_, model)) = shop.network.iter().find(|it| is_decide(it)) else {
         unreachable!()
     };
     let model = model.clone();
     shop.end(first).unwrap();
     let (leader, mut ticket) = (shop.leader_of(CellId(0)).unwrap(), None);
+    // Their router never writes, so it hears of ranks only by their replies.
+    let (connection, mut rank_clock) = (ConnectionId(1 << 40), 0);
     for query in 1.. {
         let hold = Some(Hold { query, span: seconds(1) / 10, is_strict: true });
         let (mode, repeat) =
-            (ReadMode::Checked, Some(Box::new(Repeat { hold, ..Repeat::default() })));
+            (ReadMode::Checked, Some(Box::new(Repeat { hold, rank_clock, ..Repeat::default() })));
         let body = RequestBody::Read(Read {
             mode,
             repeat,
@@ -130,12 +168,20 @@ fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
         let (now, mut delayed) = (shop.now, Vec::new());
         shop.node(leader).handle_request(
             now,
-            ConnectionId(1 << 40),
+            connection,
             Request { id: RequestId(query), body, ..model.clone() },
         );
         let ticket = *ticket.get_or_insert_with(|| shop.begin(commit(&keys)));
         while shop.now - now < seconds(1) / 20 {
             shop.step();
+            for packet in &shop.network {
+                if let Packet::Reply(to, reply) = packet
+                    && let ReplyBody::Read { dates, .. } = reply.body
+                    && *to == connection
+                {
+                    rank_clock = dates.rank_clock;
+                }
+            }
             let at = shop.network.iter().position(is_decide);
             delayed.extend(at.and_then(|at| shop.network.remove(at)));
         }

@@ -46,6 +46,15 @@ impl Lanes {
         Rank { clock: self.clock, tie: router.0.wrapping_add(sibling) }
     }
 
+    /// The highest clock of any rank that this router has heard of.
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    pub fn hear_clock(&mut self, clock: u64) {
+        self.clock = self.clock.max(clock);
+    }
+
     /// Whether the cell has a mark below this age, and its leader seems well. If not, it is asked for one.
     pub(super) fn renew_mark(
         &mut self,
@@ -90,7 +99,7 @@ impl Lanes {
     pub fn hear(&mut self, sent: &SentRequest, reply: &CommitReply) {
         let lanes = self.cells.entry(sent.cell).or_default();
         (lanes.mark, lanes.asking) = (Some((reply.applied, sent.sent_at)), None);
-        self.clock = self.clock.max(reply.clock);
+        self.hear_clock(reply.clock);
     }
 
     pub(super) fn forget_mark(&mut self, cell: CellId) {

@@ -121,7 +121,7 @@ impl Query {
             loans: Vec::new(),
             mark: None,
             rounds,
-            repeating: Repeating::new(now),
+            repeating: Repeating::new(now, shared.lanes.clock()),
             has_awaited_refill: false,
             hashed_fanout,
             value_bytes: 0,

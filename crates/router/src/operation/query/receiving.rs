@@ -44,6 +44,7 @@ impl Query {
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
+                shared.lanes.hear_clock(dates.rank_clock);
                 self.repeating.note_answerer(sent.cell, sent.server);
                 self.rounds.begin_reply(round, origin, applied, dates);
                 self.take_answers(now, (&sent, round), answers, shared);

@@ -36,6 +36,8 @@ const CLOCK_PAUSE_MIN: Duration = Duration::from_millis(1);
 #[derive(Debug)]
 pub(super) struct Repeating {
     round_began_at: Time,
+    /// It keeps its place among commits through all its rounds.
+    rank_clock: u64,
     /// The terms of the present round, if it holds its keys.
     hold: Option<Hold>,
     /// The leaders that have been asked to.
@@ -45,8 +47,14 @@ pub(super) struct Repeating {
 }
 
 impl Repeating {
-    pub fn new(now: Time) -> Self {
-        Self { round_began_at: now, hold: None, holders: Vec::new(), answerers: Vec::new() }
+    pub fn new(now: Time, rank_clock: u64) -> Self {
+        Self {
+            round_began_at: now,
+            rank_clock,
+            hold: None,
+            holders: Vec::new(),
+            answerers: Vec::new(),
+        }
     }
 
     pub fn note_answerer(&mut self, cell: CellId, server: ServerId) {
@@ -75,7 +83,11 @@ impl Query {
         }
         let mut outrun = self.rounds.judge();
         if outrun.is_empty() {
-            return self.end_hold(now, shared);
+            // A cell that has answered before is probably waiting for older commits. Any other may be down.
+            if !(0..self.keys.len()).any(|at| self.is_asking_again(at)) {
+                self.end_hold(now, shared);
+            }
+            return;
         }
         probe::hit("router: a query's answers may not have held together");
         let round = self.rounds.latest() + 1;
@@ -108,6 +120,10 @@ impl Query {
         self.ask_lenders_again(&copied);
     }
 
+    fn is_asking_again(&self, position: usize) -> bool {
+        self.rounds.is_withdrawn(position) && self.search.per_key[position].is_under_way()
+    }
+
     /// A later round, or a search without hints, first asks the server that answered, so that it adds none to the fan-out.
     pub(super) fn take_answerer(&mut self, cell: CellId, shared: &mut Shared) -> Option<ServerId> {
         let answerers = &mut self.repeating.answerers;
@@ -126,12 +142,18 @@ impl Query {
         if self.rounds.latest() == 0 {
             return None;
         }
-        let Repeating { hold, holders, .. } = &mut self.repeating;
+        let Repeating { hold, holders, rank_clock, .. } = &mut self.repeating;
         if hold.is_some() && !holders.contains(&(cell, server)) {
             holders.push((cell, server));
         }
         let (since, time) = (self.rounds.since(cell, positions), self.rounds.time());
-        Some(Box::new(Repeat { since, time, expired: self.rounds.expired(), hold: *hold }))
+        Some(Box::new(Repeat {
+            since,
+            time,
+            expired: self.rounds.expired(),
+            rank_clock: *rank_clock,
+            hold: *hold,
+        }))
     }
 
     /// It tells only servers that the query has asked, and names no key.
