@@ -92,6 +92,16 @@ Holds are shared. We believed that they need no order, since a query asks for on
 A hold can deadlock with a commit that is prepared in one cell and waits to be decided in another. So for two rounds it lets such decisions pass, and a share that is in its way for 10 ms is cancelled.
 Without holds, `commits::snapshots` in the node's tests shows a query that never ends.
 
+### One order for queries and commits
+
+| option | verdict |
+|---|---|
+| Every commit yields to every hold | Readers starved a write (bug 299). |
+| A commit yields only to the holds of its first 0.1 to 0.7 s | Each cell judged that by itself, and a query lost its place between rounds. Writers starved a read (bug 396). |
+| **A query takes its router's Lamport clock as it begins, and is ranked among commits by that** | Chosen. All cells agree on who is older, wound-wait covers both kinds, and the leader remembers nothing of commits that have waited. |
+
+We had rejected ranks, since a router that only reads would never hear of a clock, and so always be the oldest. But it is enough that the replies to later rounds carry one. Such a router's queries are too old only until the first of them has been in anybody's way.
+
 ## What it is checked by
 
 `--workload transactions` runs transfers, a seat that is taken by deleting the others, and appends to lists. It searches the lists' history for a cycle, with real time as one of the orders.

@@ -39,5 +39,26 @@ Python clients on two gateways each repeated `MULTI`, `INCR`, `PUBLISH` and `EXE
 | 64, each on its own key | 2,136 | 1,286 | not judged | not judged |
 | 64 on one key | 2,545 | 87 | 4,327 of 20,362 | 0 of 699 |
 
-**On one key, such transactions no longer share a sync.** With 400 clients there, 857 of 1,319 waited out their deadlines, and got `UNAVAILABLE` with nothing done. That is [bug 391](bugs/391-publishing-transactions-queue.md).
+On one key, such transactions no longer shared a sync. With 400 clients there, 857 of 1,319 waited out their deadlines, and got `UNAVAILABLE` with nothing done. That was [bug 391](bugs/391-publishing-transactions-queue.md).
 With 16 clients and one gateway paused for 4 s, the other's longest wait was 1.6 s, and no message was out of order.
+
+## Sharing a turn
+
+| option | verdict |
+|---|---|
+| All commit side by side, and the hub sorts their messages by each key's cell and entry | Lost on paper. If a drain moves the busy key between two of them, nothing says which came first. |
+| Those with one deciding cell share a turn, and are sorted by its entries | Lost on paper. A script's deciding cell isn't known beforehand, and each message would need another round trip. |
+| A Lamport stamp on every commit, which shares and moves carry | Lost on paper. It changes most kinds of log entry, for the few writes that publish. |
+| **A gateway joins those that wait into one commit, under one turn** | Chosen. Their order is known beforehand, and the hub is as it was. |
+
+A joined commit that does nothing is tried again in halves, so nobody fails for another's limit. Watches are first checked side by side, since all but one of those that watch a busy key will fail.
+
+In `record/publishing_transactions_queue`, 400 clients on two gateways raise one counter for 8 s, with syncs of 10 ms. These are single runs of development builds on four cores. Without `PUBLISH`, 29,916 committed.
+
+| transaction | before: committed | failed | now: committed | failed |
+|---|---|---|---|---|
+| plain | 428 | 852 | 18,395 | 0 |
+| with a script | 335 | 930 | 8,922 | 0 |
+| with a watch | 289 | 957 | 7,758 | 0 |
+
+Gateways still take turns with each other, so one key bears about as many of them as a deadline has syncs.

@@ -10,6 +10,8 @@ They also cancelled any prepared share or script's turn that had that key, and k
 **Fix.** A leader remembers when each commit first met a hold, by the rank that it keeps in all its attempts. It yields only to holds that began before its patience ran out. That lasts for eight of a query's rounds, and from 0.1 to 0.7 s.
 So a write waits for a bounded set of queries, and a query is overtaken by a bounded set of writes. Holds now stop only the moves that gather.
 
+That patience starved queries in turn, and [bug 396](396-mixed-writers-starve-a-read.md) replaced it with the ranks that we had rejected here.
+
 **Rejected.** Granting no hold while a write waits would leave a commit of two cells to be cancelled again and again. Ranking queries with commits needs a clock in every read's reply, or a gateway that only reads would always be the oldest.
 A fixed patience of 0.1 s came first. On a starved machine, where a round took that long, nearly every write passed the holds, and 1% of the reads failed.
 With no patience at all, two cells would often disagree on who came first, and a query and a commit would wait for each other until the hold ran out.

@@ -21,6 +21,7 @@ use crate::join_lanes::JoinLanes;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
 use crate::spool::SpoolRoom;
+use crate::turns::Turns;
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
 const STRANGERS_MEMORY_DIVISOR: usize = 8;
@@ -37,7 +38,8 @@ pub struct Gateway {
     pub metrics: Arc<Metrics>,
     pub connections: Connections,
     pub monitors: Monitors,
-    pub channels: Channels,
+    pub channels: Arc<Channels>,
+    pub turns: Arc<Turns<Worker>>,
     pub scripts: Scripts,
     pub joins: JoinLanes,
     pub sharing: Sharing,
@@ -99,7 +101,8 @@ impl Gateway {
             metrics,
             connections: Connections::default(),
             monitors: Monitors::default(),
-            channels: Channels::default(),
+            channels: Arc::default(),
+            turns: Arc::default(),
             scripts: Scripts::new(args.buffer_bytes / 2, observe),
             joins: JoinLanes::default(),
             sharing: Sharing::default(),

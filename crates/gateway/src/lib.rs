@@ -12,6 +12,7 @@
 //!
 //! `gateway` is what the threads share. `records` keeps what operators may ask about, and `observe` serves it.
 //! `known` and `service` follow the cluster's users, and `channels` has the subscribers.
+//! `turns` commits the transactions that publish.
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod args;
@@ -32,6 +33,7 @@ mod service;
 mod spool;
 mod standbys;
 mod tasks;
+mod turns;
 mod vouching;
 
 pub use args::Args;

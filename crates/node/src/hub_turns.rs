@@ -174,19 +174,6 @@ mod tests {
         assert!(turns.all.is_empty() && turns.lines.is_empty());
     }
 
-    /// Bug 391. A deadline has room for 300 commits of 10 ms, one after another.
-    #[test]
-    #[should_panic(expected = "100 are left")]
-    fn four_hundred_transactions_on_one_key_all_get_their_turns_in_time() {
-        let mut turns = Turns::default();
-        (0..400)
-            .for_each(|id| _ = turns.ask((ConnectionId(1), TurnId(id)), Some(vec![KeyHash(1)])));
-        for _ in 0..300 {
-            std::mem::take(&mut turns.granted).into_iter().for_each(|owner| turns.end(owner));
-        }
-        assert!(turns.all.is_empty(), "{} are left", turns.all.len());
-    }
-
     #[test]
     fn a_silent_gateway_loses_only_the_turns_that_others_wait_for() {
         let mut turns = Turns::default();

@@ -36,6 +36,20 @@ pub struct Batch {
     pub work_bytes: usize,
     /// The room to reserve for its replies. A write whose replies need more does nothing.
     pub reply_bytes: usize,
+    /// What its commit or program must wait for, if that is of a transaction which publishes.
+    pub turn: Option<Box<TurnWish>>,
+}
+
+/// Asks for [a turn](huddle_wire::channels). The caller keeps that while the connection [is
+/// midway](crate::Connection::is_midway), or until the last message.
+#[derive(Debug)]
+pub struct TurnWish {
+    /// Those that the transaction names.
+    pub keys: Vec<Bytes>,
+    /// Whether it could touch any other.
+    pub is_on_all_keys: bool,
+    /// If the turn comes late, its batch may go on until this.
+    pub overtime_ends: Time,
 }
 
 /// What is to be done for a batch.
@@ -54,14 +68,6 @@ pub enum Work {
     },
     /// It ends as [`Outcome::Replied`].
     Task(Task),
-    /// To wait for [a turn](huddle_wire::channels). It ends as [`Outcome::HasTurn`]. The
-    /// caller keeps the turn while the connection [has it](crate::Connection::has_turn).
-    AwaitTurn {
-        /// Those that the transaction names.
-        keys: Vec<Bytes>,
-        /// Whether it could touch any other.
-        is_on_all_keys: bool,
-    },
     /// To send some messages of a transaction. It ends as [`Outcome::Published`].
     Publish {
         /// In order.
@@ -109,8 +115,6 @@ pub enum Outcome {
     Unknown(DoubtId, Vec<Bytes>),
     /// A task's reply, and its doubt if one of its writes may yet take effect.
     Replied(Reply, Option<DoubtId>),
-    /// The transaction may go on.
-    HasTurn,
     /// Each message's reply.
     Published(Vec<Reply>),
     /// The wait has ended.

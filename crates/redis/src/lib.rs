@@ -36,7 +36,7 @@ pub mod users;
 mod values;
 mod waves;
 
-pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, Work};
+pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, TurnWish, Work};
 pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued, name_if_unknown};
 pub use request::Task;
 pub use session::{Host, Judge, Logins, Refused, Session};

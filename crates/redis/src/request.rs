@@ -68,21 +68,14 @@ pub(crate) struct Unit {
     pub is_transaction: bool,
     /// Whether it may have changed anything, so that it can no longer fail whole.
     pub has_acted: bool,
+    /// Whether its data has been read or committed.
+    pub has_run: bool,
     /// What the replies of its joins that were tasks take so far.
     pub joined_reply_bytes: usize,
     /// What the connection's become if the transaction replies.
     pub settings: Option<Box<Settings>>,
     /// Whom a transaction's commands were judged as, until it has committed.
     pub logins: Vec<Arc<Login>>,
-    pub turn: Turn,
-}
-
-/// How a unit stands to the turn that orders its messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Turn {
-    Needless,
-    Wanted,
-    Held,
 }
 
 #[derive(Debug)]
@@ -279,10 +272,10 @@ impl Unit {
             expected,
             is_transaction,
             has_acted: false,
+            has_run: false,
             joined_reply_bytes: 0,
             settings: None,
             logins: Vec::new(),
-            turn: Turn::Needless,
         }
     }
 
@@ -332,6 +325,7 @@ impl Unit {
         settings: &Settings,
     ) {
         (self.data, self.logins, self.has_acted) = (None, Vec::new(), self.writes);
+        self.has_run = true;
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
                 let own = replies.by_ref().take(*count);

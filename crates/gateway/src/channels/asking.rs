@@ -1,5 +1,6 @@
 //! Requests that outlast a change of hubs, and the turns of transactions.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -8,23 +9,10 @@ use huddle_wire::channels::{CHECK_INTERVAL, HubAnswer, ToHub, TurnId};
 use tokio::sync::oneshot::{self, error::RecvError};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Channels, lock};
+use super::{Answer, Channels, Turn, lock};
 
 /// How long a wasted turn is remembered. Guessed: longer than clients back off.
 const WASTE_MEMORY: Duration = Duration::from_secs(60);
-
-/// A transaction's turn, which ends when this is dropped. The hub may have lost it, or never have heard of it.
-pub struct Turn<'a> {
-    channels: &'a Channels,
-    pub id: TurnId,
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        lock(&self.channels.state).turns.remove(&self.id);
-        drop(self.channels.ask(ToHub::EndTurn(self.id)));
-    }
-}
 
 impl Channels {
     /// Like [`Self::ask`], but a request that has had no effect goes to the next hub, if one is found.
@@ -32,24 +20,30 @@ impl Channels {
         &self,
         request: ToHub,
     ) -> impl Future<Output = Result<Option<HubAnswer>, RecvError>> {
-        let mut answer = self.ask(request.clone());
-        async move {
-            loop {
-                match answer.await {
-                    Ok(None) if !lock(&self.state).has_no_hub => answer = self.ask(request.clone()),
-                    ended => return ended,
-                }
+        self.insist_after(self.ask(request.clone()), request)
+    }
+
+    /// The same for a request that has been made once.
+    pub async fn insist_after(
+        &self,
+        mut answer: Answer,
+        request: ToHub,
+    ) -> Result<Option<HubAnswer>, RecvError> {
+        loop {
+            match answer.await {
+                Ok(None) if !lock(&self.state).has_no_hub => answer = self.ask(request.clone()),
+                ended => return ended,
             }
         }
     }
 
     /// None if others hold the keys until `deadline`. A transaction goes on without a hub, since its writes need none.
     pub async fn await_turn(
-        &self,
+        self: &Arc<Self>,
         keys: Option<Vec<KeyHash>>,
         deadline: Instant,
-    ) -> Option<Turn<'_>> {
-        let turn = Turn { channels: self, id: TurnId(self.turns_taken.fetch_add(1, Relaxed)) };
+    ) -> Option<Arc<Turn>> {
+        let turn = Turn::new(self.clone(), TurnId(self.turns_taken.fetch_add(1, Relaxed)));
         loop {
             let (sender, granted) = oneshot::channel();
             lock(&self.state).turns.insert(turn.id, sender);
@@ -83,6 +77,25 @@ impl Channels {
     }
 }
 
+#[cfg(test)]
+impl Channels {
+    /// Plays a hub that grants every turn at once. Gives the requests that it has answered.
+    pub fn answer_all(&self) -> Vec<ToHub> {
+        let unsent = std::mem::take(&mut lock(&self.state).unsent);
+        self.note_answer();
+        let answer = |(request, asker): super::Asking| {
+            let counts =
+                if let ToHub::Publish(all, _) = &request { vec![0; all.len()] } else { vec![] };
+            _ = asker.send(Some(HubAnswer { counts, ..HubAnswer::default() }));
+            if let ToHub::AwaitTurn(turn, _) = request {
+                self.grant(turn);
+            }
+            request
+        };
+        unsent.into_iter().map(answer).collect()
+    }
+}
+
 fn is_within(time: Option<Instant>, span: Duration) -> bool {
     time.is_some_and(|it| it.elapsed() < span)
 }
@@ -100,7 +113,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_transaction_is_refused_for_want_of_a_turn_only_while_the_hub_answers() {
         for (answers, goes_on) in [(1, true), (6, false)] {
-            let channels = Channels::default();
+            let channels = Arc::<Channels>::default();
             let hub = async {
                 for _ in 0..answers {
                     answer_all(&channels);

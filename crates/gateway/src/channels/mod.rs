@@ -5,6 +5,7 @@
 
 mod asking;
 mod link;
+mod places;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicU64;
@@ -20,8 +21,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::records::Record;
-pub use asking::Turn;
 pub use link::keep_linked;
+pub use places::{Place, Turn};
 
 /// A subscriber that has this much unsent is closed. Guessed: a quarter of what Redis allows.
 pub const UNSENT_BYTES_MAX: usize = 8 << 20;
@@ -73,13 +74,17 @@ pub struct Mailbox {
 impl Channels {
     /// It fails at once while there is no hub, or a connection's other commands would fall ever further behind.
     pub fn ask(&self, request: ToHub) -> Answer {
-        let state = &mut *lock(&self.state);
-        if !state.has_no_hub {
-            return self.send(state, request);
-        }
         let (sender, answer) = oneshot::channel();
-        _ = sender.send(None);
+        self.pass_on((request, sender));
         answer
+    }
+
+    fn pass_on(&self, asking: Asking) {
+        let state = &mut *lock(&self.state);
+        match state.has_no_hub {
+            true => _ = asking.1.send(None),
+            false => self.send(state, asking),
+        }
     }
 
     /// Subscribes a mailbox to these topics, or ends that.
@@ -98,7 +103,9 @@ impl Channels {
         };
         let request = ToHub::Subscribe(topics.into_iter().map(change).collect());
         state.ending.extend((!ended.is_empty()).then(|| (state.asked + 1, mailbox.clone(), ended)));
-        self.send(state, request)
+        let (sender, answer) = oneshot::channel();
+        self.send(state, (request, sender));
+        answer
     }
 
     /// How many topics of this kind its clients subscribe to.
@@ -112,12 +119,10 @@ impl Channels {
         topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.record.wake());
     }
 
-    fn send(&self, state: &mut State, request: ToHub) -> Answer {
-        let (sender, answer) = oneshot::channel();
-        state.unsent.push((request, sender));
+    fn send(&self, state: &mut State, asking: Asking) {
+        state.unsent.push(asking);
         state.asked += 1;
         self.has_requests.notify_one();
-        answer
     }
 
     fn deliver(&self, publication: &Publication, topics: &[Topic]) {

@@ -10,6 +10,7 @@ mod flush;
 mod input;
 mod parsing;
 mod presence;
+mod publishing;
 mod querying;
 mod running;
 mod socket;
@@ -125,7 +126,7 @@ struct Shell<'a, S> {
     monitor: Option<Monitor<'a>>,
     subscriber: Option<Box<subscribing::Subscriber<'a>>>,
     /// That of a transaction which publishes. Others may wait for it.
-    turn: Option<crate::channels::Turn<'a>>,
+    turn: Option<crate::channels::Place>,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
@@ -300,7 +301,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
         let (gateway, socket) = (&self.worker.gateway, &self.socket);
         let is_tight = self.lacks_room || gateway.budget.is_tight();
         socket.outbox.remaining() <= if is_tight { 0 } else { socket.limits.bytes_max / 4 }
-            || self.turn.is_some() && !self.lacks_room
             || gateway.is_stopping() && self.connection.queued().commands > 0
             || socket.reads_only_after_sending
                 && !socket.has_room_for_input()

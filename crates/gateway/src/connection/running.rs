@@ -8,12 +8,13 @@ use bytes::Buf;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use huddle_base::Time;
-use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected, Uncommitted};
+use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::table::TaskKind;
 use huddle_redis::{Batch, DoubtId, Outcome, Refusal, Task, Work};
 use huddle_script::Unrun;
+use huddle_wire::commit::Version;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
@@ -22,6 +23,7 @@ use super::{Shell, querying};
 use crate::gateway::Worker;
 use crate::records::slow_log::{Cost, Finished};
 use crate::tasks::{self, Done};
+use crate::turns::Terms;
 
 /// A batch waits for memory for one part in this many of its deadline. Guessed: the rest is for the cluster.
 const WAIT_DIVISOR: u32 = 2;
@@ -56,19 +58,41 @@ impl Doubts {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     /// Answers some of the oldest commands. Input that comes after `received_bytes` was sent without
-    /// waiting for those.
+    /// waiting for those. Neither the socket nor `CLIENT KILL` comes between a transaction's commit and its messages.
     pub(super) async fn run_batch(&mut self, received_bytes: u64) -> io::Result<()> {
+        if !self.holding.set(self.held_bytes()) {
+            return self.close_for_memory().await;
+        }
+        loop {
+            self.run_next(received_bytes).await;
+            if !self.connection.is_midway() {
+                break;
+            } else if self.worker.gateway.is_stopping() {
+                self.connection.end();
+            }
+            self.holding.end_batch(self.held_bytes());
+            tokio::task::coop::consume_budget().await;
+        }
+        self.record.set_spared(false);
+        match self.socket.failure.take() {
+            Some(failure) => Err(failure),
+            None if self.connection.is_broken() || self.record.is_killed() => {
+                Err(io::ErrorKind::ConnectionAborted.into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn run_next(&mut self, received_bytes: u64) {
         while let Some(doubt) = self.doubts.next_resolved().now_or_never() {
             self.connection.resolve(doubt);
         }
         let (gateway, began) = (&self.worker.gateway, Instant::now());
-        if !self.holding.set(self.held_bytes()) {
-            return self.close_for_memory().await;
-        }
         let mut outcome = None;
         let batch = self.connection.next_batch(clock::now(), &mut self.socket.outbox);
         self.follow_ended_commands();
         if let Some(batch) = batch {
+            self.record.set_spared(self.connection.has_side_effects());
             let (_running, commands) = (gateway.begin_batch(), batch.commands);
             let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
             let mut cost = Cost::default();
@@ -94,28 +118,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         if self.socket.input.received_bytes > received_bytes {
             self.connection.note_backlog();
         }
-        if self.turn.is_some()
-            && let Some(
-                Outcome::Unknown(..) | Outcome::Uncommitted(Uncommitted::Unreachable { .. }),
-            ) = outcome
-        {
-            gateway.channels.note_wasted_turn();
-        }
         self.lacks_room = matches!(outcome, Some(Outcome::Postponed));
         if let Some(outcome) = outcome {
             self.connection.finish(clock::now(), outcome, &mut self.socket.outbox);
         }
         self.follow_ended_commands();
         self.activity.note_answered(&self.connection, &mut self.socket.outbox);
-        match self.socket.failure.take() {
-            Some(failure) => Err(failure),
-            None if self.connection.is_broken() => Err(io::ErrorKind::ConnectionAborted.into()),
-            None => Ok(()),
-        }
     }
 
     fn follow_ended_commands(&mut self) {
-        self.turn.take_if(|_| !self.connection.has_turn());
+        self.turn.take_if(|_| !self.connection.is_midway());
         self.connection
             .take_failed_scripts()
             .iter()
@@ -144,13 +156,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             keys_at_once,
             work_bytes,
             reply_bytes,
+            turn,
             ..
         } = batch;
-        let contacts = (!matches!(work, Work::Queries(_))).then(Contacts::default);
-        let client = async {
-            let client = worker.client(ends_by).await?.hasty(is_hasty);
-            Ok(contacts.iter().fold(client, Client::noting))
-        };
         let Self { socket, holding, .. } = self;
         let ended = match work {
             Work::Queries(queries) => {
@@ -163,43 +171,33 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                         keys_at_once,
                         ends_by,
                     };
-                    querying::ask(worker, client.await, queries, room, cost).await
+                    let client = worker.client(ends_by).await.map(|it| it.hasty(is_hasty));
+                    querying::ask(worker, client, queries, room, cost).await
                 };
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);
             }
-            Work::Commit(commit) => {
-                let committing = timed(worker, async {
-                    let client =
-                        client.await.map_err(|it| Unrun::Commit(CommitError::Other(it)))?;
-                    let committed = client.commit(commit).await.map_err(Unrun::Commit)?;
-                    let replies = committed.replies.into_iter().map(Reply::decode).collect();
-                    Ok(Outcome::Committed { replies, versions: committed.versions })
-                });
-                socket.attend(committing, holding, other_bytes).await
-            }
-            Work::Program { parts, expected } => {
-                let running = Box::pin(timed(worker, async {
-                    let client =
-                        client.await.map_err(|it| Unrun::Commit(CommitError::Other(it)))?;
-                    let (scripts, deadline) = (&worker.gateway.scripts, clock::instant(ends_by));
-                    let replies =
-                        scripts.run(&client, deadline, parts, expected, reply_bytes).await?;
-                    Ok(Outcome::Committed { replies, versions: Vec::new() })
-                }));
-                socket.attend(running, holding, other_bytes).await
+            Work::Commit(_) | Work::Program { .. } => {
+                let terms = Terms { ends_by, is_hasty, reply_bytes };
+                if let Some(wish) = turn {
+                    let replies = Box::pin(self.write_in_turn(work, terms, *wish)).await;
+                    replies.map(|replies| (replies, Vec::new()))
+                } else {
+                    let contacts = Contacts::default();
+                    let writing = write(worker, work, terms, &contacts);
+                    let ended = socket.attend(writing, holding, other_bytes).await;
+                    self.connection.note_contacts(&contacts.take());
+                    ended
+                }
             }
             Work::Task(task) => {
                 return Box::pin(self.run_task(task, ends_by, is_hasty, bytes)).await;
-            }
-            Work::AwaitTurn { keys, is_on_all_keys } => {
-                return Box::pin(self.await_turn(keys, is_on_all_keys, ends_by, is_hasty)).await;
             }
             Work::Publish { messages, is_last } => {
                 return Box::pin(self.publish_by(messages, is_last, ends_by)).await;
             }
             Work::AwaitDoubt => return Box::pin(self.await_doubt(ends_by)).await,
         };
-        contacts.iter().for_each(|it| self.connection.note_contacts(&it.take()));
+        let ended = ended.map(|(replies, versions)| Outcome::Committed { replies, versions });
         ended.unwrap_or_else(|unrun| match unrun {
             Unrun::Stopped { part, error } => Outcome::Stopped(part, error),
             Unrun::Commit(CommitError::Uncommitted(uncommitted)) => {
@@ -216,7 +214,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     async fn await_room(&mut self, batch: &Batch, bytes: usize) -> Option<Outcome> {
         if batch.can_be_cut {
             return Some(Outcome::Refused(Refusal::TooMany));
-        } else if self.socket.outbox.has_remaining() && !self.worker.gateway.is_stopping() {
+        } else if self.socket.outbox.has_remaining()
+            && !self.worker.gateway.is_stopping()
+            && !self.connection.is_midway()
+        {
             return Some(Outcome::Postponed);
         }
         let has_room = self.reserve(bytes, batch.ends_by).await;
@@ -307,9 +308,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     }
 }
 
-async fn timed<T>(worker: &Worker, writing: impl Future<Output = T>) -> T {
+/// Carries out a commit or a program. Gives its replies, and the versions of the keys that it was to watch.
+pub(super) async fn write(
+    worker: &Worker,
+    work: Work,
+    Terms { ends_by, is_hasty, reply_bytes }: Terms,
+    contacts: &Contacts,
+) -> Result<(Vec<Reply>, Vec<Version>), Unrun> {
     let began = Instant::now();
-    let result = writing.await;
+    let client = worker.client(ends_by).await.map_err(|it| Unrun::Commit(it.into()))?;
+    let client = client.hasty(is_hasty).noting(contacts);
+    let result = match work {
+        Work::Commit(commit) => (client.commit(commit).await.map_err(Unrun::Commit))
+            .map(|it| (it.replies.into_iter().map(Reply::decode).collect(), it.versions)),
+        Work::Program { parts, expected } => {
+            let (scripts, deadline) = (&worker.gateway.scripts, clock::instant(ends_by));
+            let running = Box::pin(scripts.run(&client, deadline, parts, expected, reply_bytes));
+            running.await.map(|replies| (replies, Vec::new()))
+        }
+        other => unreachable!("{other:?} writes nothing"),
+    };
     worker.observe_write(began.elapsed());
     result
 }

@@ -5,16 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use huddle_base::Time;
-use huddle_client::Questions;
 use huddle_commands::{Access, Error, Glob, Reply};
 use huddle_net::clock;
 use huddle_redis::failure::Failure;
 use huddle_redis::table::{ChannelVerb, TaskKind};
 use huddle_redis::tasks::{ChannelRequest, TOPICS_MAX, confirmation};
-use huddle_redis::{Login, Outcome, Refusal, Session, Task, Work};
-use huddle_wire::KeyHash;
+use huddle_redis::{Login, Outcome, Session, Task, Work};
 use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{timeout, timeout_at};
@@ -22,8 +20,6 @@ use tokio::time::{timeout, timeout_at};
 use super::Shell;
 use crate::channels::{Answer, Channels, Mailbox, UNSENT_BYTES_MAX};
 use crate::known::Known;
-
-const NO_TURN: &str = "other transactions that publish held its keys for too long";
 
 type Heard = <Answer as Future>::Output;
 
@@ -121,36 +117,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         }
     }
 
-    pub(super) async fn await_turn(
-        &mut self,
-        keys: Vec<Bytes>,
-        is_on_all_keys: bool,
-        ends_by: Time,
-        is_hasty: bool,
-    ) -> Outcome {
-        let (worker, other_bytes) = (self.worker, self.command_bytes());
-        let hashes = (!is_on_all_keys).then(|| keys.iter().map(|key| KeyHash::of(key)).collect());
-        // Others would wait behind it while it waits for that cell.
-        let needs_dead_cell = async {
-            let client = worker.client(ends_by).await.ok()?.hasty(is_hasty);
-            let cells =
-                client.query_replies(Questions::Cells(keys), false, usize::MAX).await.ok()?;
-            Some(cells.values.contains(&None))
-        };
-        if worker.gateway.channels.has_wasted_a_turn()
-            && self.socket.attend(needs_dead_cell, &self.holding, other_bytes).await == Some(true)
-        {
-            worker.gateway.channels.note_wasted_turn();
-            return Outcome::Refused(Refusal::Unavailable(String::new()));
-        }
-        let waiting = worker.gateway.channels.await_turn(hashes, clock::instant(ends_by));
-        self.turn = self.socket.attend(waiting, &self.holding, other_bytes).await;
-        match self.turn {
-            Some(_) => Outcome::HasTurn,
-            None => Outcome::Refused(Refusal::Unavailable(NO_TURN.into())),
-        }
-    }
-
     pub(super) async fn publish_by(
         &mut self,
         all: Vec<Publication>,
@@ -166,8 +132,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
 
     /// Gives each message's reply. The `is_last` ones end the connection's turn.
     async fn publish(&mut self, all: Vec<Publication>, is_last: bool) -> Vec<Reply> {
-        let (count, turn) = (all.len(), self.turn.as_ref().map(|it| it.id));
-        let answer = self.worker.gateway.channels.insist(ToHub::Publish(all, turn));
+        let (count, channels) = (all.len(), &self.worker.gateway.channels);
+        let request = ToHub::Publish(all, self.turn.as_ref().map(|place| place.turn.id));
+        let answer = match &self.turn {
+            Some(place) => place.ask(request.clone()),
+            None => channels.ask(request.clone()),
+        };
+        let answer = channels.insist_after(answer, request);
         self.turn.take_if(|_| is_last);
         match self.hear(answer, Failure::Unknown).await {
             Ok(answer) => answer.counts.into_iter().map(|it| Reply::Integer(it.into())).collect(),

@@ -131,6 +131,27 @@ async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun_and_begins_n
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_that_has_begun_sends_its_messages_though_its_client_is_gone() {
+    for is_killed in [false, true] {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let ((near, mut far), record) = (tokio::io::duplex(1024), Record::without_socket());
+        far.write_all(b"MULTI\r\nPUBLISH c 1\r\nTIME\r\nPUBLISH c 2\r\nEXEC\r\n").await.unwrap();
+        let hub = async {
+            let _far = is_killed.then_some(far);
+            let mut requests = 0;
+            for _ in 0..3 {
+                sleep(Duration::from_millis(10)).await;
+                is_killed.then(|| worker.gateway.connections.kill(&record));
+                requests += worker.gateway.channels.answer_all().len();
+            }
+            requests
+        };
+        let serving = serve(near, |_| None, record.clone(), Login::from_now(), &worker);
+        assert_eq!(tokio::join!(serving, hub).1, 2, "killed: {is_killed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gateway_that_stops_waits_for_a_client_that_may_not_have_read_its_replies() {
     assert!(stop_beside("PING\r\n", async |_| ()).await.0 >= LAST_REPLIES_TIMEOUT);
 }

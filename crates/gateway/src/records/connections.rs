@@ -5,9 +5,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use huddle_redis::{Right, Settings};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -26,6 +29,8 @@ pub struct Record {
     pub opened_at: Instant,
     state: Mutex<State>,
     killed: Notify,
+    is_killed: AtomicBool,
+    is_spared: AtomicBool,
     woken: Notify,
 }
 
@@ -52,9 +57,10 @@ impl Connections {
     ) -> Option<T> {
         self.records().insert(record.id, record.clone());
         let _listed = Listed(self, record.id);
+        let dropping = record.killed.notified().map(|()| !record.is_spared.load(Relaxed));
         tokio::select! {
             biased;
-            () = record.killed.notified() => None,
+            true = dropping => None,
             result = serving => Some(result),
         }
     }
@@ -71,6 +77,7 @@ impl Connections {
     /// Closes a connection at once. Commands that it had begun may or may not take effect.
     pub fn kill(&self, record: &Record) {
         self.records().remove(&record.id);
+        record.is_killed.store(true, Relaxed);
         record.killed.notify_one();
     }
 
@@ -95,7 +102,17 @@ impl Record {
             last: None,
         });
         let (opened_at, killed) = (Instant::now(), Notify::new());
-        Arc::new(Self { id, remote, local, opened_at, state, killed, woken: Notify::new() })
+        let (is_killed, is_spared, woken) = Default::default();
+        Arc::new(Self { id, remote, local, opened_at, state, killed, is_killed, is_spared, woken })
+    }
+
+    /// A connection that is killed while it is spared goes on, and must end by itself afterwards.
+    pub fn set_spared(&self, is_spared: bool) {
+        self.is_spared.store(is_spared, Relaxed);
+    }
+
+    pub fn is_killed(&self) -> bool {
+        self.is_killed.load(Relaxed)
     }
 
     /// For a connection that has no socket.

@@ -64,6 +64,7 @@ impl Connection {
             keys_at_once: self.sizes.keys_with_room(),
             work_bytes: 0,
             reply_bytes: 0,
+            turn: None,
         };
         let doubted = self.doubted_places();
         self.doubts.are_overdue |= !doubted.is_empty() && now >= due;
@@ -109,6 +110,7 @@ impl Connection {
         };
         if kind != Kind::Task {
             self.give_data(kind, span, &mut batch);
+            batch.turn = self.queue[0].request.wish_for_turn(due + grace);
         }
         let Batch { commands, can_be_cut, reply_bytes, .. } = batch;
         self.running =

@@ -48,7 +48,7 @@ use huddle_wire::keyspace::unqualified;
 
 use crate::batch::{Batch, DoubtId, Outcome};
 use crate::failure;
-use crate::request::{Form, Member, Request, Turn};
+use crate::request::{Form, Member, Request};
 use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words};
 use crate::session::{Host, Session, held_bytes_of};
 use crate::settings::Login;
@@ -397,7 +397,7 @@ impl Connection {
         let Some(running) = self.running.take() else { return };
         self.joined_bytes = 0;
         let may_publish_next = matches!(outcome, Outcome::Published(_))
-            || matches!(outcome, Outcome::Committed { .. }) && self.has_turn();
+            || matches!(outcome, Outcome::Committed { .. }) && self.queue[0].request.publishes();
         let has_failed = match outcome {
             Outcome::Answered(answers) => {
                 let has_failed = self.answer(running, answers, outbox);
@@ -408,13 +408,8 @@ impl Connection {
             }
             Outcome::Replied(reply, doubt) => self.take_tasks_replies(vec![reply], doubt),
             Outcome::Published(replies) => self.take_tasks_replies(replies, None),
-            Outcome::HasTurn => {
-                self.set_turn(Turn::Held);
-                false
-            }
             Outcome::Refused(refusal) => self.refuse(running, refusal),
             Outcome::Waited | Outcome::Postponed => {
-                self.set_turn(Turn::Wanted);
                 self.waiting_since = None;
                 false
             }

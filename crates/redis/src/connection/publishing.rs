@@ -5,15 +5,24 @@ use huddle_wire::channels::{MESSAGE_BYTES_MAX, MESSAGES_MAX, Publication};
 
 use super::Connection;
 use super::cutting::GRACE_DIVISOR;
-use crate::batch::Work;
-use crate::request::{Request, Task, Turn};
+use crate::batch::{TurnWish, Work};
+use crate::request::{Request, Task};
 use crate::table::TaskKind;
 use crate::tasks::ChannelRequest;
 
 impl Connection {
-    /// Whether the transaction that was last given a turn still needs it.
-    pub fn has_turn(&self) -> bool {
-        matches!(self.queue.front().map(|it| &it.request), Some(Request::Unit(it)) if it.turn == Turn::Held)
+    /// Whether the oldest request is a transaction with an effect beside its commit, such as a message, still to come.
+    /// A flush doesn't count, since it is to stop when its client leaves.
+    pub fn has_side_effects(&self) -> bool {
+        let acts = |it: &Task| !it.kind.only_looks() && !it.kind.is_flush();
+        self.queue.front().is_some_and(|it| it.request.tasks_of_unit().any(acts))
+    }
+
+    /// Whether a part of such a transaction has taken effect. The rest must then follow, whatever becomes of the client.
+    pub fn is_midway(&self) -> bool {
+        let oldest = self.queue.front().map(|it| &it.request);
+        matches!(oldest, Some(Request::Unit(it)) if it.has_acted || it.has_run)
+            && self.has_side_effects()
     }
 
     /// However long its commit took, a transaction drops no message while the hub keeps answering.
@@ -22,29 +31,30 @@ impl Connection {
         let spent_max = deadline + deadline / GRACE_DIVISOR / 2;
         self.waiting_since = self.waiting_since.map(|it| it + (now - it).saturating_sub(spent_max));
     }
-
-    /// The oldest request has got its turn, or lets it go. Once it has committed, it could get no other.
-    pub(super) fn set_turn(&mut self, turn: Turn) {
-        if let Request::Unit(unit) = &mut self.queue[0].request
-            && unit.turn != Turn::Needless
-            && unit.data.is_some()
-        {
-            unit.turn = turn;
-        }
-    }
 }
 
 impl Request {
-    /// What it needs of the hub now.
+    fn tasks_of_unit(&self) -> impl Iterator<Item = &Task> {
+        let members = if let Self::Unit(unit) = self { &unit.members[..] } else { &[] };
+        members.iter().filter_map(|(_, it)| it.task())
+    }
+
+    /// Whether it is a transaction with a message still to send.
+    pub(super) fn publishes(&self) -> bool {
+        matches!(self, Self::Unit(unit) if unit.members.iter().any(|(_, it)| it.publishes()))
+    }
+
+    pub(super) fn wish_for_turn(&self, overtime_ends: Time) -> Option<Box<TurnWish>> {
+        self.publishes().then(|| {
+            let keys = self.touched_keys().cloned().collect();
+            Box::new(TurnWish { keys, is_on_all_keys: self.may_touch_any_key(), overtime_ends })
+        })
+    }
+
+    /// The messages that it is to send now.
     pub(super) fn work_for_hub(&self) -> Option<Work> {
         let Self::Unit(unit) = self else { return None };
-        let Some(place) = unit.next_task() else {
-            let turn = || Work::AwaitTurn {
-                keys: self.touched_keys().cloned().collect(),
-                is_on_all_keys: self.may_touch_any_key(),
-            };
-            return (unit.turn == Turn::Wanted).then(turn);
-        };
+        let place = unit.next_task()?;
         let (members, mut bytes) = (unit.members[place..].iter().map(|(_, it)| it), 0);
         let fits = |it: &Publication| {
             bytes += it.message.len();

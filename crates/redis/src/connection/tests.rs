@@ -91,6 +91,12 @@ impl Bench {
     fn carry_out(&mut self, batch: Batch) -> Outcome {
         let ends_by =
             if batch.is_hasty { self.now } else { batch.ends_by.min(self.now + DEADLINE) };
+        if let Some(wish) = &batch.turn {
+            self.batches.push("H1".into());
+            if wish.keys.contains(&"held".into()) {
+                return Outcome::Refused(Refusal::Unavailable("no turn".into()));
+            }
+        }
         let (letter, outcome) = match batch.work {
             Work::Queries(all) => {
                 let room_bytes = batch.reply_bytes.max(self.spare_bytes);
@@ -143,10 +149,6 @@ impl Bench {
                 let letter = if batch.ends_by == Time::NEVER { 'T' } else { 't' };
                 (letter, Outcome::Replied(Reply::count(count), None))
             }
-            Work::AwaitTurn { keys, .. } if keys.contains(&"held".into()) => {
-                ('H', Outcome::Refused(Refusal::Unavailable("no turn".into())))
-            }
-            Work::AwaitTurn { .. } => ('H', Outcome::HasTurn),
             Work::Publish { messages, is_last } => {
                 let is_down = messages.iter().any(|it| it.channel.1 == "down");
                 self.now = if is_down { batch.ends_by } else { self.now + DEADLINE / 10 };
@@ -500,7 +502,7 @@ fn phpredis_gets_an_error_for_each_command_of_a_failed_transaction() {
 
 #[test]
 fn a_connection_that_ends_finishes_a_transaction_only_if_that_has_committed() {
-    for (batches, reply) in [(1, ""), (2, ""), (3, "*5 :0 +OK +OK +OK :1 ")] {
+    for (batches, reply) in [(1, ""), (2, "*5 :0 +OK +OK +OK :1 ")] {
         let mut bench = Bench::new();
         for command in "MULTI,DBSIZE,SET a 1,SELECT 1,SET b 1,PUBLISH c 1,EXEC".split(',') {
             let mut words = split_words(command.as_bytes()).unwrap();

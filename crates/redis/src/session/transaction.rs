@@ -21,7 +21,7 @@ use super::subcommands::check_subcommand;
 use super::watching::{Guard, in_order};
 use super::{Meaning, NO_DATABASE, Session};
 use crate::failure::EXEC_ERROR_BYTES_MAX;
-use crate::request::{Data, Member, Request, Task, Turn, Unit};
+use crate::request::{Data, Member, Request, Task, Unit};
 use crate::resp::{Protocol, Words, reply_bytes};
 use crate::settings::Login;
 use crate::table::{Action, Own, Spec, TaskKind};
@@ -161,9 +161,6 @@ impl Session {
         }
         (unit.expected, unit.settings) = (expected, (after != self.settings).then(|| after.into()));
         unit.logins = logins;
-        if unit.data.is_some() && unit.members.iter().any(|(_, it)| it.publishes()) {
-            unit.turn = Turn::Wanted;
-        }
         Ok(Request::Unit(Box::new(unit)))
     }
 
