@@ -95,8 +95,12 @@ fn interrupted(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> BTreeSet<
     locks.iter().map(|lock| Generation { count: next_count(drawn), id: lock.id }).collect()
 }
 
+/// A recovery that passes a history over skips a count, so that no later one takes that history for its own.
 fn next_count(drawn: &Drawn) -> u32 {
-    drawn.met.last().map_or(0, |it| it.count).saturating_add(1)
+    let own = &drawn.plan.map.ancestry;
+    let passes_over = drawn.met.iter().any(|&it| it != own.generation && !own.descends_from(it));
+    let least = own.generation.count.saturating_add(passes_over.into());
+    drawn.met.last().map_or(0, |it| it.count).max(least).saturating_add(1)
 }
 
 fn ancestry(drawn: &Drawn, ancestors: BTreeSet<Generation>, attempt: Attempt) -> Ancestry {

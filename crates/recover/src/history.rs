@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use huddle_wire::control::survey::{Enrolment, Survey};
-use huddle_wire::generation::Generation;
+use huddle_wire::control::survey::{CellDisk, Enrolment, Survey};
+use huddle_wire::generation::{Ancestry, Generation};
 use huddle_wire::recovery::Losses;
-use huddle_wire::{Map, ServerId};
+use huddle_wire::seeding::SEED_TERM_GAP;
+use huddle_wire::{CellId, Map, ServerId};
 
 use crate::obstacle::Obstacle;
 
@@ -51,41 +52,65 @@ impl History {
             && survey.map.as_ref().is_none_or(|its| self.map.continues(its))
     }
 
-    /// The servers of earlier generations from whose disks a cell may be salvaged.
-    pub fn earlier<'a>(&self, surveys: &'a [Survey]) -> BTreeMap<Generation, Vec<&'a Survey>> {
+    /// The servers from whose disks a cell may be salvaged, by the count of the generation that wrote those.
+    pub fn earlier<'a>(&self, surveys: &'a [Survey]) -> BTreeMap<u32, Vec<&'a Survey>> {
         let mut earlier = BTreeMap::<_, Vec<_>>::new();
         for survey in surveys {
-            let is_safe = |its| self.went_on_from(its) && !self.may_outdo_others(survey, its);
-            if survey.map.as_deref().is_some_and(is_safe) {
-                earlier.entry(survey.generation).or_default().push(survey);
+            let is_safe = |it: &Origin| self.went_on_from(it) && !self.may_outdo_others(survey, it);
+            if let Some(origin) = Origin::all_of(survey).into_iter().find(is_safe) {
+                earlier.entry(origin.count).or_default().push(survey);
             }
         }
         earlier
     }
 
-    /// A generation also descends from histories that it has passed over. None was, if each one since has
-    /// added its own mend to the losses, and no other ancestor has the same count.
-    fn went_on_from(&self, earlier: &Map) -> bool {
-        let (ancestry, generation) = (&self.map.ancestry, earlier.generation());
-        let since = self.map.losses.cells.strip_prefix(&earlier.losses.cells[..]);
+    /// A generation also descends from histories that it has passed over. None was, if each count since has
+    /// added its own mend to the losses. Another ancestor with the same count must be an interrupted run that
+    /// the earlier generation knew of.
+    fn went_on_from(&self, earlier: &Origin) -> bool {
+        let (ancestry, theirs) = (&self.map.ancestry, earlier.ancestry);
+        let since = self.map.losses.cells.strip_prefix(earlier.losses);
         let mends = since.into_iter().flatten().filter(|&&it| it == Losses::SALVAGE).count();
-        let mut alike = ancestry.ancestors.iter().filter(|it| it.count == generation.count);
-        let is_unbroken = generation.count as usize + mends == ancestry.generation.count as usize
+        let mut alike = ancestry.ancestors.iter().filter(|it| it.count == earlier.count);
+        let is_unbroken = earlier.count as usize + mends == ancestry.generation.count as usize
             && mends > 0
-            && alike.all(|&it| it == generation);
-        ancestry.descends_from(generation) && (is_unbroken || generation == Generation::FIRST)
+            && alike.all(|&it| it == theirs.generation || theirs.descends_from(it));
+        ancestry.descends_from(theirs.generation) && (is_unbroken || earlier.count == 0)
     }
 
     /// A cell that has served from a salvaged disk since then may own items that it had given to one of
     /// these disks. Their older values would have the higher epochs.
-    fn may_outdo_others(&self, survey: &Survey, earlier: &Map) -> bool {
+    fn may_outdo_others(&self, survey: &Survey, earlier: &Origin) -> bool {
         let losses = &self.map.losses;
         self.map.ancestry.salvaged.iter().any(|(&cell, &serial)| {
             let has_served = losses.step.is_none() || serial < losses.serial();
-            serial > earlier.losses.serial()
+            serial as usize > earlier.losses.len()
                 && has_served
                 && survey.disks.iter().any(|disk| disk.cell != cell)
         })
+    }
+}
+
+/// A generation whose history a server's disks have.
+struct Origin<'a> {
+    count: u32,
+    losses: &'a [CellId],
+    /// That of the server's own map.
+    ancestry: &'a Ancestry,
+}
+
+impl<'a> Origin<'a> {
+    /// The server's own generation. The one before is another, if its disks have had no entry since.
+    fn all_of(survey: &'a Survey) -> Vec<Self> {
+        let Some(Map { ancestry, losses, .. }) = survey.map.as_deref() else { return Vec::new() };
+        let (count, losses) = (ancestry.generation.count, &losses.cells[..]);
+        let is_unused =
+            |it: &CellDisk| it.log.last.term / SEED_TERM_GAP < it.log.term / SEED_TERM_GAP;
+        let own_mend = losses.iter().rposition(|&it| it == Losses::SALVAGE);
+        let before =
+            count.checked_sub(1).zip(own_mend).filter(|_| survey.disks.iter().all(is_unused));
+        let before = before.map(|(count, end)| Self { count, losses: &losses[..end], ancestry });
+        [Self { count, losses, ancestry }].into_iter().chain(before).collect()
     }
 }
 

@@ -6,7 +6,6 @@ use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_replica::{follows, judge};
 use huddle_wire::control::survey::{CellDisk, Source, Survey, TableSurvey};
-use huddle_wire::generation::Generation;
 use huddle_wire::replica::Position;
 use huddle_wire::seeding::{Condition, DiskSurvey};
 use huddle_wire::{CellId, Map, Seats, ServerId};
@@ -63,7 +62,7 @@ type Disks = Vec<(ServerId, CellDisk)>;
 pub(crate) fn judge_cells(
     map: &Map,
     surveys: &[&Survey],
-    earlier: &BTreeMap<Generation, Vec<&Survey>>,
+    earlier: &BTreeMap<u32, Vec<&Survey>>,
     keep: &[ServerId],
 ) -> Result<Vec<Judged>, Obstacle> {
     let cells = Vec::from_iter(map.live_cells().map(|(cell, entry)| {

@@ -71,7 +71,7 @@ fn so_does_one_that_a_lock_has_seen() {
 }
 
 /// Salvages cell 1, whose servers then can't reach each other. The chosen disk is lost, and `late` boot.
-fn lose_the_chosen_disk(shop: &mut Shop, late: Range<u32>) {
+pub fn lose_the_chosen_disk(shop: &mut Shop, late: Range<u32>) {
     shop.loses = Box::new(
         |packet| matches!(packet, Packet::Peer { from, to, .. } if from.0 / 3 == 1 && to.0 / 3 == 1),
     );

@@ -10,6 +10,7 @@ use huddle_wire::coordination::Order;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, Group, RequestId, ServerId};
 
+use crate::beyond_the_plan::lose_the_chosen_disk;
 use crate::harness::Packet;
 use crate::moves::carries;
 use crate::recovery::lose;
@@ -151,5 +152,50 @@ fn a_zone_that_alone_took_an_interrupted_plan_follows_a_later_one() {
         shop.loses = Box::new(|_| false);
         shop.wait_until_ready();
         shop.read(ITEMS);
+    }
+}
+
+#[test]
+fn a_disk_of_a_generation_that_followed_an_interrupted_run_is_salvaged() {
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(1));
+    interrupt_at_the_commit(&mut shop, &[]);
+    recover(&mut shop, &[], &[]);
+    wait_until_mended(&mut shop);
+    shop.write(ITEMS);
+    shop.run(seconds(3));
+    (3..6).for_each(|server| shop.kill(server));
+    shop.wipe(4);
+    (3..5).for_each(|server| shop.start(server));
+    lose_the_chosen_disk(&mut shop, 5..6);
+
+    recover(&mut shop, &[1], &[]);
+    wait_until_mended(&mut shop);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn so_is_one_that_took_only_the_interrupted_plan() {
+    for earlier_recoveries in 0..2 {
+        let mut shop = Shop::open(9, 9);
+        for _ in 0..earlier_recoveries {
+            recover(&mut shop, &[], &[]);
+            wait_until_mended(&mut shop);
+        }
+        shop.run(seconds(3));
+        cut_off(&mut shop, 5..6);
+        interrupt_at_the_commit(&mut shop, &[5]);
+        shop.kill(5);
+        cut_off(&mut shop, 0..0);
+        recover(&mut shop, &[], &[]);
+        wait_until_mended(&mut shop);
+        (3..5).for_each(|server| shop.wipe(server));
+        (3..6).for_each(|server| shop.start(server));
+        shop.run(seconds(10));
+
+        recover(&mut shop, &[1], &[]);
+        wait_until_mended(&mut shop);
+        shop.read(ITEMS);
+        shop.write(ITEMS);
     }
 }
