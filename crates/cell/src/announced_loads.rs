@@ -1,7 +1,8 @@
 //! The writes that restores and imports are about to send to a cluster that evicts. One leader lists them all.
 //!
 //! A tool announces a write, measures the room, writes, and withdraws it. So each earlier write of any tool is either
-//! listed ahead of its own, or shows in what it measures.
+//! listed ahead of its own, or shows in what it measures. A leader that takes the list over lacks what its
+//! predecessor had listed, so it says that everything may be ahead until that has lapsed.
 
 use std::time::Duration;
 
@@ -13,18 +14,28 @@ const LIFETIME: Duration = Duration::from_secs(15);
 /// Guessed: more connections than any tools have.
 const LOADS_MAX: usize = 4096;
 
-/// Each with its bytes and its end, the oldest first.
 #[derive(Default)]
-pub(crate) struct AnnouncedLoads(Vec<(BackupId, u64, Time)>);
+pub(crate) struct AnnouncedLoads {
+    /// Each with its bytes and its end, the oldest first.
+    listed: Vec<(BackupId, u64, Time)>,
+    complete_from: Time,
+}
 
 impl AnnouncedLoads {
+    /// Another server may have listed loads until now.
+    pub fn note_other_lister(&mut self, now: Time) {
+        self.complete_from = now + LIFETIME;
+    }
+
     /// Says what is ahead of it, unless the list is full. With no bytes, it is withdrawn.
     pub fn announce(&mut self, now: Time, id: BackupId, bytes: u64) -> Option<u64> {
-        self.0.retain(|&(_, bytes, until)| bytes > 0 && now < until);
-        let place = self.0.iter().take_while(|it| it.0 != id).count();
+        self.listed.retain(|&(_, bytes, until)| bytes > 0 && now < until);
+        let place = self.listed.iter().take_while(|it| it.0 != id).count();
         (place < LOADS_MAX).then(|| {
-            self.0.splice(place..self.0.len().min(place + 1), [(id, bytes, now + LIFETIME)]);
-            self.0[..place].iter().map(|it| it.1).fold(0, u64::saturating_add)
+            self.listed
+                .splice(place..self.listed.len().min(place + 1), [(id, bytes, now + LIFETIME)]);
+            let unknown_bytes = if now < self.complete_from { u64::MAX } else { 0 };
+            self.listed[..place].iter().map(|it| it.1).fold(unknown_bytes, u64::saturating_add)
         })
     }
 }

@@ -55,7 +55,11 @@ struct Waiting {
 }
 
 impl BackingUp {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, term: u64) -> Self {
+        let mut loads = AnnouncedLoads::default();
+        if term > 1 {
+            loads.note_other_lister(now);
+        }
         Self {
             waiting: Vec::new(),
             proposed: 0,
@@ -64,7 +68,7 @@ impl BackingUp {
             pause_ends_at: None,
             due: now,
             flushes: VecDeque::new(),
-            loads: AnnouncedLoads::default(),
+            loads,
         }
     }
 
@@ -94,6 +98,9 @@ impl BackingUp {
     pub fn advance(&mut self, now: Time, context: &mut Context, wall_time: UnixMillis) {
         if self.pause_ends_at.is_some_and(|at| at <= now) {
             self.end_pause(now, context);
+        }
+        if context.map.stocked_cells().next() != Some(context.state.id) {
+            self.loads.note_other_lister(now);
         }
         let mut has_paged = false;
         for mut waiting in std::mem::take(&mut self.waiting) {
@@ -154,6 +161,8 @@ impl BackingUp {
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
         Some(match (&*request, stage) {
             (Request::Standing, _) => BackupReply::Standing(standing(now, context, wall_time)),
+            // It may have been deposed.
+            (Request::Announce { .. }, _) if !context.replica.may_read(now) => BackupReply::NotYet,
             (&Request::Announce { bytes }, _) => self
                 .loads
                 .announce(now, id, bytes)

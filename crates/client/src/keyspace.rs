@@ -5,10 +5,10 @@
 //! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
 use bytes::Bytes;
+use huddle_wire::CellId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
-use huddle_wire::{CellEntry, CellId};
 use tokio::task::JoinSet;
 
 use crate::crowded::Position;
@@ -189,10 +189,7 @@ impl Client {
 
     /// The cells that may hold keys.
     pub(crate) fn stocked_cells(&self) -> Vec<CellId> {
-        // A founding cell takes writes before this client's map shows that it has started.
-        let map = self.map();
-        let may_hold_keys = |it: &CellEntry| !it.is_being_added() || map.may_have_started(it);
-        map.live_cells().filter(|(_, entry)| may_hold_keys(entry)).map(|(cell, _)| cell).collect()
+        self.map().stocked_cells().collect()
     }
 
     /// Waits until enough cells have answered to show that no recovery had given any of this map's up. The

@@ -79,6 +79,12 @@ impl Map {
         numbered.filter(|(_, cell)| cell.stage != CellStage::Removed)
     }
 
+    /// Those of them that may hold keys. A founding cell takes writes before the map shows that it has started.
+    pub fn stocked_cells(&self) -> impl Iterator<Item = CellId> {
+        let may_hold_keys = |it: &CellEntry| !it.is_being_added() || self.may_have_started(it);
+        self.live_cells().filter(move |(_, entry)| may_hold_keys(entry)).map(|(cell, _)| cell)
+    }
+
     /// The move budget that grants obey. The one that is promised may still be higher.
     pub fn asked_move_budget(&self) -> u64 {
         self.settings.move_budget.items(self.live_cells().count())

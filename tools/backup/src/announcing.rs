@@ -14,8 +14,8 @@ use crate::link::Link;
 /// The pause before the room is measured again, while earlier writes may take it. Guessed.
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// A write that the cluster lists, if any key is at stake. One that isn't withdrawn soon lapses.
-pub struct Announced(Option<u64>);
+/// The id and bytes of a write that the cluster lists, if any key is at stake. One that isn't withdrawn soon lapses.
+pub struct Announced(Option<(u64, u64)>);
 
 impl Announced {
     /// Waits until there is room for these encoded entries, whichever cell they go to.
@@ -37,18 +37,23 @@ impl Announced {
             let ahead_bytes: u64 = link.read(&announcement(id, bytes))?;
             let room_bytes = evicting.check(&link.rooms()?)?;
             if room_bytes >= ahead_bytes + bytes {
-                return Ok(Self(Some(id)));
+                return Ok(Self(Some((id, bytes))));
             } else if room_bytes < bytes {
-                Self(Some(id)).withdraw(link);
+                Self(Some((id, bytes))).withdraw(link);
                 bail!("a cell is FULL, and would evict keys to take more. {CURE}");
             }
             std::thread::sleep(PAUSE);
         }
     }
 
+    /// What lets the gateway confirm the room once the write has arrived.
+    pub fn words(&self) -> Option<(u64, u64)> {
+        self.0
+    }
+
     /// The write can add nothing more.
     pub fn withdraw(self, link: &mut Link) {
-        self.0.into_iter().for_each(|id| _ = link.try_once::<u64>(&announcement(id, 0)));
+        self.0.into_iter().for_each(|(id, _)| _ = link.try_once::<u64>(&announcement(id, 0)));
     }
 }
 

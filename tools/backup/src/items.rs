@@ -95,8 +95,8 @@ pub fn store(
     let growth = if mode == "delete" { &[][..] } else { &encoded };
     let announced = Announced::await_room(link, growth)?;
     command.arg(mode).arg(encoded);
-    if entries.iter().any(|(_, version)| version.is_some()) {
-        command.arg(encode_versions(entries.iter().map(|it| it.1)));
+    if announced.words().is_some() || entries.iter().any(|(_, version)| version.is_some()) {
+        command.arg(encode_versions(entries.iter().map(|it| it.1))).arg(announced.words());
     }
     let jammed_at = || link.cluster.jammed_at.lock().expect("no thread panics");
     let turn = Some(jammed_at()).filter(|it| it.is_some_and(|at| at.elapsed() < SINGLE_FILE_FOR));

@@ -9,6 +9,7 @@
 //! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
 //! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, may_evict, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`]. No room is more than what `maxmemory` leaves |
 //! | `HUDDLE.LOAD ANNOUNCE id bytes` | what all writes that were announced before the write `id` may add. With 0 bytes, that one has ended |
+//! | `HUDDLE.LOAD REPLACE\|KEEP entries versions id bytes` | as without the last two, but it announces the write, and fails unless there is room for it |
 //!
 //! [`huddle_wire::dump`] has the format of entries.
 
@@ -79,6 +80,16 @@ pub async fn announce(id: &Bytes, bytes: &Bytes, client: &Client) -> Replied {
     let ahead =
         client.announce_load(BackupId(number(id)?), number(bytes)?).await.map_err(describe)?;
     Ok(Reply::Integer(ahead.try_into().unwrap_or(i64::MAX)))
+}
+
+/// Fails unless there still is room for an announced write. Its announcement may have lapsed while it was on its way.
+pub async fn confirm_room(id: &Bytes, bytes: &Bytes, client: &Client) -> Result<(), Error> {
+    let bytes = number(bytes)?;
+    let ahead = client.announce_load(BackupId(number(id)?), bytes).await.map_err(describe)?;
+    let needed = i64::try_from(ahead.saturating_add(bytes)).unwrap_or(i64::MAX);
+    let cells = client.evicting_cells().await.map_err(describe)?;
+    let fits = cells.iter().all(|(_, it)| it.room_bytes >= needed);
+    fits.then_some(()).ok_or("UNAVAILABLE other writes may have taken the room for this one".into())
 }
 
 fn describe(error: BackupError) -> Error {

@@ -79,6 +79,12 @@ pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Do
         ([mode, entries] | [mode, entries, _], _) if if_exists.is_some() || is(mode, "delete") => {
             store(client, entries, words.get(2), if_exists).await
         }
+        ([_, entries, versions, id, bytes], Some(_)) => {
+            match super::backup::confirm_room(id, bytes, client).await {
+                Ok(()) => store(client, entries, Some(versions), if_exists).await,
+                Err(error) => Ok(Reply::Error(error).into()),
+            }
+        }
         _ => Ok(Reply::Error(huddle_commands::Error::Syntax).into()),
     };
     done.unwrap_or_else(|error| Reply::Error(describe(&error)).into())

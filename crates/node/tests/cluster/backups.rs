@@ -327,3 +327,24 @@ fn one_entry_copies_no_large_collection_and_only_so_many_large_strings() {
     let last = ask_after(Some(on_all("del", strings, &[])), BackupRequest::Keep);
     assert!(matches!(last, BackupReply::Refused(_)), "{last:?}");
 }
+
+#[test]
+fn a_load_that_was_announced_to_one_leader_counts_under_the_next() {
+    let mut shop = Shop::open(3, 3);
+    let ahead_of = |shop: &mut Shop, id| match ask_of(
+        shop,
+        CellId(0),
+        BackupId(id),
+        BackupRequest::Announce { bytes: 100 },
+    ) {
+        BackupReply::Ahead { bytes } => bytes,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(ahead_of(&mut shop, 1), 0);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.run(seconds(3));
+    assert!(ahead_of(&mut shop, 2) >= 100, "it is forgotten");
+    shop.run(seconds(16));
+    assert_eq!(ahead_of(&mut shop, 2), 0);
+}
