@@ -1,6 +1,6 @@
 # 92. `init` on three emptied hosts founds a second cluster, in which saved keys are absent
 
-**Fixed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the check of the promises.
+**Partly fixed** (see the end). Found by the check of the promises.
 
 **How it showed.** A cluster grows from three servers to six. The first three come back empty while the others are down, and `init` is run again.
 The others return with a saved key on their sound disks, and a new gateway reads it as absent. With `--founders 6`, `init` failed, and no answer was wrong.
@@ -31,3 +31,6 @@ A third review found that a host which died while contested kept the gateway sto
 
 **Closed.** A gateway and the library now [require the cluster's id](../cluster-id.md), so they refuse any other cluster. The test is `founding::a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back`.
 `init` itself still founds that cluster, so `founding::init_founds_no_second_cluster_while_the_first_is_down` is expected to fail.
+
+**After 0.6.** The proof assumed that `init` has the same options in both runs. But it ignored a seed that didn't answer, and that seed may be a server of the first cluster. It now founds nothing until every seed has answered (`founding::init_founds_nothing_while_one_of_its_seeds_is_silent`). So a list of seeds may no longer name a server that is yet to start.
+One more input can differ: a gateway of the first cluster that is still running calls the hosts with its id. We left that out. It calls just the same after an operator has emptied every folder on purpose, when `init` must found, and it refuses the new cluster in either case.

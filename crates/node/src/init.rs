@@ -9,8 +9,9 @@
 //! 3. It gives that id to all three. They start the coordinator, whose first entry is the map.
 //! 4. It ends once two servers are members, so that losing one disk can't undo the founding.
 //!
-//! If any server belongs to a founded cluster, it founds nothing. It can't know of a cluster whose
-//! servers are all down or cut off. It then founds another, with another id, and the two never mix.
+//! If any server belongs to a founded cluster, it founds nothing. Its caller also waits for every seed. It can't
+//! know of a cluster whose other servers are all down or cut off.
+//! It then founds another, with another id, and the two never mix.
 
 use std::fmt;
 use std::time::Duration;

@@ -29,7 +29,7 @@ Examples:
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The --peer-listen addresses of one or more of the servers
+    /// The --peer-listen addresses of one or more of the servers. Nothing is founded until all of them answer
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     #[arg(value_parser = huddle_base::parse_address)]
     pub seeds: Vec<String>,
@@ -149,6 +149,7 @@ impl Init {
         let Answers { by_server, problem } = self.survey().await?;
         let statuses: Vec<_> = by_server.values().map(|(_, status)| status.clone()).collect();
         let new_id = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+        let is_empty = |it: &FoundingStatus| it.affiliation.cluster_id().is_none();
         let awaited = match next_step(&statuses, ClusterId(new_id), self.listen_time) {
             Step::Done(cluster_id) => {
                 self.have_hosts_only_joined = have_hosts_only_joined(&statuses);
@@ -156,6 +157,10 @@ impl Init {
             }
             Step::Refuse(obstacle) => bail!("nothing was founded, because {obstacle}"),
             Step::Wait(awaited) => awaited.to_string(),
+            Step::Send(_) if problem.is_some() && statuses.iter().all(is_empty) => {
+                "every seed to answer, since a silent one may belong to a cluster already"
+                    .to_owned()
+            }
             Step::Send(orders) => {
                 self.has_ordered = true;
                 let addressed = |(to, order)| (by_server[&to].0.clone(), order);

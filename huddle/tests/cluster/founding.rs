@@ -88,9 +88,8 @@ fn emptied_first_hosts_give_errors_and_never_an_empty_store() {
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
 }
 
-/// Founds a second cluster on the first three hosts, while the rest of the first is down. Returns its
-/// id too. The gateway is down, and has those hosts as seeds.
-fn found_a_second_cluster() -> (TestCluster, String) {
+/// Empties the first three hosts, while the rest of the cluster is down.
+fn lose_the_first_hosts() -> TestCluster {
     let mut cluster = TestCluster::start(3);
     (0..3).for_each(|_| _ = cluster.add_server().unwrap());
     cluster.wait_ready().unwrap();
@@ -98,6 +97,24 @@ fn found_a_second_cluster() -> (TestCluster, String) {
     cluster.leader(1);
     cluster.all().for_each(|process| cluster.kill(process));
     restart_empty(&mut cluster, &[0, 1, 2]);
+    cluster
+}
+
+#[test]
+fn init_founds_nothing_while_one_of_its_seeds_is_silent() {
+    let cluster = lose_the_first_hosts();
+    let [host, silent] = [0, 4].map(|it| &cluster.manifest.servers[it].peer_address);
+    let init = format!("init --listen-for 0 --timeout 2 --seeds {host},{silent}");
+    wait_until("only the seed is missing", || {
+        let output = huddle(&init);
+        assert!(!output.status.success(), "init founded a second cluster");
+        String::from_utf8_lossy(&output.stderr).contains("every seed to answer")
+    });
+}
+
+/// Founds a second cluster on them, and returns its id too. The gateway is down, and has them as seeds.
+fn found_a_second_cluster() -> (TestCluster, String) {
+    let mut cluster = lose_the_first_hosts();
     let hosts: Vec<_> =
         cluster.manifest.servers[..3].iter().map(|it| it.peer_address.clone()).collect();
     let init = format!("init --json --listen-for 0 --timeout 120 --seeds {}", hosts[0]);
