@@ -24,36 +24,44 @@ A server of a later generation, or a locked one, gives no answer.
 - **A pass lapses when its cell stops working.** Otherwise one server that was only cut off would hand its pass to two that boot. A pause of a whole cell ends it too.
 - **Its own cell counts, and empty disks don't,** unless all three of a cell answer. We first had both wrong. A whole cell's third server, which had missed the recovery, then got a pass from the given-up cell and shared it back.
 - **Two servers of a cell that were never off renew their passes.** At first they didn't, and ten seconds without a network, beside one dead cell, stopped the cluster. A cell that the coordinator confirms as new isn't awaited either.
+- **So do servers that were never off, in each of most cells** ([bug 369](bugs/369-sound-cells-wait-beside-a-dead-one.md)). It takes two cells at least, so one machine that was wrongly called off still does no harm.
 - **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
-- **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next cell, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
+- **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next two cells, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
 
-**The cost.** If all working cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
+**The cost.** If all servers of most cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
 
 ## What no system can do
 
 In each case, two histories give the servers that run the same disks, clocks and messages, and the promises require the first to serve.
 
-1. **Half of the cells keep running, and are cut off.** That is what they see if the other half dies. It takes a false `--others-are-off`.
+1. **Half of the cells keep running, and are cut off.** That is what they see if the other half dies. It takes a false `--others-are-off`. So it is if two servers of one such cell keep running, or one in each of most cells, and the others boot.
 2. **They are frozen with their clocks, and thaw.** No time has passed for them, so it is the first case ([bug 98](bugs/98-frozen-written-off-cell-serves.md)).
 3. **A recovery reached at most one server of each cell, and all the others boot.** That is a power cut which leaves those machines down. A cell that lacks a server still waits, so only cells that were lost whole serve, and they must be half of all.
 
 One remainder is a choice, and not a limit. Four frozen cells of nine or more fool a gateway that was frozen with them, for 8 s. To stop that, [every query would visit half of the cluster](frozen-clocks.md#why-not-half-of-a-large-cluster).
 
-[Bug 92](bugs/92-init-founds-a-second-cluster.md) is alike. While no server of the first cluster can reach them, three emptied hosts have what they had at the first founding. Only the id in a gateway's command differs, and it is required.
+[Bug 92](bugs/92-init-founds-a-second-cluster.md) is alike. While no server of the first cluster can reach them, three emptied hosts have what they had at the first founding. Only the id in a gateway's command differs, and it is required. The seeds of `init` may differ too, so it waits for all of them.
 [Bug 319](bugs/319-init-beside-a-running-cluster.md) was the case in which the first cluster could reach them, and didn't try.
 
 ## Disks that have all gone back
 
 We had said that no system can tell [a cell whose disks are all old](rolled-back-disks.md) from a power cut. That holds for its own three servers. It doesn't while others have kept running, as they do if one cell's machines are restored from snapshots ([bug 3](bugs/03-backup-and-two-former-members.md)).
 
-So each second a leader tells the hosts and the next cell's servers how far it has applied, and they say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
+So a leader tells its *keepers*, the servers of the next two cells, how far it has applied. They save that, and say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
 A leader whose log is shorter, or has its own entry in that place, logs a comparison. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
 They keep the highest index. We first kept the highest term, so that a cell which had gone back erased their memory.
 A server passes their word on to its peers, and they repeat it to a leader that reports less.
-Nobody waits for these answers, so they cost no availability. They arrive within a round trip, and a restarted cell needs a lease's time to elect a leader.
 
-If the whole cluster goes back, no system can tell that from a power cut. Three more cases are left, which could be closed at a price.
+Our first version told the hosts and one cell each second, kept that in memory, and waited for nobody. It left three cases, and each is now closed at a price.
 
-- All of those servers have restarted too. A file would remember it, for a sync each second on every server.
-- They are all out of reach. Waiting for them would make each restart depend on particular other cells.
-- Only the last second's writes are gone. Closing that would make each write wait for a server outside its cell.
+| the case | the cure | its price |
+|---|---|---|
+| The keepers have restarted too. | A file, `reached`. | Each server syncs it at most once a second, in the background, while a cell that it keeps is written. |
+| They are out of reach. | If all of a cell's servers have restarted, it waits for two keepers. | It waits if both of the next cells are dead. With the hosts and one cell as keepers, the first and the last cell would each have depended on a single other. |
+| Only the last second's writes are gone. | One keeper is told of each batch of entries, together with its replies. All are told of the first after 0.1 s of quiet. | One more small message for each batch, beside the six or so that it takes. No write waits. |
+
+**What no system can do.** If no disk or process outside the cell has a trace of the lost writes, the cluster is just as a power cut before them would have left it, and must serve. So it is in a cluster of three servers, and if the whole cluster goes back.
+So it is, too, if the cell was cut off from its keepers for all of those writes. It must confirm them even so, since that is what it sees when the other cells are dead.
+
+**What we chose not to do.** Each write could wait until a keeper has *synced* word of it, whenever one answers. That doubles the syncs in a row that a write takes, and breaks the promise that no write depends on another cell once panels are off. It wasn't built.
+It would only cover a cell whose lost writes all came in the last second before every keeper lost power, or in the last moment before its own leader did.

@@ -1,6 +1,6 @@
 # 3. A restored backup and two former members revive their cell
 
-**Fixed in part.** Found by the reviews and tests of 0.4. What remains needs all three disks to be old or empty at once, which [no system can notice](../rolled-back-disks.md#what-no-system-can-do), and is an assumption of the promises.
+**Partly fixed.** Found by the reviews and tests of 0.4. What remains needs all three disks to be old or empty at once, while [no other server has a trace](../roll-calls.md#disks-that-have-all-gone-back) of what they lost.
 
 **How it showed.** `old_disk_beside_two_former_members`, which passes now.
 
@@ -31,4 +31,5 @@ A third found that this rule stopped two sound disks ([bug 126](126-one-seat-mov
 
 **After 0.6.** Running servers of other cells now [notice a cell whose disks have all gone back](../roll-calls.md#disks-that-have-all-gone-back), and it waits for a recovery. The tests are in `unseen_rollbacks.rs`.
 One of them then showed more harm: a cell that went back unseen sent an item home a second time, and so replaced a sound cell's later write. A target now refuses an item that it owns, or that its directory shows to have left the source.
-`unseen_rollbacks::old_disks_give_no_old_value_even_if_every_server_has_restarted` shows what is left, and is expected to fail.
+Other cells now also remember that through their own restarts, hear of every batch of writes, and are awaited if all of a cell's servers have restarted. Three tests in `unseen_rollbacks.rs` failed before that, as did `salvages/whole_cell_goes_back`.
+What is left is a write of which no other server ever heard, or which all of them forgot in a power cut within the second. `unseen_rollbacks::old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write` is expected to fail.

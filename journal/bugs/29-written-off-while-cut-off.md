@@ -1,6 +1,6 @@
 # 29. A written-off cell that was only cut off goes on serving
 
-**Fixed, but for [an assumption](../generations.md#what-no-system-can-do).** Found by the reviews and tests of 0.4.
+**Partly fixed.** What is left, [no system can close](../roll-calls.md#what-no-system-can-do). Found by the reviews and tests of 0.4.
 
 **How it showed.** `written_off_cell_was_only_cut_off`: a gateway beside it read `old`, and got `OK` for a write that vanished.
 

@@ -1,6 +1,6 @@
 # 98. A cell that was frozen with its clocks, and written off, serves when it thaws
 
-**Fixed, but for [an assumption](../generations.md#what-no-system-can-do).** Found during the work on other fixes.
+**Partly fixed.** What is left, [no system can close](../roll-calls.md#what-no-system-can-do). Found during the work on other fixes.
 
 **How it showed.** All three servers of a cell were frozen with their clocks, and the operator wrote the cell off. They thawed out of the others' reach, and answered a read. A router with an old map would take that answer.
 

@@ -11,6 +11,7 @@ use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::{Affiliation, ClusterId, Host};
 use huddle_wire::generation::Generation;
 use huddle_wire::own_limits::OwnLimits;
+use huddle_wire::replica::Position;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, ServerEntry, Settings};
 
@@ -132,6 +133,10 @@ pub trait Storage {
     fn load_disputed_lead(&self) -> Option<i64>;
     /// Saves that, and returns once it is synced.
     fn sync_disputed_lead(&mut self, lead_micros: Option<i64>);
+    /// How far cells were last known to have got, in the folder's generation.
+    fn load_reached(&self) -> BTreeMap<CellId, Position>;
+    /// Saves that. It returns at once, and the sync follows.
+    fn sync_reached_soon(&mut self, reached: &BTreeMap<CellId, Position>);
     /// A map from the last one synced to the last one saved; none if it is missing, damaged or of
     /// another generation.
     fn load_map(&mut self) -> Option<Map>;

@@ -11,6 +11,7 @@ use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::Affiliation;
 use huddle_wire::generation::Generation;
+use huddle_wire::replica::Position;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map};
 
@@ -35,6 +36,8 @@ pub struct Folder {
     pub new_seats: BTreeMap<Group, u64>,
     /// How far its time of day has leapt, while that is disputed.
     pub disputed_lead_micros: Option<i64>,
+    /// How far cells had got, and in which generation.
+    pub reached: (Generation, BTreeMap<CellId, Position>),
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
@@ -178,6 +181,15 @@ impl Storage for SharedFolder {
 
     fn sync_disputed_lead(&mut self, lead_micros: Option<i64>) {
         self.folder.borrow_mut().disputed_lead_micros = lead_micros;
+    }
+
+    fn load_reached(&self) -> BTreeMap<CellId, Position> {
+        let (generation, reached) = self.folder.borrow().reached.clone();
+        if generation == self.generation() { reached } else { BTreeMap::new() }
+    }
+
+    fn sync_reached_soon(&mut self, reached: &BTreeMap<CellId, Position>) {
+        self.folder.borrow_mut().reached = (self.generation(), reached.clone());
     }
 
     fn load_map(&mut self) -> Option<Map> {

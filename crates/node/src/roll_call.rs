@@ -1,14 +1,16 @@
 //! Keeps a server that has been off from serving, until it knows that no recovery has given it up.
 //!
 //! A recovery may go on from any one cell, and the servers that it takes along never answer their old
-//! generation again. So a server needs a *pass*, and gets one in one of three ways:
+//! generation again. So a server needs a *pass*, and gets one in one of four ways:
 //!
 //! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
 //! - Of every cell, two servers answer with their disks, or all three. So it is after a power cut.
 //! - It and a peer in its cell have both run on since they had one. So it is after the network has been down.
+//! - So has a server in each of most cells, and of two at least. So it is after the others have been away.
 //!
 //! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
-//! servers without a working cell can't keep each other's alive. See `journal/roll-calls.md`.
+//! servers without a working cell can't keep each other's alive. A process's first pass counts only once it has
+//! heard [how far its cell had got](crate::rollbacks). See `journal/roll-calls.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +20,7 @@ use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellEntry, CellId, CellStage, Map, ServerId};
 
 use crate::membership::Membership;
-use crate::rollbacks::keepers;
+use crate::rollbacks::{keepers, seated_keepers};
 
 /// How long an answer counts, and a pass that isn't renewed. Derived: no key of a cell that was given up
 /// becomes absent sooner.
@@ -30,13 +32,26 @@ const INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// coordinator runs. Guessed: few enough for a thousand servers that all wait.
 const STRANGERS_MAX: usize = 4;
 
+/// What a server has said to the question of `asked_at`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Answer {
+    pub asked_at: Time,
+    /// What was left of its own pass.
+    pub pass: Duration,
+    pub has_disk: bool,
+    /// See [`RollCall::has_run_on`].
+    pub has_run_on: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct RollCall {
     pass_until: Time,
+    /// Whether it has heard how far its cell had got, from the keepers or from a peer with a pass.
+    has_recalled: bool,
     /// Until then it has run without a long pause, ever since it had a pass.
     runs_on_until: Time,
-    /// When each server was asked the last question that it has answered, and whether it had a disk.
-    answered: BTreeMap<ServerId, (Time, bool)>,
+    /// Each server's latest answer.
+    answered: BTreeMap<ServerId, Answer>,
     /// Whether this server's log of its cell has any entry.
     pub has_own_disk: bool,
     /// When it next asks; none while its pass has long enough to run.
@@ -47,7 +62,12 @@ pub(crate) struct RollCall {
 impl RollCall {
     /// How much longer its pass lasts.
     pub fn pass(&self, now: Time) -> Duration {
-        self.pass_until.max(now) - now
+        if self.has_recalled { self.pass_until.max(now) - now } else { Duration::ZERO }
+    }
+
+    /// Whether only the keepers' silence keeps its pass from counting.
+    pub fn awaits_keepers(&self, now: Time) -> bool {
+        !self.has_recalled && now < self.pass_until
     }
 
     /// Whether this process has had a pass, and has not been off or paused since.
@@ -69,17 +89,10 @@ impl RollCall {
         }
     }
 
-    /// Takes a server's answer to the question of `asked_at`, with what was left of its own pass.
-    pub fn handle_answer(
-        &mut self,
-        from: ServerId,
-        asked_at: Time,
-        pass: Duration,
-        has_disk: bool,
-    ) {
-        self.pass_until = self.pass_until.max(asked_at + pass.min(SPAN));
+    pub fn handle_answer(&mut self, from: ServerId, answer: Answer) {
+        self.pass_until = self.pass_until.max(answer.asked_at + answer.pass.min(SPAN));
         let answered = self.answered.entry(from).or_default();
-        *answered = (asked_at, has_disk).max(*answered);
+        *answered = answer.max(*answered);
     }
 
     /// The first cell whose silent servers may have been recovered. An empty server may have been among those
@@ -89,7 +102,7 @@ impl RollCall {
         let me = membership.me().id;
         let has_disk = |server: ServerId| match server == me {
             true => Some(self.has_own_disk),
-            false => self.answer(now, server, SPAN),
+            false => self.answer(now, server, SPAN).map(|it| it.has_disk),
         };
         let is_unheard = |entry: &CellEntry| {
             let answers = entry.seats.servers.map(has_disk);
@@ -111,7 +124,7 @@ impl RollCall {
         has_lease: bool,
     ) -> BTreeSet<ServerId> {
         let me = membership.me().id;
-        if now < self.pass_until.max(self.runs_on_until) {
+        if self.has_recalled && now < self.pass_until.max(self.runs_on_until) {
             self.runs_on_until = now + SPAN;
         }
         if has_lease && now < self.pass_until {
@@ -119,7 +132,11 @@ impl RollCall {
         } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, membership, map).is_none() {
             probe::hit("node: every cell answered its roll call");
             self.pass_until = now + SPAN;
+        } else if self.pass(now) <= SPAN / 2 && self.have_most_cells_run_on(now, me, map) {
+            self.pass_until = now + SPAN;
         }
+        self.has_recalled |=
+            self.awaits_keepers(now) && self.has_heard_keepers(now, membership, map);
         let is_host = || map.coordinator.servers.contains(&me);
         if self.pass(now) > SPAN / 2 || !is_host() && map.cell_of(me).is_none() {
             (self.answered, self.ask_at, self.rounds) = Default::default();
@@ -138,7 +155,8 @@ impl RollCall {
         asked.extend(map.cell_of(me).into_iter().flat_map(|cell| keepers(map, cell)));
         // Only the three hosts call everybody, or a large cluster would start with a link between any two.
         if is_host() && self.rounds > 1 {
-            asked.extend(seated.iter().filter(|&&it| self.answer(now, it, SPAN / 2) != Some(true)));
+            let is_heard = |&it: &_| self.answer(now, it, SPAN / 2).is_some_and(|it| it.has_disk);
+            asked.extend(seated.iter().filter(|it| !is_heard(it)));
         } else if interval == INTERVAL_MAX {
             let first = me.0 as usize + self.rounds as usize * STRANGERS_MAX;
             asked.extend((first..first + STRANGERS_MAX).map(|at| seated[at % seated.len()]));
@@ -151,7 +169,29 @@ impl RollCall {
         self.ask_at
     }
 
-    fn answer(&self, now: Time, server: ServerId, within: Duration) -> Option<bool> {
-        self.answered.get(&server).filter(|it| now < it.0 + within).map(|&(_, has_disk)| has_disk)
+    /// A recovery that gave those up was told, falsely, that every one of these machines was off.
+    fn have_most_cells_run_on(&self, now: Time, me: ServerId, map: &Map) -> bool {
+        let has_run_on = |&server: &ServerId| match server == me {
+            true => self.has_run_on(now),
+            false => self.answer(now, server, SPAN).is_some_and(|it| it.has_run_on),
+        };
+        let running = map.live_cells().filter(|it| it.1.seats.servers.iter().any(has_run_on));
+        running.count() > (map.live_cells().count() / 2).max(1)
+    }
+
+    /// It takes two, since one may have been down while the cell wrote.
+    fn has_heard_keepers(&self, now: Time, membership: &Membership, map: &Map) -> bool {
+        let own = map.cell_of(membership.me().id).filter(|&it| !membership.is_surely_new(it));
+        let Some(cell) = own else { return true };
+        let answer = |server| self.answer(now, server, SPAN);
+        let peers = map.cell(cell).into_iter().flat_map(|it| it.seats.servers);
+        let answers = Vec::from_iter(seated_keepers(map, cell).map(answer));
+        peers.filter_map(answer).any(|it| !it.pass.is_zero())
+            || !answers.contains(&None)
+            || answers.iter().flatten().filter(|it| it.has_disk).count() >= 2
+    }
+
+    fn answer(&self, now: Time, server: ServerId, within: Duration) -> Option<Answer> {
+        self.answered.get(&server).copied().filter(|it| now < it.asked_at + within)
     }
 }

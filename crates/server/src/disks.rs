@@ -14,6 +14,7 @@ use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::generation::Generation;
 use huddle_wire::own_limits::{Conflict, OwnLimits};
+use huddle_wire::replica::Position;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Map};
 use tokio::sync::Notify;
@@ -261,6 +262,14 @@ impl Storage for Disks {
 
     fn sync_disputed_lead(&mut self, lead_micros: Option<i64>) {
         self.folder.sync_disputed_lead(lead_micros).unwrap_or_else(|error| stop(error));
+    }
+
+    fn load_reached(&self) -> BTreeMap<CellId, Position> {
+        self.folder.load_reached()
+    }
+
+    fn sync_reached_soon(&mut self, reached: &BTreeMap<CellId, Position>) {
+        self.folder.sync_reached_soon(reached, stop);
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -76,6 +76,7 @@ impl Node {
 
     /// Takes a keeper's word of how far `id` had got. The cell's other servers may reach no keeper.
     pub(super) fn recall(&mut self, (id, entry): (CellId, Position)) {
+        self.reached.note(id, entry);
         let Some(cell) = self.cell_mut().filter(|cell| cell.id() == id) else { return };
         cell.note_reached(entry);
         if cell.is_short_of_reached() {
@@ -85,18 +86,22 @@ impl Node {
         }
     }
 
-    pub(super) fn tell_keepers(&mut self) {
-        let Some((map, cell)) = self.map().zip(self.cell()) else { return };
-        let (id, replica) = (cell.id(), cell.replica());
+    /// The word leaves together with the replies to the writes that it covers.
+    pub(super) fn tell_keepers(&mut self, now: Time, is_heartbeat: bool) {
+        let Some((map, seat)) = self.membership.map().zip(self.replicas.seat.as_ref()) else {
+            return;
+        };
+        let (id, replica) = (seat.id, seat.cell.replica());
         let entry = Position { term: replica.term(), index: replica.applied() };
         // A new cell may yet start again from empty disks.
         if replica.leads()
+            && (is_heartbeat || entry.index != self.told.index)
             && self.may_serve()
             && map.cell(id).is_some_and(|it| it.stage != CellStage::New)
         {
-            keepers(map, id)
-                .into_iter()
-                .for_each(|it| self.send(it, PeerMessage::Reached(id, entry)));
+            let all = keepers(map, id);
+            let chosen = if is_heartbeat { all } else { self.told.choose(now, entry.index, all) };
+            chosen.into_iter().for_each(|it| self.send(it, PeerMessage::Reached(id, entry)));
         }
     }
 

@@ -42,7 +42,7 @@ use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
-use crate::rollbacks::Reached;
+use crate::rollbacks::{Reached, Told};
 use crate::stopping::Stopping;
 use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
@@ -58,6 +58,7 @@ pub struct Node {
     admission: Admission,
     roll_call: RollCall,
     reached: Reached,
+    told: Told,
     last_writes: LastWrites,
     replicas: Replicas,
     witnesses: Witnesses,
@@ -110,7 +111,8 @@ impl Node {
             duplicates,
             admission: Admission::default(),
             roll_call: RollCall::default(),
-            reached: Reached::default(),
+            reached: Reached::new(replicas.storage.load_reached()),
+            told: Told::default(),
             last_writes: LastWrites::default(),
             replicas,
             witnesses: Witnesses::default(),
@@ -217,11 +219,15 @@ impl Node {
             self.send_hubs_outputs();
             self.call_roll(now);
             self.advance_cell(now);
+            self.tell_keepers(now, false);
             self.advance_relaying(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
                 break;
             }
+        }
+        if let Some(reached) = self.reached.take_unsaved(now) {
+            self.replicas.storage.sync_reached_soon(reached);
         }
         self.replicas.note_seeded();
         self.replicas.note_caught_up();
@@ -251,6 +257,7 @@ impl Node {
             self.witnesses.poll_timeout(),
             self.inviting.poll_timeout(),
             self.roll_call.poll_timeout(),
+            self.reached.poll_timeout().map(|at| at.max(self.advanced_at)),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
             self.coordinator().map(Coordinator::poll_timeout),
@@ -428,7 +435,7 @@ impl Node {
         self.heartbeat_state = heartbeat_state;
         let heartbeat = self.replicas.heartbeat(now, &self.membership);
         self.send_to_coordinator(PeerMessage::Heartbeat(heartbeat));
-        self.tell_keepers();
+        self.tell_keepers(now, true);
         // A former holder may have been emptied, and then answers nothing until it is invited.
         let mut peers = self.replicas.peers();
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));

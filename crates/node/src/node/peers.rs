@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
+use crate::roll_call::Answer;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_replica::Replica;
@@ -180,7 +181,8 @@ impl Node {
                     map.server(from).is_some() && (map_version <= map.version || !pass.is_zero())
                 };
                 if asked_at <= now && self.map().is_some_and(counts) {
-                    self.roll_call.handle_answer(from, asked_at, pass, has_disk);
+                    self.roll_call
+                        .handle_answer(from, Answer { asked_at, pass, has_disk, has_run_on });
                 }
                 if asked_at <= now && has_run_on && self.cell_peers().contains(&from) {
                     self.roll_call.note_running_peer(now, asked_at);

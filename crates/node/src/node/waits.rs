@@ -9,6 +9,7 @@ use huddle_wire::control::survey::Enrolment;
 use huddle_wire::waits::{Need, Wait};
 
 use super::Node;
+use crate::rollbacks::seated_keepers;
 
 /// A map that it has refused is named for this long. Guessed: its sender offers it every second.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
@@ -75,6 +76,13 @@ impl Node {
 
     fn roll_call_wait(&self, now: Time) -> Option<Wait> {
         let map = self.map().filter(|_| self.cell().is_some() && !self.has_pass())?;
+        if self.roll_call.awaits_keepers(now) {
+            let keepers = seated_keepers(map, self.cell()?.id()).map(|it| it.to_string());
+            return Some(Need::Server.because(format!(
+                "its cell's disks may all be old, unless two of the servers {} answer",
+                Vec::from_iter(keepers).join(", ")
+            )));
+        }
         let cell = self.roll_call.unheard_cell(now, &self.membership, map)?;
         Some(Need::Server.because(format!(
             "a recovery may have given it up while it was away, unless more servers of cell {cell} answer"

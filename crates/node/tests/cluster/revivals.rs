@@ -319,8 +319,7 @@ pub fn with_two_old_folders(shop: &mut Shop) {
 fn revive_two_old_folders(shop: &mut Shop) {
     with_two_old_folders(shop);
     // The other cell would remember how far this one had got.
-    (0..3).for_each(|server| shop.kill(server));
-    (0..3).for_each(|server| shop.start(server));
+    crate::unseen_rollbacks::restart_and_forget(shop, (0..3).chain(6..shop.servers.len() as u32));
     planted::plant(Some(Bug::RestartedPairGoesOn));
     (3..5).for_each(|server| shop.start(server));
     shop.run(seconds(3));

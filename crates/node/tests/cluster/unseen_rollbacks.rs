@@ -1,4 +1,4 @@
-//! A cell goes back to old disks, and only running servers of other cells can show it. Its last writes are lost, but a recovery must
+//! A cell goes back to old disks, and only servers of other cells can show it. Its last writes are lost, but a recovery must
 //! leave every key with one owner, and all other writes in place.
 
 use huddle_router::{Found, Want};
@@ -12,6 +12,16 @@ use crate::shop::{ITEMS, Shop};
 use crate::tool::{recover, wait_until_mended};
 
 const CELL: CellId = CellId(1);
+
+/// These servers restart together, and no longer know how far any cell had got.
+pub fn restart_and_forget(shop: &mut Shop, servers: impl Iterator<Item = u32> + Clone) {
+    servers.clone().for_each(|server| shop.kill(server));
+    shop.network.clear();
+    for server in servers {
+        shop.servers[server as usize].folder.borrow_mut().reached = Default::default();
+        shop.start(server);
+    }
+}
 
 /// Cell 1 forgets what happens `meanwhile`.
 fn roll_back_and_recover(meanwhile: impl Fn(&mut Shop)) {
@@ -39,9 +49,7 @@ fn roll_back(meanwhile: impl Fn(&mut Shop), is_noticed: bool) {
             shop.run(seconds(1));
         }
     } else {
-        // No server is left that remembers how far it had got.
-        (0..12).for_each(|server| shop.kill(server));
-        (0..12).for_each(|server| shop.start(server));
+        restart_and_forget(&mut shop, 0..12);
         shop.wait_until_ready();
     }
 
@@ -144,9 +152,7 @@ fn one_server_that_reaches_another_cell_is_enough_to_notice() {
     }
 }
 
-/// Bug 3.
 #[test]
-#[should_panic(expected = "not Some")]
 fn old_disks_give_no_old_value_even_if_every_server_has_restarted() {
     let mut shop = Shop::open(6, 6);
     let backups = [3, 4, 5].map(|server| back_up(&shop, server));
@@ -163,6 +169,81 @@ fn old_disks_give_no_old_value_even_if_every_server_has_restarted() {
     if shop.query(item..item + 1, Want::Values).found != [Found::Unreachable] {
         shop.read(item..item + 1);
     }
+}
+
+/// Stops the cell at the instant at which it has confirmed a write, and puts back its disks from before that.
+fn forget_one_write(shop: &mut Shop) -> u32 {
+    let (item, backups) = (shop.native_of(CELL), [3, 4, 5].map(|server| back_up(shop, server)));
+    shop.write(item..item + 1);
+    for (server, backup) in (3..).zip(backups) {
+        shop.kill(server);
+        shop.servers[server as usize].folder.replace(backup);
+    }
+    item
+}
+
+fn assert_stays_unreachable(shop: &mut Shop, item: u32) {
+    for _ in 0..5 {
+        let found = shop.query(item..item + 1, Want::Values).found;
+        assert_eq!(found, [Found::Unreachable], "it answers from its old disks");
+        shop.run(seconds(2));
+    }
+}
+
+#[test]
+fn nor_do_they_if_only_the_last_write_is_gone() {
+    for earlier_writes in 0..6 {
+        let mut shop = Shop::open(9, 9);
+        (0..earlier_writes).for_each(|_| shop.write(ITEMS));
+        let item = forget_one_write(&mut shop);
+        (3..6).for_each(|server| shop.start(server));
+        assert_stays_unreachable(&mut shop, item);
+    }
+}
+
+#[test]
+fn nor_do_they_while_all_who_know_better_are_out_of_reach() {
+    let mut shop = Shop::open(15, 15);
+    let (item, backups) = (shop.native_of(CELL), [3, 4, 5].map(|server| back_up(&shop, server)));
+    shop.write(item..item + 1);
+    shop.run(seconds(3));
+    shop.loses = Box::new(|packet| {
+        matches!(*packet, Packet::Peer { from, to, .. }
+            if (from.0 / 3 == 1) != (to.0 / 3 == 1) && from.max(to).0 < 12)
+    });
+    for (server, backup) in (3..).zip(backups) {
+        shop.kill(server);
+        shop.servers[server as usize].folder.replace(backup);
+        shop.start(server);
+    }
+    assert_stays_unreachable(&mut shop, item);
+    let now = shop.now;
+    assert!(format!("{:?}", shop.node(3).waits(now)).contains("disks may all be old"));
+}
+
+#[test]
+fn a_cell_may_restart_beside_any_one_dead_cell() {
+    for (dead, restarted) in [(0, 1), (0, 2), (1, 0), (2, 1)] {
+        let mut shop = Shop::open(9, 9);
+        let item = shop.native_of(CellId(restarted as u16));
+        [dead, restarted].iter().flat_map(|it| 3 * it..3 * it + 3).for_each(|it| shop.kill(it));
+        (3 * restarted..3 * restarted + 3).for_each(|server| shop.start(server));
+        shop.run(seconds(5));
+        shop.read(item..item + 1);
+    }
+}
+
+/// What is left of bug 3. No disk or process has a trace of the write, so this is a power cut to all of them.
+#[test]
+#[should_panic(expected = "it answers from its old disks")]
+fn old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write() {
+    let mut shop = Shop::open(6, 6);
+    crate::write_offs::cut_off(&mut shop, 3..6);
+    let item = forget_one_write(&mut shop);
+    shop.run(seconds(1));
+    shop.loses = Box::new(|_| false);
+    (3..6).for_each(|server| shop.start(server));
+    assert_stays_unreachable(&mut shop, item);
 }
 
 /// The price of bug 9's fix: the two can't tell that their disks aren't old.

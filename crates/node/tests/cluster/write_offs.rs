@@ -322,6 +322,33 @@ fn cells_that_never_stopped_serve_again_beside_a_dead_one_after_the_network_was_
     shop.read(item..item + 1);
 }
 
+/// The first `away` servers of every sound cell are off for ten seconds.
+fn restart_beside_a_dead_cell(servers: u32, dead: Range<u32>, away: u32) {
+    let mut shop = Shop::open(servers, servers);
+    let item = shop.native_of(CellId(u16::from(dead.start == 0)));
+    let away = (0..servers).filter(|it| it % 3 < away && it / 3 != dead.start / 3);
+    dead.clone().chain(away.clone()).for_each(|server| shop.kill(server));
+    shop.run(seconds(10));
+    away.for_each(|server| shop.start(server));
+    shop.run(seconds(8));
+    assert_ne!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable], "they wait");
+    shop.read(item..item + 1);
+}
+
+#[test]
+fn so_do_cells_of_which_one_server_never_stopped() {
+    for (servers, dead) in [(6, 3..5), (6, 0..2), (9, 6..8), (9, 6..9), (30, 0..3)] {
+        restart_beside_a_dead_cell(servers, dead, 2);
+    }
+}
+
+/// What is left of bug 369. They see what `half_that_boot_first_fool_no_new_router_either` shows them.
+#[test]
+#[should_panic(expected = "they wait")]
+fn so_do_cells_that_were_all_off() {
+    restart_beside_a_dead_cell(9, 6..9, 3);
+}
+
 #[test]
 fn a_cell_that_never_started_holds_no_cold_start_up() {
     let mut shop = Shop::open(9, 6);

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +32,22 @@ impl SyncedFile {
         let wanted = self.wanted.lock().expect("nothing panics with it").take();
         if let Some(encoded) = wanted {
             write_and_sync(folder, name, &encoded).unwrap_or_else(on_failure);
+        }
+    }
+
+    /// Writes `encoded` on another thread. At most one writes and one waits, however slow the disk is.
+    pub(super) fn write_soon(
+        self: &Arc<Self>,
+        folder: &Path,
+        name: &'static str,
+        encoded: Vec<u8>,
+        on_failure: fn(io::Error) -> !,
+    ) {
+        if self.want(encoded) {
+            let (file, folder) = (Arc::clone(self), folder.to_owned());
+            let write = move || file.write(&folder, name, |it| on_failure(it));
+            let thread = std::thread::Builder::new().name("sync-file".into());
+            thread.spawn(write).unwrap_or_else(|error| on_failure(error));
         }
     }
 

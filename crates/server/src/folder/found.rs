@@ -39,6 +39,7 @@ impl Found {
                 lock: File::open(path)?,
                 identity,
                 synced_map: Arc::default(),
+                reached: Arc::default(),
             };
             match folder.lock.try_lock() {
                 Ok(()) => {}

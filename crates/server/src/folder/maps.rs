@@ -55,14 +55,9 @@ impl Folder {
         self.synced_map.write(&self.path, SYNCED_MAP_FILE, |it| on_failure(it));
     }
 
-    /// The same, on another thread. At most one writes and one waits, however slow the disk is.
+    /// The same, on another thread.
     pub fn sync_map_soon(&self, map: &Map, on_failure: fn(io::Error) -> !) {
-        if self.synced_map.want(self.encode(map)) {
-            let (synced_map, path) = (self.synced_map.clone(), self.path.clone());
-            let write = move || synced_map.write(&path, SYNCED_MAP_FILE, |it| on_failure(it));
-            let thread = std::thread::Builder::new().name("sync-map".into());
-            thread.spawn(write).unwrap_or_else(|error| on_failure(error));
-        }
+        self.synced_map.write_soon(&self.path, SYNCED_MAP_FILE, self.encode(map), on_failure);
     }
 
     /// Whether a map has yet to be synced.

@@ -6,6 +6,7 @@
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
 //! clock-leap     how far its time of day has leapt, while its cell is in doubt over that
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
+//! reached        how far the logs of some other cells have got
 //! recovery       what `huddle recover` has done to this server: a lock, or the charter that it took
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
@@ -32,6 +33,7 @@ use huddle_wire::CellId;
 use huddle_wire::control::survey::Enrolment;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::generation::Generation;
+use huddle_wire::replica::Position;
 use huddle_wire::version::{FormatVersion, decode_stored, encode_stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,6 +50,7 @@ const SYNCED_MAP_FILE: &str = "synced-map";
 /// Folders of format 7 may have it. Nothing reads it.
 const MILESTONES_FILE: &str = "milestones";
 const CLOCK_LEAP_FILE: &str = "clock-leap";
+const REACHED_FILE: &str = "reached";
 const NEW_SEATS_FILE: &str = "new-seats";
 /// A folder that this process has locked, and found to be its own.
 pub struct Folder {
@@ -55,6 +58,7 @@ pub struct Folder {
     lock: File,
     identity: Identity,
     synced_map: Arc<SyncedFile>,
+    reached: Arc<SyncedFile>,
 }
 
 impl Folder {
@@ -196,6 +200,22 @@ impl Folder {
         write_and_sync(&self.path, CLOCK_LEAP_FILE, &self.encode(&lead_micros))
     }
 
+    /// How far cells were last known to have got, in the folder's generation.
+    pub fn load_reached(&self) -> BTreeMap<CellId, Position> {
+        let saved: Option<(Generation, _)> = self.load(REACHED_FILE);
+        saved.filter(|it| it.0 == self.generation()).map(|it| it.1).unwrap_or_default()
+    }
+
+    /// Saves that, with a sync on another thread.
+    pub fn sync_reached_soon(
+        &self,
+        reached: &BTreeMap<CellId, Position>,
+        on_failure: fn(io::Error) -> !,
+    ) {
+        let encoded = self.encode(&(self.generation(), reached));
+        self.reached.write_soon(&self.path, REACHED_FILE, encoded, on_failure);
+    }
+
     /// None if the file is missing, damaged, another cluster's or of another version.
     fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         decode_stored(&self.read_marked(name)?).ok()
@@ -220,7 +240,7 @@ fn disk_name(group: Group) -> String {
 /// Whether a server may have made this entry of its folder, or a draft or an earlier form of it.
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
-    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
+    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, REACHED_FILE, "coordinator"].contains(&stem)
         || [CLOCK_LEAP_FILE, MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
