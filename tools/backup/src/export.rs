@@ -16,14 +16,16 @@ use huddle_base::UnixMillis;
 use huddle_launch::convert;
 use huddle_wire::dump::{Entry, entries};
 use huddle_wire::item::Contents;
-use redis::{Cmd, InfoDict, Value, cmd};
+use redis::{Cmd, Value, cmd};
 
 use crate::clock::Clock;
 use crate::headroom::Headroom;
 use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
 use crate::progress;
-use crate::redis_side::{Found, Layout, RESHARDED, Source, Sources, ToOptions, Use, while_steady};
+use crate::redis_side::{
+    Found, Layout, Memory, RESHARDED, Source, Sources, ToOptions, Use, while_steady,
+};
 use crate::shared_restore::is_note;
 use crate::snapshot::{Bookmark, Plan, Snapshot};
 
@@ -60,12 +62,12 @@ struct Export {
     layout: Layout,
     mode: Mode,
     totals: Mutex<Totals>,
-    memories: Vec<Memory>,
+    memories: Vec<Room>,
 }
 
 /// One node's room.
 #[derive(Default)]
-struct Memory {
+struct Room {
     headroom: Headroom,
     /// The keys that it had evicted before the first write.
     evicted: OnceLock<u64>,
@@ -75,7 +77,7 @@ struct Memory {
 pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
     let (started, address) = (Instant::now(), to.address()?);
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
-    let memories = layout.nodes().map(|_| Memory::default()).collect();
+    let memories = layout.nodes().map(|_| Room::default()).collect();
     let export = &Export { layout, mode, totals: Mutex::default(), memories };
     let visitor = || {
         let (mut sources, mut link) = (Sources::default(), cluster.link());
@@ -120,7 +122,7 @@ impl Export {
     fn write(
         &self,
         redis: &mut Source,
-        memory: &Memory,
+        memory: &Room,
         database: usize,
         page: Vec<Entry>,
         clock: Clock,
@@ -171,21 +173,16 @@ impl Export {
     }
 }
 
-impl Memory {
+impl Room {
     /// Fails if it has evicted since the first call. It gives the room that it has before it must.
     fn check(&self, redis: &Source) -> anyhow::Result<u64> {
-        let info: InfoDict =
-            redis.connection().call(&cmd("INFO")).context("its user needs +info")?;
-        let number = |name| info.get::<u64>(name).with_context(|| format!("INFO lacks {name}"));
-        let refuses = info.get("maxmemory_policy") == Some("noeviction".to_owned());
-        let limit = Some(number("maxmemory")?).filter(|&limit| limit > 0 && !refuses);
-        let evicted =
-            number("evicted_keys").or_else(|error| limit.map_or(Ok(0), |_| Err(error)))?;
+        let Memory { room_bytes, evicted } =
+            Memory::ask(redis.connection())?.context("its user needs +info")?;
         ensure!(
             evicted == *self.evicted.get_or_init(|| evicted),
             "it has evicted keys meanwhile, so some may be missing. {CURE}"
         );
-        limit.map_or(Ok(u64::MAX), |limit| Ok(limit.saturating_sub(number("used_memory")?)))
+        Ok(room_bytes)
     }
 }
 

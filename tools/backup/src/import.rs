@@ -16,7 +16,7 @@ use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Found, FromOptions, Layout, RESHARDED, Skipped, Source, Use, while_steady,
+    Found, FromOptions, Layout, Memory, RESHARDED, Skipped, Source, Use, while_steady,
 };
 
 const EXAMPLES: &str = "\
@@ -104,7 +104,10 @@ fn copy(
     sink: &mut Sink,
     skipped: &mut Skipped,
 ) -> anyhow::Result<()> {
-    let identity = source.establish()?;
+    let evicted = |source: &Source| {
+        Memory::ask(source.connection()).map(|it| it.map_or(0, |memory| memory.evicted))
+    };
+    let (identity, evicted_before) = (source.establish()?, evicted(source)?);
     let databases = source.databases(only).context("Redis")?;
     let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
     for (database, _) in databases {
@@ -120,6 +123,7 @@ fn copy(
         copied.with_context(|| format!("Redis, database {database}"))?;
     }
     ensure!(source.establish()? == identity, "the Redis has failed over meanwhile");
+    skipped.count_evicted(evicted(source)?.saturating_sub(evicted_before));
     Ok(())
 }
 

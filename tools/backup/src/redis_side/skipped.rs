@@ -1,4 +1,4 @@
-//! The keys that Huddle can't hold, by reason.
+//! The keys that an import has had to leave out, by reason.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -25,12 +25,20 @@ impl Skipped {
         self.skipped_examples.entry(reason.to_string()).or_insert_with(example);
     }
 
+    /// Redis has evicted so many during a pass. Some may have been copied first.
+    pub fn count_evicted(&mut self, keys: u64) {
+        if keys > 0 {
+            self.skipped += keys;
+            *self.skipped_by_reason.entry("evicted_by_redis".into()).or_default() += keys;
+        }
+    }
+
     /// Fails if there are any, unless that `is_allowed`.
     pub fn check(&self, is_allowed: bool) -> anyhow::Result<()> {
         ensure!(
             self.skipped == 0 || is_allowed,
-            "{} keys were skipped, since Huddle can't hold them. It has all others. If they can \
-             stay behind, give --allow-skipped",
+            "{} keys were skipped, since Huddle can't hold them or Redis has evicted them. Huddle \
+             has all others. If they can stay behind, give --allow-skipped",
             self.skipped
         );
         Ok(())
@@ -41,8 +49,11 @@ impl Display for Skipped {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { skipped, skipped_by_reason, skipped_examples } = self;
         write!(output, "skipped {skipped} keys")?;
-        for ((reason, count), example) in skipped_by_reason.iter().zip(skipped_examples.values()) {
-            write!(output, "\n  {count:>9}  {}, such as \"{example}\"", reason.replace('_', " "))?;
+        for (reason, count) in skipped_by_reason {
+            write!(output, "\n  {count:>9}  {}", reason.replace('_', " "))?;
+            if let Some(example) = skipped_examples.get(reason) {
+                write!(output, ", such as \"{example}\"")?;
+            }
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use redis::{Cmd, Value, cmd};
 use super::address::Address;
 use super::identity::{Identity, await_catching_up};
 use super::kept_alive::KeptAlive;
+use super::memory::Memory;
 use super::recent_keys::RecentKeys;
 use crate::clock::Clock;
 
@@ -28,8 +29,13 @@ use crate::clock::Clock;
 const SCAN_KEYS: usize = 1000;
 /// A Redis with more databases isn't imported whole. Guessed.
 const DATABASES_MAX: usize = 1 << 16;
-/// The values asked for in one pipeline weigh about this much. Guessed.
-const PIPELINE_BYTES: usize = 4 << 20;
+/// The values asked for in one pipeline weigh up to about this much. Guessed.
+const PIPELINE_BYTES_MAX: u64 = 4 << 20;
+/// Redis evicts keys to buffer replies, so they take only this part of its room. Guessed: dozens of
+/// connections may read at once.
+const PIPELINES_PER_ROOM: u64 = 128;
+/// Derived: half of the buffer that Redis gives every client anyway.
+const PIPELINE_BYTES_MIN: u64 = 8 << 10;
 /// A collection that takes more of Redis's memory can't fit. Derived: over 200 bytes for each element.
 const HASH_MEMORY_BYTES_MAX: usize = 256 << 20;
 /// What a field is taken to weigh, if Redis refuses `MEMORY USAGE`. Guessed.
@@ -204,14 +210,17 @@ impl Source {
         clock: Clock,
         visit: Visit,
     ) -> anyhow::Result<()> {
+        let room_bytes = Memory::ask(&self.connection)?.map_or(0, |it| it.room_bytes);
+        let bytes_max =
+            (room_bytes / PIPELINES_PER_ROOM).clamp(PIPELINE_BYTES_MIN, PIPELINE_BYTES_MAX);
         for _ in 0..CHANGES_MAX {
             let typed = self.learn_types(std::mem::take(&mut keys), visit)?;
             let mut wanted = self.learn_sizes(typed, visit)?;
             while !wanted.is_empty() {
                 let mut bytes = 0;
                 let is_full = |it: &Wanted| {
-                    bytes += it.size;
-                    bytes > PIPELINE_BYTES
+                    bytes += it.size as u64;
+                    bytes > bytes_max
                 };
                 let count = wanted.iter().position(is_full).unwrap_or(wanted.len()).max(1);
                 let some = wanted.drain(..count).collect();

@@ -1,0 +1,15 @@
+# 408. An import makes a nearly full Redis evict keys, and succeeds without them
+
+**Fixed.** A model testing the operator's tools found it.
+
+**How it showed.** A Redis with `allkeys-lru` was 98% full, and had no other client. During an import it evicted 337 of 5,000 keys, and the import exited with 0. The reads of a repeated export made it evict too.
+
+**Cause.** Redis counts its clients' replies against `maxmemory`, and the tools asked for 4 MiB at once. An import took an evicted key for a deleted one.
+
+**Fix.** Before each page of keys, a tool asks how much room Redis has, and a pipeline asks for a 128th of that, but at least 8 KiB. A Redis with no room at all evicts even for a new connection.
+So an import without `--follow` counts the keys that Redis evicted meanwhile as skipped, and fails unless `--allow-skipped` is given. It can't tell whose work evicted them, or which had been copied.
+The user of a Redis Cluster may lack `+info`. Its pipelines are then always small, and evictions aren't counted.
+
+**Tests.** `tools/import_makes_a_full_redis_evict` in `checks/finds`, in three forms. They fail without the fix.
+
+**Cost.** One `INFO` for each page, and a round trip for each 8 KiB from a full Redis. The import of a cache that is evicting now needs `--allow-skipped` or `--follow`.
