@@ -35,13 +35,15 @@ pub struct Recoverer {
     security: Security,
     /// Why each address that was called gave no answer, the last time.
     pub failures: BTreeMap<String, String>,
+    /// An address at which a server of an earlier release has answered.
+    earlier_release: Option<String>,
 }
 
 impl Recoverer {
     /// For the cluster called `name`, or else for that of the first server that answers.
     pub fn new(name: Option<String>, security: Security) -> Self {
         let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
-        Self { hello, security, failures: BTreeMap::new() }
+        Self { hello, security, failures: BTreeMap::new(), earlier_release: None }
     }
 
     /// Runs the tool to its end. `seeds` are peer addresses, and `random` must differ in every run.
@@ -86,6 +88,9 @@ impl Recoverer {
                 Step::Ask(questions) => answers = self.ask_all(questions).await,
                 Step::Done(outcome) => return outcome,
             }
+            if let Some(address) = self.earlier_release.take() {
+                return Outcome::Refused(Obstacle::EarlierRelease(address));
+            }
         }
     }
 
@@ -113,6 +118,9 @@ impl Recoverer {
         all.sort_by_key(|(_, it)| it.as_ref().is_ok_and(|(_, survey)| survey.cluster_id.is_none()));
         let mut answers = Vec::new();
         for (address, answer) in all {
+            if let Err(Error::EarlierRelease(_)) = answer {
+                self.earlier_release = Some(address.clone());
+            }
             let failure = match answer {
                 Ok((name, survey)) if *self.hello.cluster.get_or_insert(name.clone()) == name => {
                     self.failures.remove(&address);

@@ -60,7 +60,9 @@ impl Cell {
     fn make_room(&mut self, now: Time) {
         let asked = self.context.map.settings.capacity_bytes.min(self.pending.capacity_bytes());
         let capacity_bytes = self.context.capacity_bytes().min(asked);
-        let mut free_bytes = capacity_bytes.saturating_sub(self.context.state.totals.bytes);
+        let state = &self.context.state;
+        let held_bytes = state.totals.bytes + state.backup.map_or(0, |it| it.held_bytes());
+        let mut free_bytes = capacity_bytes.saturating_sub(held_bytes);
         if !self.context.replica.may_read(now) {
             free_bytes = free_bytes.min(self.bundles.counts().bytes);
         }

@@ -28,6 +28,8 @@ pub enum Obstacle {
     OwnLimit(ServerId, String),
     /// The tool can't reach `server`, though `by` hears it.
     StillRunning { server: ServerId, by: ServerId },
+    /// The server at this address answers as one of an earlier release.
+    EarlierRelease(String),
     /// The plan is safe only if the silent servers are off, and the operator hasn't said so.
     OthersMayRun,
     /// This server didn't take the lock. Others have.
@@ -89,6 +91,11 @@ impl fmt::Display for Obstacle {
                 formatter,
                 "server {server} doesn't answer here, but server {by} still hears it. Stop it, or \
                  run this command on a machine that reaches it"
+            ),
+            Self::EarlierRelease(address) => write!(
+                formatter,
+                "the server at {address} still runs an earlier release, and its disk may be sound. \
+                 Start it on this release, or stop it"
             ),
             Self::OthersMayRun => write!(
                 formatter,

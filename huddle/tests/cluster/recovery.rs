@@ -264,3 +264,23 @@ fn recover_fails_if_a_cell_stops_in_the_mend() {
     (3..6).for_each(|server| cluster.kill(Process::Server(server)));
     fails_saying(tool.wait_with_output().unwrap(), "don't serve all their keys yet");
 }
+
+#[test]
+fn no_plan_is_made_while_a_server_of_an_earlier_release_answers() {
+    use std::io::{Read, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            // The caller's own greeting, with the versions of 0.6.
+            let mut greeting = vec![0; 1000];
+            let length = stream.read(&mut greeting).unwrap();
+            let ours = huddle_wire::version::Supported::by_this_build();
+            let range = [ours.oldest.0.to_le_bytes(), ours.newest.0.to_le_bytes()].concat();
+            let at = greeting.windows(4).position(|it| it == range).unwrap();
+            greeting[at..at + 4].copy_from_slice(&[8, 0, 8, 0]);
+            stream.write_all(&greeting[..length]).unwrap();
+        }
+    });
+    fails_saying(huddle(&format!("recover --seeds {address}")), "its disk may be sound");
+}

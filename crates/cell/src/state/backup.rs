@@ -44,6 +44,13 @@ pub(crate) struct Backup {
     copied_bytes: usize,
 }
 
+impl Backup {
+    /// The capacity that its old values take.
+    pub fn held_bytes(&self) -> u64 {
+        if matches!(self.stage, BackupStage::Ended(_)) { 0 } else { self.kept_bytes }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum BackupStage {
     Stilling,

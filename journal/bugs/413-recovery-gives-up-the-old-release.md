@@ -1,0 +1,13 @@
+# 413. A recovery gives up servers that still run the earlier release
+
+**Fixed.** A model testing the operator's tools found it.
+
+**How it showed.** One cell's machines missed an upgrade, and started on 0.6. `huddle recover` said "No answer" of them, and called the cell lost. After its plan was applied, 963 of 3,000 keys were absent.
+
+**Cause.** The tool took every failed call for silence, also one whose greeting named an earlier release.
+
+**Fix.** It then makes no plan, names the address, and says to upgrade or stop that server.
+
+**Tests.** `no_plan_is_made_while_a_server_of_an_earlier_release_answers`, in `huddle/tests/cluster/recovery.rs`. The case `salvages/recovery_gives_up_servers_of_the_old_release` needs the program of 0.6, so CI leaves it out.
+
+**Cost.** None.
