@@ -1,6 +1,6 @@
 # 401. `import --follow` deletes the keys of a primary that Redis Cluster has lost
 
-**Fixed.** A model testing the operator's tools found it.
+**Fixed.** A model testing the operator's tools found it. 0.6 doesn't have it, since it went by counts of keys.
 
 **How it showed.** One of three primaries died, and its slots were given to another node, as `redis-cli --cluster fix` does. The import deleted the only copy of 1,000 of 3,000 keys, and exited with 0.
 

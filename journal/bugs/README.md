@@ -337,7 +337,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [330](330-order-hangs-as-the-coordinator-moves.md) | An order gets no reply for 15 s if the coordinator's leader loses its seat | fixed |
 | [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
-| [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | **open** |
+| [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | fixed |
 | [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **open** |
 | [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
 | [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
@@ -371,7 +371,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [366](366-salvage-loses-an-unsettled-commit.md) | A salvage loses a transaction that was confirmed before the plan's time | fixed |
 | [367](367-returning-disk-is-hidden.md) | A server that missed a recovery hides its sound disk, and a later plan loses the cell | fixed |
 | [368](368-repeated-shard-ends-the-restore.md) | A repeated shard ends a restore in shards, so that two backups can be mixed | fixed |
-| [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **open** |
+| [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **fixed in part** |
 | [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | fixed |
 | [371](371-lock-needs-a-guessed-key.md) | After a conflict, a script fails for a dead cell's key that it never uses | fixed |
 | [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
@@ -393,11 +393,24 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
 | [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
-| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **open** |
+| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | fixed |
 | [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **open** |
 | [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | **open** |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
-| [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | **open** |
-| [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | **open** |
-| [397](397-damage-stalls-a-commit.md) | Damage to an open table can stall its commits for minutes before the server stops | **open** |
+| [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | fixed |
+| [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | fixed |
+| [397](397-damage-stalls-a-commit.md) | Damage to an open table can stall its commits for minutes before the server stops | fixed |
 | [398](398-pinned-key-passes-for-expired.md) | A key that a handover left behind passes for expired, and reads fail if clocks differ | fixed |
+| [399](399-limited-import-misses-a-failover.md) | An import with the least rights misses a Sentinel's failover, and exits with 0 | fixed |
+| [400](400-interrupted-recovery-hides-disks.md) | After an interrupted recovery, a later one calls a cell lost beside a sound disk | fixed |
+| [401](401-follow-mirrors-a-lost-primary.md) | `import --follow` deletes the keys of a primary that Redis Cluster has lost | fixed |
+| [402](402-restore-misses-a-recovery.md) | A restore or an import goes on across a recovery, and succeeds with keys missing | fixed |
+| [403](403-repeated-restore-fails-for-expired-keys.md) | A repeated restore fails for keys that have only expired | fixed |
+| [404](404-paused-gateway-ends-a-backup.md) | One paused gateway of two ends a backup in shards | fixed |
+| [405](405-hangup-drops-a-message.md) | A transaction commits without its `PUBLISH` if its client hangs up | fixed |
+| [406](406-aborted-eval-is-not-cached.md) | After one aborted transaction, ioredis's later ones commit without their script | fixed |
+| [407](407-new-certificates-repeat-messages.md) | Once certificates have been replaced, messages arrive many times | fixed |
+| [408](408-import-makes-a-full-redis-evict.md) | An import makes a nearly full Redis evict keys, and succeeds without them | fixed |
+| [412](412-backup-and-bundles-pass-the-capacity.md) | A backup's old values and a server's bundles take the same free capacity | fixed |
+| [413](413-recovery-gives-up-the-old-release.md) | A recovery gives up servers that still run the earlier release | fixed |
+| [419](419-follow-forgets-a-flush.md) | `import --follow` hears of a flush, and deletes the keys all the same | fixed |

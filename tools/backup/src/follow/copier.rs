@@ -159,7 +159,11 @@ impl Copier {
         let (mut changes, mut bytes) = (Vec::new(), 0);
         let mut apply = |changes: Vec<Change>| match changes.is_empty() {
             true => Ok(()),
-            false => node.confirm().and_then(|()| self.apply(link, changes).context(Fatal)),
+            false => {
+                node.confirm()?;
+                node.listener.confirm()?;
+                self.apply(link, changes).context(Fatal)
+            }
         };
         let mut gone = node.read(source, tasks, clock, |found| {
             match found {

@@ -64,7 +64,22 @@ impl Listener {
         let mut heard = self.0.lock().expect("no thread panics");
         heard.changed_bytes = 0;
         let taken = (std::mem::take(&mut heard.changed), heard.through);
-        heard.failure.take().map_or(Ok(taken), Err)
+        heard.check().map(|()| taken)
+    }
+
+    /// Returns once Redis is known to have announced no flush up to now.
+    pub fn confirm(&self) -> anyhow::Result<()> {
+        let (now, heard) = (Instant::now(), || self.0.lock().expect("no thread panics"));
+        while heard().through < now {
+            heard().check()?;
+            std::thread::sleep(PING_INTERVAL / 10);
+        }
+        Ok(())
+    }
+
+    /// What has ended it, if Redis announced that. `INFO` doesn't show every flush.
+    pub fn upheaval(&self) -> Option<Upheaval> {
+        self.0.lock().expect("no thread panics").failure.as_ref()?.downcast_ref().copied()
     }
 }
 
@@ -102,6 +117,10 @@ fn changed_keys(message: Value) -> anyhow::Result<Option<Vec<Vec<u8>>>> {
 }
 
 impl Heard {
+    fn check(&self) -> anyhow::Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |error| bail!("{error:#}"))
+    }
+
     fn add(&mut self, keys: Vec<Vec<u8>>) -> anyhow::Result<()> {
         for key in keys {
             let bytes = key.len() + NAME_BYTES;

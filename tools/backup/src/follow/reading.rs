@@ -5,6 +5,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 
+use super::listener::Listener;
 use crate::clock::Clock;
 use crate::redis_side::{Found, History, KeptAlive, Layout, Source};
 
@@ -23,6 +24,7 @@ pub struct Node<'a> {
     pub layout: &'a Layout,
     /// The latest that it has given.
     pub history: &'a Mutex<History>,
+    pub listener: &'a Listener,
     /// The one over which its keys are read.
     pub connection: KeptAlive,
 }

@@ -98,6 +98,8 @@ impl<'a> Session<'a> {
         if record.upheaval.is_none() {
             record.former_owners = self.layout.owners().into();
         }
+        let heard = self.listeners.iter().filter_map(Listener::upheaval).max();
+        record.upheaval = record.upheaval.max(heard);
         self.histories()
     }
 
@@ -133,7 +135,7 @@ impl<'a> Session<'a> {
         let is_whole = self.layout.refresh(&mut self.connections[0].1)?;
         for number in self.layout.nodes() {
             let source = self.connections[0].1.of(&self.layout, number)?;
-            node(&self.layout, &self.histories, number, source).confirm()?;
+            node(&self.layout, &self.histories, &self.listeners, number, source).confirm()?;
         }
         // The passes that follow it come to the keys that were heard of. It can't judge a slot that
         // no node has.
@@ -234,7 +236,7 @@ impl<'a> Session<'a> {
     /// Returns the tasks that must wait for another round.
     fn copy(&mut self, tasks: Vec<Task>) -> anyhow::Result<Vec<Task>> {
         let (layout, copier, histories) = (&self.layout, self.copier, &self.histories);
-        let is_survey = matches!(self.pass, Pass::Survey(_));
+        let (listeners, is_survey) = (&self.listeners, matches!(self.pass, Pass::Survey(_)));
         let groups = layout.group(tasks, |task| (task.database, &task.key));
         let chunks = groups
             .iter()
@@ -245,7 +247,7 @@ impl<'a> Session<'a> {
             let mut left = Vec::new();
             for (number, chunk) in std::iter::from_fn(|| chunks().pop()) {
                 let copied = sources.of(layout, number).and_then(|source| {
-                    let from = (&node(layout, histories, number, source), source);
+                    let from = (&node(layout, histories, listeners, number, source), source);
                     match is_survey {
                         true => copier.survey(from, link, chunk).map(|()| Vec::new()),
                         false => copier.copy(from, link, chunk),
@@ -278,8 +280,10 @@ fn whole_cluster() -> Dump {
 fn node<'a>(
     layout: &'a Layout,
     histories: &'a [Mutex<History>],
+    listeners: &'a [Listener],
     number: usize,
     source: &Source,
 ) -> Node<'a> {
-    Node { number, layout, history: &histories[number], connection: source.connection().clone() }
+    let (history, listener) = (&histories[number], &listeners[number]);
+    Node { number, layout, history, listener, connection: source.connection().clone() }
 }

@@ -1,0 +1,13 @@
+# 419. `import --follow` hears of a flush, and deletes the keys all the same
+
+**Fixed.** A model testing the operator's tools found it. 0.6 doesn't have it: it came when the import began to go by `INFO`, and not by counts of keys.
+
+**How it showed.** Redis loaded an old file with `DEBUG RELOAD NOSAVE`. The import said that a database was flushed, deleted all 3,000 keys, and exited with 0.
+
+**Cause.** Only the counts of commands in `INFO` called for a survey. What the listener had heard ended the session, and was then dropped.
+
+**Fix.** What any listener has heard calls for a survey too. And no change is made until the listener has caught up with the read behind it, since the news of a flush comes after its effect.
+
+**Test.** `tools/follow_forgets_a_flush_that_it_heard` in `checks/finds`, which fails without the fix. No test shows the wait for the listener.
+
+**Cost.** Each batch of up to 500 changes waits up to 20 ms more.
