@@ -80,7 +80,7 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
         let step = format!("{step:?}").to_lowercase();
         writeln!(
             output,
-            "RECOVERING   at the step \"{step}\"; it ends by itself if every cell is up"
+            "RECOVERING   at the step \"{step}\"; it ends by itself if every cell is up and has room"
         )?;
     }
 

@@ -191,6 +191,10 @@ impl Eviction {
         };
         let for_capacity = match context.state.excess_bytes().max(lacking_bytes) {
             0 => 0,
+            // The order for a lower capacity may yet be refused.
+            _ if totals.capacity_bytes < context.map.promised.capacity_bytes => 0,
+            // It may be about to drop items that other cells own.
+            _ if context.is_reconciling() => 0,
             bytes => bytes + totals.capacity_bytes / SLACK_DIVISOR,
         };
         let bytes = for_capacity.max(leader.census.owed_bytes()).min(REPLY_BYTES_MAX as u64);

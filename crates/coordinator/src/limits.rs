@@ -94,15 +94,17 @@ impl Observations<'_> {
                  server on an empty folder"
             )));
         }
-        // One that has a seat again got it without such a disk.
+        // One that has a seat again got it without such a disk, and a retired one is no longer the cluster's.
         let is_unseen = |&server: &ServerId| {
-            self.liveness.alive(self.now, server).is_none() && map.cell_of(server).is_none()
+            self.liveness.alive(self.now, server).is_none()
+                && map.cell_of(server).is_none()
+                && map.server(server).is_some()
         };
         let lost = map.losses.written_off().filter_map(|cell| map.cell(cell));
         lost.flat_map(|entry| entry.seats.servers).find(is_unseen).map_or(Ok(()), |server| {
             Err(NotYet(format!(
                 "server {server} is down or left behind, and its lost cell's disk may hold more: start \
-                 it on an empty folder, on any machine if its own is gone"
+                 it on an empty folder, or retire it"
             )))
         })
     }

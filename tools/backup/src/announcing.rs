@@ -14,6 +14,10 @@ use crate::link::Link;
 /// The pause before the room is measured again, while earlier writes may take it. Guessed.
 const PAUSE: Duration = Duration::from_millis(20);
 
+#[derive(Debug, thiserror::Error)]
+#[error("a cell is FULL, and would evict keys to take more. {CURE}")]
+pub struct NoRoom;
+
 /// The id and bytes of a write that the cluster lists, if any key is at stake. One that isn't withdrawn soon lapses.
 pub struct Announced(Option<(u64, u64)>);
 
@@ -40,7 +44,7 @@ impl Announced {
                 return Ok(Self(Some((id, bytes))));
             } else if room_bytes < bytes {
                 Self(Some((id, bytes))).withdraw(link);
-                bail!("a cell is FULL, and would evict keys to take more. {CURE}");
+                bail!(NoRoom);
             }
             std::thread::sleep(PAUSE);
         }

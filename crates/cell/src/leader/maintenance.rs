@@ -156,7 +156,8 @@ impl Leader {
             peak_bytes: totals.peak_bytes,
             capacity_serial: totals.capacity_serial,
             rules_serial: context.state.logged.serial,
-            tally: self.census.tally(&context.state),
+            // An old disk may have items that their present owners count too.
+            tally: self.census.tally(&context.state).filter(|_| !context.is_reconciling()),
             // The cell fills these two in.
             last_event: Default::default(),
             free_of_panels_at: None,

@@ -146,7 +146,11 @@ pub fn register_health(registry: &mut Registry, status: &Status) {
     let registry = registry.sub_registry_with_prefix("cluster");
     for (name, help, level) in [
         ("cells", "Cells of the cluster", status.cells.len()),
-        ("cells_down", "Cells with fewer than two ready servers", cells(Verdict::Down)),
+        (
+            "cells_down",
+            "Cells with fewer than two ready servers; at least one while a lost cell's keys fail",
+            cells(Verdict::Down).max((status.verdict == Verdict::Down).into()),
+        ),
         (
             "cells_at_risk",
             "Cells that lack a server, or have two in one domain",

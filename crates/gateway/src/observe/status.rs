@@ -79,7 +79,7 @@ pub enum Verdict {
     Sound,
     /// Every key is served, but the coordinator is down, or the loss of one server or domain would stop a group.
     AtRisk,
-    /// A cell is down.
+    /// A cell is down, or a lost cell's keys have yet to get new homes.
     Down,
 }
 
@@ -177,6 +177,7 @@ impl Status {
         let are_hosts_up = servers.iter().all(|it| it.up || !coordinator.servers.contains(&it.id));
         let is_coordinator_sound = coordinator.up && are_hosts_up && !coordinator.crowded;
         let best = if is_coordinator_sound { Verdict::Sound } else { Verdict::AtRisk };
+        let best = if map.losses.is_writing_off() { Verdict::Down } else { best };
         let holding =
             cells.iter().filter(|it| !map.cell(it.id).is_some_and(CellEntry::is_being_added));
         Self {

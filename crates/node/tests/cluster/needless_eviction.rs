@@ -333,3 +333,34 @@ fn pooled_commits_that_only_overwrite_hold_a_key_together() {
     shop.run(seconds(1) / 5);
     assert!(shop.status_of(CellId(0)).staged_bytes > 400_000);
 }
+
+#[test]
+fn a_lower_capacity_evicts_only_once_it_is_confirmed() {
+    let settings = Settings { capacity_bytes: HUNDRED, ..Settings::default() };
+    let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 50);
+    let lower = Order::SetCapacity(HUNDRED * 53 / 100);
+    shop.kill(2);
+    shop.run(seconds(5));
+    assert!(crate::recovery::order(shop, lower.clone()).is_err());
+    assert_eq!(left(shop), 50);
+
+    shop.start(2);
+    shop.run(seconds(5));
+    assert_eq!(shop.order(lower), Ok(Effect::Done));
+    assert!((45..50).contains(&left(shop)));
+}
+
+#[test]
+fn items_that_a_salvaged_disk_has_since_given_away_evict_nothing() {
+    let shop = &mut cache(Shop::open(6, 6), HUNDRED, 40);
+    add_products(shop, 1000..1050);
+    shop.gather(1000..1050, CellId(1));
+    crate::salvages::kill_one_of_cell_1(shop);
+    shop.gather(1000..1050, CellId(0));
+    shop.settle();
+    (4..6).for_each(|server| shop.wipe(server));
+    (3..6).for_each(|server| shop.start(server));
+    crate::tool::recover(shop, &[1], &[]);
+    crate::tool::wait_until_mended(shop);
+    assert_eq!(left(shop), 40);
+}

@@ -153,6 +153,18 @@ fn a_cell_that_logged_a_forgotten_capacity_takes_the_rebuilt_coordinators() {
 }
 
 #[test]
+fn a_lost_cells_servers_hold_no_lower_capacity_up_once_they_are_retired() {
+    let mut shop = Shop::open(6, 6);
+    (3..6).for_each(|server| shop.kill(server));
+    recover(&mut shop, &[], &[1]);
+    wait_until_mended(&mut shop);
+    for server in (3..6).map(huddle_wire::ServerId) {
+        order(&mut shop, Order::Retire(server)).unwrap();
+    }
+    assert_eq!(order(&mut shop, Order::SetCapacity(1 << 20)), Ok(Effect::Done));
+}
+
+#[test]
 fn no_lower_capacity_is_confirmed_beside_a_written_off_disk() {
     let mut shop = Shop::open(6, 6);
     (3..6).for_each(|server| shop.kill(server));

@@ -340,6 +340,39 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_gave_its_seat_away() {
     assert_eq!(shop.leader_of(CellId(1)), None);
 }
 
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+fn a_recovery_that_meets_a_fork_goes_on_from_the_side_that_is_named_and_keeps_the_other() {
+    for (kept, other) in [(5, 3), (3, 5)] {
+        let mut shop = Shop::open(6, 6);
+        let item = shop.native_of(CellId(1));
+        revive_two_old_folders(&mut shop);
+        let of_server_5 = shop.expected(item);
+        shop.restart_router(Options::default());
+        shop.write(item..item + 1);
+        shop.start(5);
+        shop.run(seconds(20));
+        let refusal = try_plan(&mut shop, &[]).map(|plan| plan.to_string());
+        assert!(
+            matches!(refusal, Err(Obstacle::TwoHistories { cell: Some(CellId(1)), .. })),
+            "{refusal:?}"
+        );
+
+        let plan = try_recover(&mut shop, &[kept]).unwrap();
+        assert_eq!(crate::tool::cells(&plan, "salvaged"), [1]);
+        assert!(plan.set_aside.contains(&(ServerId(other), CellId(1))), "{plan}");
+        crate::tool::wait_until_mended(&mut shop);
+        assert_eq!(shop.servers[other as usize].folder.borrow().set_aside.len(), 1);
+        if kept == 5 {
+            shop.expect(item, of_server_5);
+            shop.read(ITEMS);
+        }
+        shop.read(item..item + 1);
+        shop.write(ITEMS);
+        shop.read(ITEMS);
+    }
+}
+
 /// Server 5 is down, with the last sound disk of cell 1. Servers 3, 6 and 7 have the seats.
 fn with_two_seats_moved() -> Shop {
     let mut shop = Shop::open(8, 6);
