@@ -24,17 +24,16 @@ A server of a later generation, or a locked one, gives no answer.
 - **A pass lapses when its cell stops working.** Otherwise one server that was only cut off would hand its pass to two that boot. A pause of a whole cell ends it too.
 - **Its own cell counts, and empty disks don't,** unless all three of a cell answer. We first had both wrong. A whole cell's third server, which had missed the recovery, then got a pass from the given-up cell and shared it back.
 - **Two servers of a cell that were never off renew their passes.** At first they didn't, and ten seconds without a network, beside one dead cell, stopped the cluster. A cell that the coordinator confirms as new isn't awaited either.
-- **So do servers that were never off, in each of most cells** ([bug 369](bugs/369-sound-cells-wait-beside-a-dead-one.md)). It takes two cells at least, so one machine that was wrongly called off still does no harm.
 - **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
 - **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next two cells, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
 
-**The cost.** If all servers of most cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
+**The cost.** If all working cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
 
 ## What no system can do
 
 In each case, two histories give the servers that run the same disks, clocks and messages, and the promises require the first to serve.
 
-1. **Half of the cells keep running, and are cut off.** That is what they see if the other half dies. It takes a false `--others-are-off`. So it is if two servers of one such cell keep running, or one in each of most cells, and the others boot.
+1. **Half of the cells keep running, and are cut off.** That is what they see if the other half dies. It takes a false `--others-are-off`. So it is if two servers of one such cell keep running, and the others boot.
 2. **They are frozen with their clocks, and thaw.** No time has passed for them, so it is the first case ([bug 98](bugs/98-frozen-written-off-cell-serves.md)).
 3. **A recovery reached at most one server of each cell, and all the others boot.** That is a power cut which leaves those machines down. A cell that lacks a server still waits, so only cells that were lost whole serve, and they must be half of all.
 

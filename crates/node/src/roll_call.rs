@@ -1,12 +1,11 @@
 //! Keeps a server that has been off from serving, until it knows that no recovery has given it up.
 //!
 //! A recovery may go on from any one cell, and the servers that it takes along never answer their old
-//! generation again. So a server needs a *pass*, and gets one in one of four ways:
+//! generation again. So a server needs a *pass*, and gets one in one of three ways:
 //!
 //! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
 //! - Of every cell, two servers answer with their disks, or all three. So it is after a power cut.
 //! - It and a peer in its cell have both run on since they had one. So it is after the network has been down.
-//! - So has a server in each of most cells, and of two at least. So it is after the others have been away.
 //!
 //! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
 //! servers without a working cell can't keep each other's alive. A process's first pass counts only once it has
@@ -39,8 +38,6 @@ pub(crate) struct Answer {
     /// What was left of its own pass.
     pub pass: Duration,
     pub has_disk: bool,
-    /// See [`RollCall::has_run_on`].
-    pub has_run_on: bool,
 }
 
 #[derive(Default)]
@@ -132,8 +129,6 @@ impl RollCall {
         } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, membership, map).is_none() {
             probe::hit("node: every cell answered its roll call");
             self.pass_until = now + SPAN;
-        } else if self.pass(now) <= SPAN / 2 && self.have_most_cells_run_on(now, me, map) {
-            self.pass_until = now + SPAN;
         }
         self.has_recalled |=
             self.awaits_keepers(now) && self.has_heard_keepers(now, membership, map);
@@ -167,16 +162,6 @@ impl RollCall {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         self.ask_at
-    }
-
-    /// A recovery that gave those up was told, falsely, that every one of these machines was off.
-    fn have_most_cells_run_on(&self, now: Time, me: ServerId, map: &Map) -> bool {
-        let has_run_on = |&server: &ServerId| match server == me {
-            true => self.has_run_on(now),
-            false => self.answer(now, server, SPAN).is_some_and(|it| it.has_run_on),
-        };
-        let running = map.live_cells().filter(|it| it.1.seats.servers.iter().any(has_run_on));
-        running.count() > (map.live_cells().count() / 2).max(1)
     }
 
     /// It takes two, since one may have been down while the cell wrote.

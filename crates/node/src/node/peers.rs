@@ -181,8 +181,7 @@ impl Node {
                     map.server(from).is_some() && (map_version <= map.version || !pass.is_zero())
                 };
                 if asked_at <= now && self.map().is_some_and(counts) {
-                    self.roll_call
-                        .handle_answer(from, Answer { asked_at, pass, has_disk, has_run_on });
+                    self.roll_call.handle_answer(from, Answer { asked_at, pass, has_disk });
                 }
                 if asked_at <= now && has_run_on && self.cell_peers().contains(&from) {
                     self.roll_call.note_running_peer(now, asked_at);

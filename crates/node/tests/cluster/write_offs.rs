@@ -168,6 +168,20 @@ fn nor_do_they_if_one_of_them_was_only_cut_off() {
     assert_fool_no_router(&mut shop, 3..6);
 }
 
+/// The servers that run see just what they do in bug 369.
+#[test]
+fn nor_do_they_if_one_of_every_cell_was_only_cut_off() {
+    let mut shop = Shop::open(10, 9);
+    shop.run(seconds(3));
+    cut_off(&mut shop, 2..9);
+    [4, 5, 7, 8].into_iter().for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    shop.cut_from_operator = 2..9;
+    recover(&mut shop, &[], &[1, 2]);
+    [4, 5, 7, 8].into_iter().for_each(|server| shop.start(server));
+    assert_fool_no_router(&mut shop, 2..9);
+}
+
 #[test]
 fn nor_do_they_beside_a_server_that_missed_the_recovery_and_one_that_was_emptied_since() {
     for booted in [2..6, 1..6] {
@@ -320,33 +334,6 @@ fn cells_that_never_stopped_serve_again_beside_a_dead_one_after_the_network_was_
     shop.loses = Box::new(|_| false);
     shop.run(seconds(5));
     shop.read(item..item + 1);
-}
-
-/// The first `away` servers of every sound cell are off for ten seconds.
-fn restart_beside_a_dead_cell(servers: u32, dead: Range<u32>, away: u32) {
-    let mut shop = Shop::open(servers, servers);
-    let item = shop.native_of(CellId(u16::from(dead.start == 0)));
-    let away = (0..servers).filter(|it| it % 3 < away && it / 3 != dead.start / 3);
-    dead.clone().chain(away.clone()).for_each(|server| shop.kill(server));
-    shop.run(seconds(10));
-    away.for_each(|server| shop.start(server));
-    shop.run(seconds(8));
-    assert_ne!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable], "they wait");
-    shop.read(item..item + 1);
-}
-
-#[test]
-fn so_do_cells_of_which_one_server_never_stopped() {
-    for (servers, dead) in [(6, 3..5), (6, 0..2), (9, 6..8), (9, 6..9), (30, 0..3)] {
-        restart_beside_a_dead_cell(servers, dead, 2);
-    }
-}
-
-/// What is left of bug 369. They see what `half_that_boot_first_fool_no_new_router_either` shows them.
-#[test]
-#[should_panic(expected = "they wait")]
-fn so_do_cells_that_were_all_off() {
-    restart_beside_a_dead_cell(9, 6..9, 3);
 }
 
 #[test]
