@@ -3,7 +3,6 @@
 //! Nothing here is trusted, and a new leader starts from the state (`state::backup`). It goes on with
 //! a backup whose cut was confirmed, and holds no commit back for any other.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,8 +24,6 @@ use crate::state::{
 
 /// Any more are told to ask again. Derived: a backup's most connections, and a few others.
 const WAITING_MAX: usize = 80;
-/// It remembers so many flushes. Guessed: more than all quick ones between a slow one's requests.
-const FLUSHES_MAX: usize = 4096;
 /// How often it looks again while anything is under way. Guessed.
 const INTERVAL: Duration = Duration::from_millis(5);
 
@@ -40,8 +37,6 @@ pub(crate) struct BackingUp {
     /// Until when it holds commits back.
     pause_ends_at: Option<Time>,
     due: Time,
-    /// Each flush, with the entry that was applied when it first asked. The last has asked last.
-    flushes: VecDeque<(BackupId, u64)>,
     loads: AnnouncedLoads,
 }
 
@@ -67,7 +62,6 @@ impl BackingUp {
             grace: SILENCE_MAX,
             pause_ends_at: None,
             due: now,
-            flushes: VecDeque::new(),
             loads,
         }
     }
@@ -170,21 +164,6 @@ impl BackingUp {
             (Request::Origins(keys), _) => {
                 let origin = |&(key, index): &_| context.state.arrivals.origin(index, key);
                 BackupReply::Origins(keys.iter().take(LOAD_ENTRIES_MAX).map(origin).collect())
-            }
-            (Request::FreshKeys(keys), _) => {
-                let applied = context.replica.applied();
-                let known = self.flushes.iter().position(|it| it.0 == id);
-                let since = known.and_then(|it| self.flushes.remove(it)).map_or(applied, |it| it.1);
-                self.flushes.drain(..(self.flushes.len() + 1).saturating_sub(FLUSHES_MAX));
-                self.flushes.push_back((id, since));
-                let fresh = &mut context.state.fresh_keys;
-                fresh.want(wall_time);
-                // A write that was confirmed before the flush may still be only prepared here.
-                if context.state.shares.has_any_through(since) {
-                    return None;
-                }
-                let are_fresh = keys.iter().map(|key| fresh.is_fresh_since(since, key)).collect();
-                BackupReply::FreshKeys { applied, are_fresh }
             }
             (Request::End, Some(Stage::Ended(_)) | None) => BackupReply::Done,
             (Request::End, Some(_)) => {

@@ -79,7 +79,8 @@ impl Fetching {
 
     pub fn prepare_entry(&mut self, table: &dyn Table, index: u64, command: &Command) {
         let share = if let Command::Commit(command) = command { command.share() } else { None };
-        let needs_only_heads = share.is_some_and(|it| !it.commit.steps.iter().any(needs_value));
+        let needs_only_heads = matches!(command, Command::Flush(_))
+            || share.is_some_and(|it| !it.commit.steps.iter().any(needs_value));
         let bytes_max = if needs_only_heads { HEADS_ONLY } else { FETCHED_BYTES_MAX };
         let awaited = self.start(|| missing_records(table, command.keys().into_iter(), bytes_max));
         self.entries.extend(awaited.map(|awaited| (index, awaited)));

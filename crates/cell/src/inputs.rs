@@ -177,6 +177,14 @@ impl Cell {
                     backing_up.handle(context, Requester::new(connection, id), backup, request);
                 }
             }
+            (Control::Flush { id, flush, request }, Some(_)) => {
+                self.flushing.handle(
+                    now,
+                    context,
+                    Requester::new(connection, id),
+                    (flush, request),
+                );
+            }
             (Control::CountKeys { id }, Some(_)) => {
                 let count = Question::CountKeys(Requester::new(connection, id));
                 self.reading().answer_after_check(now, count);
@@ -187,6 +195,7 @@ impl Cell {
                 | Control::Explain { id, .. }
                 | Control::CountKeys { id }
                 | Control::GetCopyHolders { id, .. }
+                | Control::Flush { id, .. }
                 | Control::Backup { id, .. },
                 None,
             ) => {

@@ -103,6 +103,7 @@ mod evidence;
 mod expiry;
 mod feed;
 mod fetching;
+mod flushing;
 mod hints;
 mod inputs;
 mod inspect;
@@ -191,6 +192,7 @@ pub struct Cell {
     locked_out: LockedOut,
     expiry: Expiry,
     eviction: eviction::Eviction,
+    flushing: flushing::Flushing,
     announcing: announcing::Announcing,
     reachability: Reachability,
     losses: Losses,
@@ -225,6 +227,7 @@ impl Cell {
             backlog: Backlog::default(),
             expiry: Expiry::default(),
             eviction: Default::default(),
+            flushing: Default::default(),
             announcing: Default::default(),
             reachability: Reachability::default(),
             losses: Losses::default(),
@@ -282,6 +285,9 @@ impl Cell {
         self.advance_bundles(now);
         self.reading().advance(now);
         self.evict(now);
+        if self.leader.is_some() {
+            self.flushing.advance(now, &mut self.context, &mut self.copies);
+        }
         self.copies.advance(now, &mut self.context, clock.latest());
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
@@ -369,6 +375,7 @@ impl Cell {
             .min(self.waiting_reads.poll_timeout())
             .min(self.signs.poll_timeout())
             .min(self.feed.poll_timeout())
+            .min(self.flushing.poll_timeout())
             .min(self.eviction.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.backlog.poll_timeout())
@@ -433,6 +440,7 @@ impl Cell {
             leader.step_down(&mut self.context);
         }
         self.context.abandon_round();
+        std::mem::take(&mut self.flushing).refuse_waiting(&mut self.context);
         self.writing().refuse_waiting();
         if let Some(committing) = self.committing.take() {
             committing.refuse_waiting(&mut self.context);

@@ -177,19 +177,6 @@ impl Client {
         Ok(earlier)
     }
 
-    /// What [`BackupReply::FreshKeys`] says.
-    pub(crate) async fn fresh_keys(
-        &self,
-        flush: BackupId,
-        cell: CellId,
-        keys: Vec<Bytes>,
-    ) -> Result<(u64, Vec<bool>), BackupError> {
-        match self.ask_cell(flush, cell, BackupRequest::FreshKeys(keys)).await? {
-            BackupReply::FreshKeys { applied, are_fresh } => Ok((applied, are_fresh)),
-            _ => Err(BackupError::Unavailable(cell)),
-        }
-    }
-
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`
     /// or else beyond `after`. It gives what to pass as that next, unless the range has ended.
     pub async fn backup_page(

@@ -1,127 +1,161 @@
-//! Deleting all keys of a database, a page at a time.
+//! Having all cells delete the keys of a database. `huddle_wire::flush` explains the protocol.
 //!
-//! A flush lists each page afresh, so it also finds keys that were written long after it began. `flush_ages` tells those.
+//! Invariant: the marks are sent soon after the flush began, or never. So a flush whose caller has given up unnoticed
+//! deletes nothing that is written much later.
 
-use bytes::Bytes;
-use huddle_wire::commit::Commit;
-use huddle_wire::keyspace::{Cursor, Database, List};
-use huddle_wire::step::{Action, Step};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
-use crate::flush_ages::{Age, Ages};
-use crate::keyspace::{CALL_KEYS_MAX, PAGE_KEYS, list_from};
-use crate::{Client, CommitError, Error, Pending, Uncommitted};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::keyspace::Database;
+use huddle_wire::{CellId, Group};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// A flush that its caller can give up between steps. Its errors are those of [`Client::flush_database`].
-pub struct Flush<'a> {
-    client: &'a Client,
-    next: List,
-    /// Qualified keys that have been listed, and not yet deleted.
-    keys: Vec<Bytes>,
-    /// The most for one commit. It falls while others' writes get in the way.
-    keys_max: usize,
-    ages: Option<Ages>,
-    /// Those that it has left, though they may hold old data.
-    spared_keys: usize,
-    has_begun: bool,
-    unknown: Option<Pending>,
+use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
+use crate::{Client, Error};
+
+/// No mark is sent for a hold that is older. Derived: by default, it then has a deadline to arrive in.
+const HOLD_AGE_MAX: Duration = HOLD_SPAN.checked_div(2).unwrap();
+/// Holds that took so long to get are asked for again. Derived: that leaves the caller a second.
+const HOLDING_MAX: Duration = HOLD_AGE_MAX.saturating_sub(Duration::from_secs(1));
+/// The pause before a cell that isn't ready is asked again. Guessed.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A hasty flush waits for its holds for one part in this many of a deadline. Guessed: several syncs.
+const HASTE_DIVISOR: u32 = 10;
+
+/// A flush for which every cell is ready. If it is dropped before [`Self::mark`], nothing is deleted.
+pub struct Flush {
+    client: Client,
+    id: FlushId,
+    /// The entry since which each cell has held.
+    holds: BTreeMap<CellId, u64>,
+    held_at: Instant,
 }
 
-impl<'a> Flush<'a> {
-    pub(crate) fn new(client: &'a Client, database: Option<Database>) -> Self {
-        let next = list_from(Cursor(0), database, PAGE_KEYS);
-        let (keys, ages, spared_keys, has_begun, unknown) = Default::default();
-        Self { client, next, keys, keys_max: CALL_KEYS_MAX, ages, spared_keys, has_begun, unknown }
-    }
-
-    /// Has it undo no write that is made over two deadlines from now, however long it takes. If it
-    /// has had to leave old data for that, it ends with [`Error::Unknown`], after deleting all the others.
-    pub fn sparing_later_writes(self) -> Self {
-        Self { ages: Some(Ages::begin(self.client)), ..self }
-    }
-
-    /// Looks for keys to delete, unless it has some. False once the flush is complete.
-    pub async fn find_keys(&mut self) -> Result<bool, Error> {
-        while self.keys.is_empty() && self.next.from < Cursor::END {
-            let page = self.client.list(&self.next).await.map_err(|error| self.explain(error))?;
-            self.next = self.next.following(&page);
-            self.keys = page.keys;
-        }
-        if self.keys.is_empty() && self.spared_keys > 0 {
-            return Err(Error::Unknown(format!(
-                "some keys may be left: {} changed while this slow flush ran, so flush again",
-                self.spared_keys
-            )));
-        }
-        Ok(!self.keys.is_empty())
-    }
-
-    /// Deletes some of the keys that were found, in one commit.
-    pub async fn delete_some(&mut self) -> Result<(), Error> {
-        let count = self.keys.len().min(self.keys_max);
-        let (commit, spared_keys) = self.plan(count).await.map_err(|error| self.explain(error))?;
-        if !commit.steps.is_empty() {
-            match self.client.commit(commit).await {
-                Ok(_) => self.has_begun = true,
-                Err(CommitError::Uncommitted(Uncommitted::Conflict)) => {
-                    // A key that was written is now beyond its horizon, so it causes no second conflict.
-                    self.keys_max = count.div_ceil(2);
-                    return Ok(());
+impl Flush {
+    pub(crate) async fn prepare(
+        client: &Client,
+        database: Option<Database>,
+    ) -> Result<Self, Error> {
+        let (id, held_at) = (FlushId(RandomState::new().hash_one(())), Instant::now());
+        let divisor = if client.patience.is_hasty { HASTE_DIVISOR } else { 1 };
+        let end = held_at + client.inner.deadline / divisor;
+        let mut flush = Self { client: client.clone(), id, holds: BTreeMap::new(), held_at };
+        client.pass_guard().await?;
+        let mut cells = BTreeSet::from_iter(client.stocked_cells());
+        loop {
+            (flush.held_at, flush.holds) = (Instant::now(), BTreeMap::new());
+            let requests = cells.iter().map(|&cell| (cell, FlushRequest::Hold(database)));
+            let replies = flush.ask_all(requests.collect(), Some(end)).await;
+            for (cell, reply) in replies.map_err(Error::Unavailable)? {
+                if let FlushReply::Held { held_at, targets } = reply {
+                    flush.holds.insert(cell, held_at);
+                    // This client's map may be older than a cell that has been added.
+                    cells.extend(targets);
                 }
-                Err(error) => return Err(self.give_up(error)),
+            }
+            cells.extend(client.stocked_cells());
+            cells.retain(|&cell| !client.is_removed(cell));
+            if cells.iter().eq(flush.holds.keys()) && flush.held_at.elapsed() <= HOLDING_MAX {
+                return Ok(flush);
             }
         }
-        self.keys.drain(..count);
-        self.keys_max = CALL_KEYS_MAX.min(2 * self.keys_max);
-        self.spared_keys += spared_keys;
-        Ok(())
     }
 
-    /// After an error, the deletes that may yet take effect.
-    pub fn take_unknown(&mut self) -> Option<Pending> {
-        self.unknown.take()
-    }
-
-    pub(crate) async fn finish(mut self) -> Result<(), Error> {
-        while self.find_keys().await? {
-            self.delete_some().await?;
+    /// Dooms every key that exists. The cells then delete those, whatever the caller does, and no later write.
+    pub async fn mark(&self) -> Result<(), Error> {
+        if self.held_at.elapsed() > HOLD_AGE_MAX {
+            return Err(Error::Unavailable("the flush was held up for too long".into()));
         }
-        Ok(())
+        let end = Instant::now() + self.client.inner.deadline;
+        self.confirm(|held_at| FlushRequest::Mark { held_at }, Some(end)).await
     }
 
-    /// The commit for the first `count` keys, and how many of them it leaves.
-    async fn plan(&mut self, count: usize) -> Result<(Commit, usize), Error> {
-        let keys = &self.keys[..count];
-        let Some(ages) = self.ages.as_mut().filter(|it| it.apply()) else {
-            return Ok((deleting(keys.iter()), 0));
-        };
-        let versions = keys.iter().cloned().zip(self.client.versions(keys.to_vec()).await?);
-        let existing = Vec::from_iter(versions.filter(|(_, it)| it.exists));
-        let ages = ages.of(self.client, &existing).await;
-        let ages = ages.map_err(|error| Error::Unavailable(error.to_string()))?;
-        let old = existing.into_iter().zip(&ages).filter(|(_, age)| **age == Age::Old);
-        let expected = Vec::from_iter(old.map(|(key, _)| key));
-        let commit = deleting(expected.iter().map(|(key, _)| key));
-        Ok((Commit { expected, ..commit }, ages.iter().filter(|age| **age == Age::Mixed).count()))
+    /// After [`Self::mark`], waits until the keys are gone, for as long as every cell answers.
+    pub async fn finish(&self) -> Result<(), Error> {
+        self.confirm(|held_at| FlushRequest::End { held_at }, None).await?;
+        self.client.pass_guard().await.map_err(some_are_left)
     }
 
-    fn give_up(&mut self, error: CommitError) -> Error {
-        self.has_begun |=
-            matches!(error, CommitError::Unknown { .. } | CommitError::Other(Error::Stopped));
-        self.unknown =
-            if let CommitError::Unknown { outcome, .. } = error { Some(outcome) } else { None };
-        self.explain(Error::Unavailable("a cell didn't confirm its deletes".into()))
-    }
-
-    fn explain(&self, error: Error) -> Error {
-        if self.has_begun {
-            Error::Unknown(format!("some keys may be left: {error}"))
-        } else {
-            error
+    /// After an error, waits until it will delete nothing more. That takes as long as a cell stays down.
+    pub async fn settle(self) {
+        for (&cell, &held_at) in &self.holds {
+            let request = FlushRequest::End { held_at };
+            while ask(&self.client, self.id, cell, request).await.is_none() {}
         }
+    }
+
+    pub(crate) async fn run(self) -> Result<(), Error> {
+        self.mark().await?;
+        self.finish().await
+    }
+
+    async fn confirm(
+        &self,
+        request: fn(u64) -> FlushRequest,
+        end: Option<Instant>,
+    ) -> Result<(), Error> {
+        let requests = self.holds.iter().map(|(&cell, &held_at)| (cell, request(held_at)));
+        let replies = self.ask_all(requests.collect(), end).await.map_err(some_are_left)?;
+        match replies.iter().find(|(_, reply)| *reply == FlushReply::Lapsed) {
+            Some((cell, _)) => Err(some_are_left(format!("cell {cell} has given the flush up"))),
+            None => Ok(()),
+        }
+    }
+
+    /// It fails as soon as one cell does.
+    async fn ask_all(
+        &self,
+        requests: Vec<(CellId, FlushRequest)>,
+        end: Option<Instant>,
+    ) -> Result<Vec<(CellId, FlushReply)>, String> {
+        let (mut asking, mut replies) = (JoinSet::new(), Vec::new());
+        for (cell, request) in requests {
+            let (client, id) = (self.client.clone(), self.id);
+            asking.spawn(async move {
+                let reply = ask(&client, id, cell, request);
+                match end {
+                    Some(end) if end <= Instant::now() => (cell, None),
+                    Some(end) => (cell, timeout_at(end, reply).await.ok().flatten()),
+                    None => (cell, reply.await),
+                }
+            });
+        }
+        while let Some(asked) = asking.join_next().await {
+            let (cell, reply) = asked.map_err(|error| error.to_string())?;
+            let silence = || format!("cell {cell} has no leader that answers in time");
+            replies.push((cell, reply.ok_or_else(silence)?));
+        }
+        Ok(replies)
     }
 }
 
-fn deleting<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Commit {
-    let steps = keys.map(|key| Step { key: key.clone(), action: Action::Delete }).collect();
-    Commit { steps, reply_bytes_max: usize::MAX, ..Commit::default() }
+/// Asks until the cell is ready. None if it has been silent for a deadline.
+async fn ask(
+    client: &Client,
+    flush: FlushId,
+    cell: CellId,
+    request: FlushRequest,
+) -> Option<FlushReply> {
+    let (control, mut heard_at) =
+        (Control::Flush { id: REQUEST_ID, flush, request }, Instant::now());
+    // A removed cell has no keys.
+    while !client.is_removed(cell) {
+        let left = client.inner.deadline.checked_sub(heard_at.elapsed())?;
+        let asking = client.ask_leader(Group::Cell(cell), &control, ANSWER_TIMEOUT);
+        match timeout(left, asking).await {
+            Ok(Ok(Notice::Flush { reply: FlushReply::NotYet, .. })) => heard_at = Instant::now(),
+            Ok(Ok(Notice::Flush { reply, .. })) => return Some(reply),
+            _ => {}
+        }
+        sleep(ASK_AGAIN_AFTER).await;
+    }
+    Some(FlushReply::Swept)
+}
+
+fn some_are_left(reason: impl std::fmt::Display) -> Error {
+    Error::Unknown(format!("some keys may be left: {reason}"))
 }

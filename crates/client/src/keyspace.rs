@@ -1,6 +1,6 @@
 //! The calls that concern a whole database: scanning, counting and flushing it.
 //!
-//! All are built from pages, which homes list in the order of the keys' hashes. So a key that
+//! Scans and counts are built from pages, which homes list in the order of the keys' hashes. So a key that
 //! exists from the start of a scan to its end is returned exactly once, however items and slots
 //! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
@@ -87,12 +87,12 @@ pub(crate) fn list_from(from: Cursor, database: Option<Database>, count: usize) 
 impl Client {
     /// Like [`Self::flush_database`], for every database.
     pub async fn flush_all(&self) -> Result<(), Error> {
-        self.begin_flush_all().finish().await
+        self.prepare_flush_all().await?.run().await
     }
 
-    /// Like [`Self::begin_flush`], for every database.
-    pub fn begin_flush_all(&self) -> Flush<'_> {
-        Flush::new(self, None)
+    /// Like [`Self::prepare_flush`], for every database.
+    pub async fn prepare_flush_all(&self) -> Result<Flush, Error> {
+        Flush::prepare(self, None).await
     }
 
     /// One step of a scan of this database. Start with a cursor of zero.
@@ -179,12 +179,12 @@ impl Client {
     /// written meanwhile may stay. After [`Error::Unknown`] some keys may be left, and a delete may
     /// yet be applied; after any other error nothing was deleted.
     pub async fn flush_database(&self) -> Result<(), Error> {
-        self.begin_flush().finish().await
+        self.prepare_flush().await?.run().await
     }
 
     /// The same, step by step.
-    pub fn begin_flush(&self) -> Flush<'_> {
-        Flush::new(self, Some(self.database))
+    pub async fn prepare_flush(&self) -> Result<Flush, Error> {
+        Flush::prepare(self, Some(self.database)).await
     }
 
     /// The cells that may hold keys.
@@ -194,7 +194,7 @@ impl Client {
 
     /// Waits until enough cells have answered to show that no recovery had given any of this map's up. The
     /// page at the end of a scan needs no request, and is guarded like any other result.
-    async fn pass_guard(&self) -> Result<(), Error> {
+    pub(crate) async fn pass_guard(&self) -> Result<(), Error> {
         let page = self.call(|caller| Call::List(list_from(Cursor::END, None, 1), caller)).await?;
         page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))
     }

@@ -11,7 +11,6 @@ mod dialer;
 mod driver;
 mod dump;
 mod flush;
-mod flush_ages;
 mod keyspace;
 mod link;
 pub mod peer_calls;

@@ -143,17 +143,6 @@ impl Client {
             Answered { found, .. } => Ok(found.into_iter().map(seen).collect()),
         }
     }
-
-    /// Only the versions of those records.
-    pub(crate) async fn versions(&self, keys: Vec<Bytes>) -> Result<Vec<Version>, Error> {
-        let asks = vec![Ask::Version; keys.len()];
-        let request = QueryRequest { asks, ..QueryRequest::new(keys, Want::Presence) };
-        let version = |found| match found {
-            Found::Record(seen) => Ok(seen.version),
-            _ => Err(Error::Unavailable("a cell didn't tell its keys' versions".into())),
-        };
-        self.ask(request).await?.found.into_iter().map(version).collect()
-    }
 }
 
 pub(crate) fn request_for(steps: Vec<Step>, want: Want) -> Result<QueryRequest, Error> {

@@ -30,9 +30,6 @@ pub const GRACE_MAX: Duration = Duration::from_secs(3600);
 /// maps new memory for each one of 1 MiB. Measured in journal/backups.md.
 pub const PAGE_BYTES: usize = 448 << 10;
 
-/// A leader forgets a flush that it hasn't heard from for this long. Guessed.
-pub const FLUSH_SILENCE_MAX: Duration = Duration::from_secs(20);
-
 /// Names one attempt at a backup. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupId(pub u64);
@@ -61,9 +58,6 @@ pub enum BackupRequest {
     Standing,
     /// Asks where some keys were before the entries that gave them these versions. It needs none either.
     Origins(Vec<(KeyHash, u64)>),
-    /// Asks which of these qualified keys have been absent, or replaced whole, since this leader was first asked so
-    /// under the same id. That names a flush, and no backup.
-    FreshKeys(Vec<Bytes>),
     /// A tool's write with this id may add so much to the cluster. With zero, it has ended.
     Announce { bytes: u64 },
 }
@@ -93,8 +87,6 @@ pub enum BackupReply {
     Standing(Standing),
     /// Each key's earlier cell and its version there, if that entry is known only to have moved it.
     Origins(Vec<Option<(CellId, u64)>>),
-    /// The last entry that it has `applied`, and which of the keys it knows to be fresh.
-    FreshKeys { applied: u64, are_fresh: Vec<bool> },
     /// What the writes that were announced earlier may add.
     Ahead { bytes: u64 },
 }

@@ -23,6 +23,7 @@ pub mod data;
 pub mod dump;
 mod earlier_map;
 pub mod feed;
+pub mod flush;
 pub mod founding;
 pub mod framed;
 pub mod generation;

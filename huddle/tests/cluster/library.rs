@@ -288,57 +288,30 @@ fn options_may_stand_for_no_limit() {
     assert_eq!(runtime.block_on(client.get(keys[0].clone())), Ok(Some("tea".into())));
 }
 
-/// Replaces one key, makes another anew and moves three, a deadline into a flush. Gives its end, and the keys left.
-fn flush_beside_writes(changes_one: bool) -> (String, Vec<Bytes>) {
+/// Replaces one key, makes another anew, increments those and a third, and moves one, while a flush runs.
+#[test]
+fn a_flush_deletes_the_old_keys_and_succeeds_beside_any_write() {
     let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
     let client = connect(&cluster, &runtime, RouterOptions::default());
-    let flush_slowly = async |keys: &[Bytes]| {
-        let mut flush = client.begin_flush().sparing_later_writes();
-        tokio::time::sleep(RouterOptions::default().deadline).await;
-        // `Client::set` also asks whether the key existed, and so counts as building on it.
-        let set = huddle_wire::item::Operation::set("2", huddle_wire::item::Expiry::Never);
-        client.write(vec![huddle_client::Change::run(keys[0].clone(), vec![set])]).await.ok()?;
+    let flush_beside_writes = async |keys: &[Bytes]| {
+        let flush = client.prepare_flush().await.ok()?;
+        flush.mark().await.ok()?;
+        client.incr(keys[2].clone(), 1).await.ok()?;
+        client.set(keys[0].clone(), "2").await.ok()?;
         client.del(keys[1].clone()).await.ok()?;
-        for key in &keys[..2 + usize::from(changes_one)] {
+        for key in &keys[..2] {
             client.incr(key.clone(), 1).await.ok()?;
         }
-        for key in [1, 3, 4, 4].map(|place| vec![keys[place].clone()]) {
-            let owner = client.find(key.clone()).await.ok()?[0].cell;
-            let moved = huddle_admin::move_to(&client, CellId(1 - owner.0), key).await;
-            moved.ok().filter(|&count| count == 1)?;
-        }
-        let ended = loop {
-            match flush.find_keys().await {
-                Ok(true) => flush.delete_some().await.ok()?,
-                Ok(false) => break "OK".into(),
-                Err(error) if error.to_string().contains(" changed ") => break error.to_string(),
-                Err(_) => return None,
-            }
-        };
-        Some((ended, client.keys("*".into()).await.ok()?))
+        let owner = client.find(keys[1..2].to_vec()).await.ok()?[0].cell;
+        let moved = huddle_admin::move_to(&client, CellId(1 - owner.0), keys[1..2].to_vec()).await;
+        moved.ok().filter(|&count| count == 1)?;
+        flush.finish().await.ok()?;
+        Some((client.mget(&keys[..3]).await.ok()?, client.key_count().await.ok()?))
     };
-    let (ended, mut left) = eventually("no call fails for a busy machine", || {
-        runtime.block_on(flush_slowly(&fill(&client, &runtime, 3000, &"1".into())))
+    let left = eventually("no call fails for a busy machine", || {
+        runtime.block_on(flush_beside_writes(&fill(&client, &runtime, 30_000, &"1".into())))
     });
-    left.sort();
-    (ended, left)
-}
-
-#[test]
-fn a_slow_flush_deletes_old_and_moved_keys_and_fails_only_beside_old_ones_that_were_changed() {
-    let (ended, left) = flush_beside_writes(false);
-    assert_eq!(ended, "OK");
-    assert_eq!(left, keys("item", 2));
-    let (ended, left) = flush_beside_writes(true);
-    assert!(ended.contains(": 1 changed "), "{ended}");
-    assert_eq!(left, keys("item", 3));
-}
-
-/// Bug 361.
-#[test]
-#[should_panic(expected = ": 1 changed ")]
-fn a_slow_flush_succeeds_beside_increments_of_an_old_key() {
-    assert_eq!(flush_beside_writes(true).0, "OK");
+    assert_eq!(left, (["3", "1", "1"].map(|it| Some(it.into())).into(), 3));
 }
 
 #[test]
@@ -349,13 +322,10 @@ fn a_slow_flush_outlasts_a_pause_of_its_program() {
     eventually("it succeeds", || {
         fill(&client, &runtime, 3000, &"1".into());
         paused.block_on(async {
-            let mut flush = client.begin_flush().sparing_later_writes();
-            tokio::time::sleep(RouterOptions::default().deadline / 6).await;
+            let flush = client.prepare_flush().await.ok()?;
+            flush.mark().await.ok()?;
             std::thread::sleep(RouterOptions::default().deadline);
-            while flush.find_keys().await.ok()? {
-                flush.delete_some().await.ok()?;
-            }
-            Some(())
+            flush.finish().await.ok()
         })
     });
     assert_eq!(eventually("they are counted", || runtime.block_on(client.key_count()).ok()), 0);

@@ -9,6 +9,7 @@ use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request,
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
+use super::flushes::FlushCommand;
 use super::old_writes::OldWrite;
 use super::parts::PART_KEYS_MAX;
 use super::{BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, RecoveryCommand};
@@ -46,6 +47,8 @@ pub(crate) enum Command {
     Time(super::TimeCommand),
     /// Frees those beyond `paid_total` again. The leader that paid them has neither used nor reported them.
     RefundCopies { paid_total: u64 },
+    /// A step of a flush.
+    Flush(FlushCommand),
 }
 
 /// One step of a move.
@@ -164,6 +167,7 @@ impl Command {
             Self::OldWrite { writes, .. } => writes.iter().map(|write| &write.key[..]).collect(),
             Self::Round(steps) => steps.iter().flat_map(Step::keys).collect(),
             Self::Commit(command) => command.keys(),
+            Self::Flush(FlushCommand::Delete(keys)) => keys.iter().map(|key| &key[..]).collect(),
             _ => Vec::new(),
         }
     }
@@ -187,6 +191,9 @@ impl Command {
             Self::Commit(command) => {
                 let items = Vec::from_iter(command.keys().into_iter().map(KeyHash::of));
                 (!items.is_empty()).then_some(Touched::Items(items))
+            }
+            Self::Flush(FlushCommand::Delete(keys)) => {
+                Some(Touched::Items(keys.iter().map(|key| KeyHash::of(key)).collect()))
             }
             Self::Round(steps) if steps.iter().any(|it| matches!(it, Step::ReleasePart { .. })) => {
                 Some(Touched::Slots)

@@ -73,6 +73,8 @@ pub(crate) enum Section {
     Fences = 49,
     /// The permits that copies have taken.
     PaidForCopies = 50,
+    /// The flushes that are under way, and the latest that have ended.
+    Flushes = 56,
     /// The rules for eviction and events.
     Rules = 64,
     /// What each prepared share of a pool adds or frees.

@@ -18,7 +18,7 @@ mod commits;
 #[cfg(test)]
 mod damage_tests;
 mod fill;
-mod fresh_keys;
+mod flushes;
 mod home;
 mod items;
 mod key_counts;
@@ -58,6 +58,7 @@ pub(crate) use commits::{
     CommitCommand, Locks, Pool, SOUGHT_MILLIS, Setting, Sharing, distinct_keys, expiry_behind,
 };
 use commits::{Outcomes, Shares};
+pub(crate) use flushes::FlushCommand;
 pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};
 pub(crate) use items::Location;
 use key_counts::ExpiryPlace;
@@ -99,6 +100,7 @@ pub(crate) struct State {
     /// The part of [`Permits::moved_total`] that was spent on copies, and moved nothing.
     pub paid_for_copies: u64,
     pub backup: Option<Backup>,
+    pub flushes: flushes::Flushes,
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
     arriving: BTreeMap<u64, Border>,
@@ -111,7 +113,6 @@ pub(crate) struct State {
     pub work_bytes: usize,
     pub removals: removals::Removals,
     pub arrivals: arrivals::Arrivals,
-    pub fresh_keys: fresh_keys::FreshKeys,
     pub changes: Arc<Changes>,
 }
 
@@ -190,6 +191,7 @@ impl State {
             time: layout::load(table, Section::Time, ()),
             paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),
+            flushes: layout::load(table, Section::Flushes, ()).unwrap_or_default(),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
             sweeps: layout::load(table, Section::Sweeps, ()).unwrap_or_default(),
@@ -198,7 +200,6 @@ impl State {
             work_bytes: 0,
             removals: Default::default(),
             arrivals: Default::default(),
-            fresh_keys: Default::default(),
             changes: Arc::default(),
         }
     }
@@ -301,6 +302,7 @@ impl Applier<'_> {
             }
             Command::Backup(id, command) => self.back_up(id, command),
             Command::Roster(change) => self.state.roster.apply(self.table, self.index, change),
+            Command::Flush(command) => self.flush(command),
             Command::Seal => self.seal(),
         }
         Applied::Done

@@ -108,6 +108,9 @@ impl Applier<'_> {
             probe::hit("cell: a locked item stayed");
             return None;
         }
+        if self.state.flushes.hold(key.bytes) || self.state.flushes.doom(key.bytes, item) {
+            return None;
+        }
         let (is_cut, permits) = (self.state.awaits_confirmation(), &mut self.state.totals.permits);
         // A target that is salvaged may install that key's part again, and would then have no pointer to it.
         if is_cut || self.state.slots.is_arriving(key) || permits.free(0) == 0 {

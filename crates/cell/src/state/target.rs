@@ -101,6 +101,7 @@ impl Applier<'_> {
             _ if self.state.totals.phase != Phase::Founded || self.state.is_lost(source) => None,
             Payload::Items(_) if self.state.is_stilled() => None,
             Payload::Items(mut offered_items) => {
+                offered_items.retain(|offered| !self.state.flushes.hold(&offered.key));
                 offered_items.retain(|offered| self.reserve(offered_bytes(offered), room_bytes));
                 let any = !offered_items.is_empty();
                 any.then(|| Staged::Items(offered_items.into_iter().map(Some).collect()))

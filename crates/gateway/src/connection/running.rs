@@ -8,7 +8,7 @@ use bytes::Buf;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use huddle_base::Time;
-use huddle_client::{Client, CommitError, Contacts, Error, Pending, Rejected};
+use huddle_client::{Client, CommitError, Contacts, Error, Rejected};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::table::TaskKind;
@@ -39,10 +39,9 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
-    fn add(&mut self, writes: Vec<Pending>) -> DoubtId {
+    fn add(&mut self, writes: Vec<BoxFuture<'static, ()>>) -> DoubtId {
         self.count += 1;
-        let resolved =
-            futures_util::future::join_all(writes.into_iter().map(Pending::into_future)).map(drop);
+        let resolved = futures_util::future::join_all(writes).map(drop);
         self.open.push((DoubtId(self.count), Box::pin(resolved)));
         DoubtId(self.count)
     }
@@ -204,7 +203,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 Outcome::Uncommitted(uncommitted)
             }
             Unrun::Commit(CommitError::Unknown { outcome, keys }) => {
-                Outcome::Unknown(self.doubts.add(vec![outcome]), keys)
+                Outcome::Unknown(self.doubts.add(vec![tasks::resolved(outcome)]), keys)
             }
             Unrun::Commit(CommitError::Other(error)) => Outcome::Refused(refusal(&error)),
         })

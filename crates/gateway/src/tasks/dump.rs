@@ -139,7 +139,7 @@ async fn store(
         None => client.unload(entries).await?,
     };
     let reply = Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect());
-    Ok(Done { unknown, ..reply.into() })
+    Ok(Done { unknown: unknown.into_iter().map(super::resolved).collect(), ..reply.into() })
 }
 
 fn decode(encoded: &Bytes) -> Result<Vec<Entry>, Error> {

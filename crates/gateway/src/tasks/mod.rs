@@ -14,6 +14,8 @@ mod users;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use huddle_admin::Explanation;
 use huddle_base::Time;
 use huddle_client::{Client, Error, Pending};
@@ -56,8 +58,8 @@ pub struct Setting<'a> {
 /// How a task has ended.
 pub struct Done {
     pub reply: Reply,
-    /// Its writes that may yet take effect.
-    pub unknown: Vec<Pending>,
+    /// Each ends once one of its writes can no longer take effect.
+    pub unknown: Vec<BoxFuture<'static, ()>>,
     pub ends_connection: bool,
 }
 
@@ -94,6 +96,11 @@ impl Setting<'_> {
     fn has_room(&self, bytes: usize) -> bool {
         self.holding.try_raise(self.reserved_bytes + bytes)
     }
+}
+
+/// Ends once the write can no longer take effect.
+pub fn resolved(write: Pending) -> BoxFuture<'static, ()> {
+    write.into_future().map(drop).boxed()
 }
 
 /// Gives a task up at `ends_by`, unless that would lose track of a write or of a subscription. A join keeps its own time.

@@ -253,6 +253,7 @@ fn request_id(control: &Control) -> Option<RequestId> {
         | Control::Explain { id, .. }
         | Control::CountKeys { id }
         | Control::GetCopyHolders { id, .. }
+        | Control::Flush { id, .. }
         | Control::Backup { id, .. } => Some(*id),
         _ => None,
     }

@@ -17,6 +17,7 @@ use crate::channels::{FromHub, ToHub};
 use crate::coordination::{Effect, Order, Overview};
 use crate::copies::{ToGrantor, ToHolder};
 use crate::feed::News;
+use crate::flush::{FlushId, FlushReply, FlushRequest};
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::policy::ClusterPrices;
@@ -87,6 +88,8 @@ pub enum Control {
     Backup { id: RequestId, backup: BackupId, request: BackupRequest },
     /// From a gateway to the coordinator's leader.
     Channels(ToHub),
+    /// A step of a flush, for a cell's leader.
+    Flush { id: RequestId, flush: FlushId, request: FlushRequest },
 }
 
 /// From a server to a router or an operator.
@@ -152,6 +155,8 @@ pub enum Notice {
     Backup { id: RequestId, reply: BackupReply },
     /// To a gateway that publishes or subscribes.
     Channels(FromHub),
+    /// The answer to a step of a flush.
+    Flush { id: RequestId, reply: FlushReply },
 }
 
 /// What a server says of itself.

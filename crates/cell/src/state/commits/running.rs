@@ -165,12 +165,6 @@ impl Applier<'_> {
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
-        let existed = step_places.iter().map(|&place| keys[place as usize].exists());
-        self.state.fresh_keys.note_run(
-            (self.index, wall_time),
-            commit,
-            replies.iter().zip(existed),
-        );
         let first_expiry = first_expiry(commit, &keys, &places);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
@@ -191,7 +185,11 @@ impl Applier<'_> {
             let name = share.commit.key(position as usize);
             let proof = share.proofs.iter().find(|it| it.0 == position).map(|it| it.1);
             let key = ItemKey::new(name);
-            match self.find_for_change(key, proof, wall_time) {
+            let mut found = self.find_for_change(key, proof, wall_time);
+            if found.is_ok_and(|item| self.delete_if_doomed(key, item)) {
+                found = self.find_for_change(key, None, wall_time);
+            }
+            match found {
                 Ok(old) => {
                     let (new, version, is_expiry_relative, needs_value) = Default::default();
                     keys.push(RunKey {
@@ -398,7 +396,6 @@ impl Applier<'_> {
         let first = (self.state.totals.epoch_floor + 1, PlacementTag::default());
         let (epoch, tag) = old.map_or(first, |item| (item.epoch, item.tag));
         let item = Item { epoch, version: version.unwrap_or(self.index), tag, value };
-        self.state.fresh_keys.note_stored(self.index, key.bytes);
         self.replace_known(key, old.map(Header::Owned), Some(Record::Owned(item)));
     }
 

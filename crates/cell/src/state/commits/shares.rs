@@ -371,7 +371,8 @@ impl Applier<'_> {
                 continue;
             }
             let value = change.into_value(time.0.saturating_sub(share.times.from.0));
-            self.store(key, old, value.as_deref(), version);
+            let is_doomed = self.state.flushes.doom_write(&name, share.index);
+            self.store(key, old, value.as_deref().filter(|_| !is_doomed), version);
         }
         if !own.keys.is_empty() {
             layout::save(self.table, Section::Overwrites, self.index, &own);
