@@ -164,7 +164,8 @@ impl Session {
             Err(error) => Err(self.refuse(spec, error)),
         };
         request.unwrap_or_else(|error| {
-            self.failed_scripts.extend(script);
+            self.failed_scripts
+                .extend(script.filter(|_| error.is_limit() || error == NO_DATABASE.into()));
             Request::Reply(Reply::Error(error))
         })
     }

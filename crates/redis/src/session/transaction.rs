@@ -37,7 +37,9 @@ const WORD_OVERHEAD_BYTES: usize = 96;
 pub(super) enum Queued {
     Commands(Vec<(&'static Spec, Words)>, usize),
     /// One was refused, so none will be run.
-    Aborted,
+    Aborted {
+        as_in_redis: bool,
+    },
 }
 
 impl Queued {
@@ -92,9 +94,12 @@ impl Session {
 
     /// Passes `error` on, and sees that an open transaction will be aborted.
     pub(super) fn abort_transaction(&mut self, error: Error) -> Error {
-        if let Some(queued) = &mut self.queued {
-            self.failed_scripts.extend(queued.script_texts());
-            *queued = Queued::Aborted;
+        if let Some(queued @ Queued::Commands(..)) = &mut self.queued {
+            let as_in_redis = error.to_string().starts_with("ERR wrong number of arguments");
+            if !as_in_redis {
+                self.failed_scripts.extend(queued.script_texts());
+            }
+            *queued = Queued::Aborted { as_in_redis };
         }
         error
     }
@@ -124,7 +129,7 @@ impl Session {
             check_size(*held_bytes)?;
             // A view would keep the whole buffer that the command came in, which isn't counted.
             commands.push((spec, words.iter().map(|it| Bytes::copy_from_slice(it)).collect()));
-        } else {
+        } else if let Some(Queued::Aborted { as_in_redis: false }) = self.queued {
             self.failed_scripts.extend(script_text(spec, words));
         }
         Ok(())
