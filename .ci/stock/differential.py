@@ -154,13 +154,15 @@ class Commands:
             lambda: (pick(*PURE), [self.value(), self.integer()]),
         )()
         digest = hashlib.sha1(text.encode()).hexdigest()
-        return pick(
+        commands = pick(
             [[pick("EVAL", "EVAL", "EVAL_RO"), text, pick(1, 1, 1, 1, 1, -1, 99, "x"), key, *arguments]],
             [[pick("EVALSHA", "EVALSHA_RO"), pick(digest, digest.upper()), 1, key, *arguments]],
             [["SCRIPT", "LOAD", text], ["EVALSHA", digest, 1, key, *arguments]],
             [["MULTI"], self.one(), ["EVAL", text, 1, key, *arguments], self.one(), ["PING"], ["EXEC"]],
             [pick(*[["SCRIPT", "EXISTS", digest, "x"]] * 20, ["SCRIPT", "FLUSH"], ["SCRIPT", "KILL"])],
         )
+        # Huddle caches the script beside a command that it lacks, since Redis might have run both.
+        return commands + [["SCRIPT", "LOAD", text]] * (["NOSUCH", "a"] in commands)
 
     def watched(self):
         """Between WATCH and MULTI come no writes that leave the key as it was, which Redis counts and Huddle doesn't."""

@@ -103,7 +103,6 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
                 let stored = seen.stored.clone().map(|stored| whole(stored, pages));
                 Told::Record(Seen { stored, ..*seen }.into())
             }
-            Ask::Version => Told::Record(Seen { stored: None, ..*seen }.into()),
             Ask::String => Told::Reply(Reply::from(strings::get(key)).encode()),
             Ask::Call { call, seed, .. } if row_of(call).is_none_or(|row| !row.writes) => {
                 key.context.seed = *seed;

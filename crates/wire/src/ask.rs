@@ -22,8 +22,6 @@ pub enum Ask {
     },
     /// Its whole record, with its version and its leader's time of day.
     Record,
-    /// The same without the item.
-    Version,
 }
 
 /// The answer to an [`Ask`].
@@ -41,7 +39,7 @@ impl Ask {
         match self {
             Self::String => false,
             Self::Call { needs_leader, .. } => *needs_leader,
-            Self::Record | Self::Version => true,
+            Self::Record => true,
         }
     }
 
@@ -50,7 +48,7 @@ impl Ask {
         match self {
             Self::Call { call, seed: 0, .. } => WORD_OVERHEAD_BYTES + call.size_bytes(),
             Self::Call { call, .. } => 4 * WORD_OVERHEAD_BYTES + call.size_bytes(),
-            Self::String | Self::Record | Self::Version => WORD_OVERHEAD_BYTES,
+            Self::String | Self::Record => WORD_OVERHEAD_BYTES,
         }
     }
 }

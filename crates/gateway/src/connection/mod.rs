@@ -159,7 +159,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     async fn run(&mut self) -> io::Result<()> {
         loop {
             let is_drained = self.take_turns().await?;
-            self.take_messages()?;
+            self.take_messages_or_close().await?;
             if self.worker.gateway.is_stopping() {
                 return Box::pin(self.send_last_replies()).await;
             }
@@ -265,7 +265,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             }
             let (began, received_bytes) = (Instant::now(), self.socket.input.received_bytes);
             self.run_batch(received_bytes).await?;
-            self.take_messages()?;
+            self.take_messages_or_close().await?;
             self.socket.send().await?;
             self.shrink();
             if !self.holding.end_batch(self.held_bytes()) {

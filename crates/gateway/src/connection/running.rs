@@ -114,6 +114,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             let other_bytes = self.command_bytes();
             self.socket.attend(async {}, &self.holding, other_bytes).await;
         }
+        // A change of subscriptions has broken off, and is to get no reply.
+        if let Some(failure) =
+            self.socket.failure.take_if(|it| it.kind() == io::ErrorKind::ConnectionAborted)
+        {
+            return Box::pin(self.send_last_replies()).await.and(Err(failure));
+        }
         if self.socket.input.received_bytes > received_bytes {
             self.connection.note_backlog();
         }

@@ -1,4 +1,4 @@
-//! How a connection ends when its gateway stops.
+//! How a connection ends when its gateway stops, or when it may have missed a message.
 //!
 //! Invariant: a client that reads in time gets the reply of every command that has begun, so that it
 //! need not send one again. The process can't leave those to the kernel, which drops them as soon as
@@ -21,12 +21,26 @@ pub const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
+    #[inline]
+    pub(super) async fn take_messages_or_close(&mut self) -> io::Result<()> {
+        // A transaction may have taken effect, and still lack some replies.
+        if self.subscriber.is_none() || self.connection.has_begun_command() {
+            return Ok(());
+        }
+        let taken = self.take_messages();
+        if taken.is_err() {
+            Box::pin(self.send_last_replies()).await?;
+        }
+        taken
+    }
+
     /// Writes what is owed, and waits until the client has closed.
     /// Input is dropped all along, since a client may read only once it has sent everything.
     pub(super) async fn send_last_replies(&mut self) -> io::Result<()> {
         self.connection.end();
+        (self.subscriber, self.turn) = (None, None);
         let socket = &mut self.socket;
-        socket.input = Default::default();
+        (socket.input, socket.spool) = Default::default();
         // An idle connection is not waited for: a pool may not notice for long that it was closed.
         let is_idle = socket.is_written()
             && socket.written_at.elapsed() >= IDLE_AFTER

@@ -17,6 +17,9 @@ use crate::shop::{Shop, hashed};
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 
 fn call(shop: &mut Shop, cell: CellId, control: Control) -> Notice {
+    if shop.leader_of(cell).is_none() {
+        shop.run(seconds(3));
+    }
     let leader = shop.leader_of(cell).unwrap();
     shop.notices.clear();
     shop.tell(leader, control);
@@ -27,6 +30,7 @@ fn call(shop: &mut Shop, cell: CellId, control: Control) -> Notice {
 fn ask(shop: &mut Shop, cell: CellId, request: FlushRequest) -> FlushReply {
     match call(shop, cell, Control::Flush { id: RequestId(1), flush: FlushId(7), request }) {
         Notice::Flush { reply, .. } => reply,
+        Notice::NotLeader { .. } => FlushReply::NotYet,
         other => panic!("{other:?}"),
     }
 }

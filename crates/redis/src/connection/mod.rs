@@ -241,6 +241,11 @@ impl Connection {
         self.is_broken
     }
 
+    /// Whether an unanswered command may have taken effect.
+    pub fn has_begun_command(&self) -> bool {
+        self.begun > 0
+    }
+
     /// Whether its client by default sends a whole pipeline again, once it has been kept waiting for some seconds.
     pub fn client_resends(&self) -> bool {
         self.quirks.resends() && !self.session.is_unauthenticated()
