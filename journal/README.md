@@ -115,6 +115,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
 | [scripts](scripts.md) | How did Lua and `WATCH` work on one item that may move, with no Lua on the servers? |
 | [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
+| [flushes](flushes.md) | How does a slow flush delete every old key, and no later write? |
 | [eviction](eviction.md) | How does a cache make room, so that no order fails? |
 | [what-calls-for-eviction](what-calls-for-eviction.md) | How does a cluster know that room is really lacking? |
 | [pools](pools.md) | How does a commit of several shares get its room, and no more? |

@@ -70,3 +70,5 @@ A time of creation in each item would tell the three kinds apart, but is a new f
 They replace a test that was expected to fail. That one required a flush to spare a key from *before* its arrival, which the proof above rules out.
 
 **Cost.** A flush of over 2 s ends with `UNKNOWN` if its database is written or rearranged meanwhile, and reads each page once more.
+
+That cost was [bug 361](361-flush-fails-in-plain-use.md). [The present design](../flushes.md) has replaced this one.

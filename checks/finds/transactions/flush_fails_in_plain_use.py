@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""A FLUSHDB of 150,000 keys, whose client waits, ends with UNKNOWN and leaves old keys.
+"""A FLUSHDB of 400,000 keys, whose client waits, ends with UNKNOWN and leaves old keys.
 
 By default nobody writes, and another client only reads groups of keys, which are therefore gathered.
 With `--gateway` there is no other client, and the gateway is paused for 2.2 s, 0.9 s into the flush.
 With `--kill` or `--pause` one leader fails then instead, which does no harm.
-With `--writer` another client sets 100 new keys a second. `--control` has none of these.
+With `--writer` another client sets 100 new keys a second. With `--counter` it increments old ones, each of which
+must then end at 1 or absent. `--control` has none of these.
 """
 
 import random
@@ -21,8 +22,10 @@ MODE = next((it[2:] for it in sys.argv if it.startswith("--")), "reader")
 
 def case(cluster):
     client = cluster.found(6)
-    keys = [f"k{i}" for i in range(150_000)]
+    keys = [f"k{i}" for i in range(400_000)]
     client.fill(keys, "v" * 100)
+    counters, sums = [f"n{i}" for i in range(2000)], {}
+    client.fill(counters, "5")
     other, done, leader = case_rig.Client(client.port), threading.Event(), rig.roles(client, 1)[0]
 
     def disturb():
@@ -40,6 +43,9 @@ def case(cluster):
                 other("MGET", *group)
         while MODE == "writer" and not done.wait(0.01):
             other("SET", f"new{random.random()}", 1)
+        for counter in counters if MODE == "counter" else []:
+            if not done.wait(0.01):
+                sums[counter] = other("INCR", counter)
 
     thread = threading.Thread(target=disturb)
     thread.start()
@@ -49,7 +55,9 @@ def case(cluster):
     done.set()
     thread.join()
     left = case_rig.existing(client, keys)
-    assert reply != "OK" or took > 2.5, f"the flush took only {took:.1f} s"
+    judged = [it for it in counters if isinstance(sums.get(it, 0), int)]
+    expected = [b"1" if sums.get(it) == 1 else None for it in judged]
+    left += sum(found != wanted for found, wanted in zip(client("MGET", *judged), expected, strict=True))
     return reply != "OK" or left, f"after {took:.1f} s: {reply}; {left} old keys are left"
 
 

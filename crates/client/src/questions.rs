@@ -8,7 +8,7 @@ use huddle_commands::{Error as CommandError, Reply};
 use huddle_router::{Answered, Dating, Found, QueryRequest, Waits, Want};
 use huddle_wire::ServerId;
 use huddle_wire::ask::Ask;
-use huddle_wire::commit::{Seen, Version};
+use huddle_wire::commit::Seen;
 use huddle_wire::keys::Keys;
 use huddle_wire::step::{Action, Step};
 

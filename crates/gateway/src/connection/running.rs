@@ -115,10 +115,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             self.socket.attend(async {}, &self.holding, other_bytes).await;
         }
         // A change of subscriptions has broken off, and is to get no reply.
-        if let Some(failure) =
-            self.socket.failure.take_if(|it| it.kind() == io::ErrorKind::ConnectionAborted)
+        if self
+            .socket
+            .failure
+            .as_ref()
+            .is_some_and(|it| it.kind() == io::ErrorKind::ConnectionAborted)
         {
-            return Box::pin(self.send_last_replies()).await.and(Err(failure));
+            _ = Box::pin(self.send_last_replies()).await;
+            return;
         }
         if self.socket.input.received_bytes > received_bytes {
             self.connection.note_backlog();

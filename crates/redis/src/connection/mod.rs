@@ -233,7 +233,7 @@ impl Connection {
 
     /// Whether a command may be pushed now.
     pub fn takes_commands(&self) -> bool {
-        !self.session.has_ended && !self.awaits_outcome
+        !self.session.has_ended && !self.awaits_outcome && self.session.refused_scripts.is_empty()
     }
 
     /// Whether it must be dropped with nothing more sent, since its client would misread an error.
@@ -542,6 +542,7 @@ impl Connection {
         self.queued = Queued { commands: self.queue.len(), held_bytes };
         if self.queue.is_empty() {
             self.awaits_outcome = false;
+            self.session.failed_scripts.append(&mut self.session.refused_scripts);
             self.queue.shrink_to(KEPT_REQUESTS_MAX);
         }
     }

@@ -64,6 +64,8 @@ pub struct Session {
     pub(crate) watching: Watching,
     /// As in [`Connection::take_failed_scripts`](crate::Connection::take_failed_scripts).
     pub(crate) failed_scripts: Vec<Bytes>,
+    /// These join them once the last command is answered, so that no earlier one sees them.
+    pub(crate) refused_scripts: Vec<Bytes>,
     pub(crate) has_ended: bool,
     pub(crate) is_subscribed: bool,
 }
@@ -85,6 +87,7 @@ impl Session {
             queued: None,
             watching,
             failed_scripts: Vec::new(),
+            refused_scripts: Vec::new(),
             has_ended: false,
             is_subscribed: false,
         }
@@ -164,7 +167,7 @@ impl Session {
             Err(error) => Err(self.refuse(spec, error)),
         };
         request.unwrap_or_else(|error| {
-            self.failed_scripts
+            self.refused_scripts
                 .extend(script.filter(|_| error.is_limit() || error == NO_DATABASE.into()));
             Request::Reply(Reply::Error(error))
         })

@@ -97,7 +97,7 @@ impl Session {
         if let Some(queued @ Queued::Commands(..)) = &mut self.queued {
             let as_in_redis = error.to_string().starts_with("ERR wrong number of arguments");
             if !as_in_redis {
-                self.failed_scripts.extend(queued.script_texts());
+                self.refused_scripts.extend(queued.script_texts());
             }
             *queued = Queued::Aborted { as_in_redis };
         }
@@ -130,7 +130,7 @@ impl Session {
             // A view would keep the whole buffer that the command came in, which isn't counted.
             commands.push((spec, words.iter().map(|it| Bytes::copy_from_slice(it)).collect()));
         } else if let Some(Queued::Aborted { as_in_redis: false }) = self.queued {
-            self.failed_scripts.extend(script_text(spec, words));
+            self.refused_scripts.extend(script_text(spec, words));
         }
         Ok(())
     }
@@ -139,7 +139,7 @@ impl Session {
         let queued = self.queued.take().ok_or("ERR EXEC without MULTI")?;
         let (texts, request) = (queued.script_texts(), self.request_for(queued));
         if !matches!(request, Ok(Request::Unit(_))) {
-            self.failed_scripts.extend(texts);
+            self.refused_scripts.extend(texts);
         }
         request
     }
