@@ -371,7 +371,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [366](366-salvage-loses-an-unsettled-commit.md) | A salvage loses a transaction that was confirmed before the plan's time | fixed |
 | [367](367-returning-disk-is-hidden.md) | A server that missed a recovery hides its sound disk, and a later plan loses the cell | fixed |
 | [368](368-repeated-shard-ends-the-restore.md) | A repeated shard ends a restore in shards, so that two backups can be mixed | fixed |
-| [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **fixed in part** |
+| [369](369-sound-cells-wait-beside-a-dead-one.md) | Beside a dead cell, sound cells wait if two servers of each were away at once | **open** |
 | [370](370-intersections-tear-a-snapshot.md) | Pipelined reads are no snapshot beside intersections of large sets | fixed |
 | [371](371-lock-needs-a-guessed-key.md) | After a conflict, a script fails for a dead cell's key that it never uses | fixed |
 | [372](372-one-script-overloads-a-gateway.md) | An idle gateway is "overloaded" by one script with 38 MB of items | fixed |
@@ -413,4 +413,11 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [408](408-import-makes-a-full-redis-evict.md) | An import makes a nearly full Redis evict keys, and succeeds without them | fixed |
 | [412](412-backup-and-bundles-pass-the-capacity.md) | A backup's old values and a server's bundles take the same free capacity | fixed |
 | [413](413-recovery-gives-up-the-old-release.md) | A recovery gives up servers that still run the earlier release | fixed |
+| [414](414-refused-capacity-evicts.md) | A lower capacity that is refused still evicts | fixed |
+| [415](415-salvage-evicts-in-whole-cells.md) | A salvage makes whole cells evict | fixed |
+| [416](416-restores-placeholders-evict.md) | A restore's placeholders push earlier keys out | fixed |
+| [417](417-stuck-recovery-is-called-sound.md) | The status calls a cluster sound while a mend keeps keys from being read | fixed |
+| [418](418-retired-server-blocks-a-lower-capacity.md) | A retired server keeps the capacity from being lowered | fixed |
 | [419](419-follow-forgets-a-flush.md) | `import --follow` hears of a flush, and deletes the keys all the same | fixed |
+| [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **open** |
+| [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | **open** |

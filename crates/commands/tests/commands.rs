@@ -304,6 +304,14 @@ fn a_hash_with_an_index_behaves_as_one_without() {
 }
 
 #[test]
+#[should_panic(expected = "bug 421")]
+fn no_more_than_the_longest_string_fits_in_a_collection() {
+    let half = "x".repeat(VALUE_BYTES_MAX / 2 + 1);
+    let stored = Store::default().run(&[format!("HSET h a {half} b {half}")]);
+    assert_eq!(stored, Err(Limit::Collection), "bug 421");
+}
+
+#[test]
 fn work_and_sizes_have_limits() {
     let (store, half) = (&mut Store::default(), "x".repeat(COLLECTION_BYTES_MAX / 2));
     store.run(&[format!("HSET h a {half}"), "SADD s a".into(), "SET f 1e4000".into()]).unwrap();

@@ -94,6 +94,15 @@ fn the_death_of_many_holders_costs_each_cell_a_few_frames_and_links() {
 }
 
 #[test]
+#[should_panic(expected = "bug 420")]
+fn many_dead_holders_delay_a_write_no_longer_than_one() {
+    let mut shop = with_dead_holders(32);
+    let item = shop.native_of(CellId(5));
+    let waited = time_to_write(&mut shop, item..item + 1);
+    assert!(waited < Duration::from_millis(500), "bug 420: {waited:?}");
+}
+
+#[test]
 fn a_dead_panel_is_not_asked_again_and_again_by_every_cell() {
     let mut shop = with_dead_holders(32);
     (24..36).for_each(|server| shop.kill(server));
