@@ -1,7 +1,7 @@
 //! The scripts that this gateway has seen, by their SHA-1. A client that gets `NOSCRIPT` sends the text again.
 //!
-//! Invariant: it is bounded. Scripts that only came with an `EVAL` go first, and the oldest of those,
-//! so that a client which makes up a script for each call doesn't push out anybody's loaded one.
+//! Invariant: it is bounded. Scripts that only came with an `EVAL` go first, and of those the one unused for longest,
+//! so that a client which makes up a script for each call doesn't push out any that is called by its digest.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -16,6 +16,7 @@ const SCRIPT_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
     Evaluated,
+    /// Or called by its digest.
     Loaded,
 }
 
@@ -27,6 +28,8 @@ pub struct Cache {
     digests: BTreeMap<Rank, String>,
     added: u64,
     bytes: usize,
+    /// Whether a script may be missing that Redis would still have.
+    pub has_dropped_any: bool,
 }
 
 /// What a `SCRIPT` does to the cache.
@@ -48,6 +51,17 @@ impl Cache {
         Some((digest, text))
     }
 
+    /// The same, for a script that is about to run.
+    pub fn get_to_run(&mut self, digest: &[u8]) -> Option<(String, Bytes)> {
+        let found = self.get(digest)?;
+        self.added += 1;
+        let rank = (Origin::Loaded, self.added);
+        let old_rank = std::mem::replace(&mut self.scripts.get_mut(&found.0)?.1, rank);
+        let digest = self.digests.remove(&old_rank)?;
+        self.digests.insert(rank, digest);
+        Some(found)
+    }
+
     /// Returns what [`Self::get`] would.
     pub fn add(&mut self, text: &[u8], origin: Origin) -> (String, Bytes) {
         let digest = sha1(text);
@@ -60,6 +74,7 @@ impl Cache {
             && let Some((_, oldest)) = self.digests.pop_first()
         {
             self.remove(&oldest);
+            self.has_dropped_any = true;
         }
         self.added += 1;
         let (text, rank) = (Bytes::copy_from_slice(text), (origin, self.added));
@@ -77,7 +92,7 @@ impl Cache {
 
     /// A copy that has only these scripts.
     pub fn excerpt<'a>(&self, digests: impl Iterator<Item = &'a Bytes>) -> Self {
-        let mut excerpt = Self::default();
+        let mut excerpt = Self { has_dropped_any: self.has_dropped_any, ..Self::default() };
         for (digest, text) in digests.filter_map(|digest| self.get(digest)) {
             if !excerpt.scripts.contains_key(&digest) {
                 excerpt.add(&text, Origin::Loaded);
@@ -103,11 +118,14 @@ mod tests {
         let mut cache = Cache::default();
         let (loaded, _) = cache.add(b"return 1", Origin::Loaded);
         let (evaluated, _) = cache.add(b"return 2", Origin::Evaluated);
+        let (called, _) = cache.add(b"return 3", Origin::Evaluated);
+        cache.get_to_run(called.as_bytes());
         for number in 0..40 {
             cache.add(&vec![number; 1 << 19], Origin::Evaluated);
         }
         assert!(cache.bytes <= BYTES_MAX && cache.digests.len() == cache.scripts.len());
         assert!(cache.get(loaded.to_uppercase().as_bytes()).is_some());
+        assert!(cache.get(called.as_bytes()).is_some() && cache.has_dropped_any);
         assert!(cache.get(evaluated.as_bytes()).is_none());
     }
 }

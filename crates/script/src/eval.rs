@@ -38,6 +38,8 @@ pub struct Eval {
     database: Database,
     is_digest: bool,
     may_write: bool,
+    /// Whether other commands are to take effect with it.
+    pub is_in_transaction: bool,
     /// As in a [`Script`].
     pub access: Option<Arc<Access>>,
     /// As in a [`Script`]. Clones share it.
@@ -90,6 +92,7 @@ impl Eval {
             database,
             is_digest,
             may_write,
+            is_in_transaction: false,
             access: None,
             counted: Arc::default(),
         })
@@ -138,11 +141,20 @@ impl Eval {
         (!self.is_digest).then(|| &self.words[0])
     }
 
+    /// Its transaction must not commit without it, if the cache may have dropped it.
+    pub(crate) fn check_kept(&self, cache: &Cache) -> Result<(), Error> {
+        let may_be_dropped = self.is_in_transaction && self.is_digest && cache.has_dropped_any;
+        match may_be_dropped && cache.get(&self.words[0]).is_none() {
+            true => Err(NO_SCRIPT.into()),
+            false => Ok(()),
+        }
+    }
+
     /// Finds its text, or caches it for the commands after it.
     pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
-        let Self { mut words, keys, database, is_digest, may_write, access, counted } = self;
+        let Self { mut words, keys, database, is_digest, may_write, access, counted, .. } = self;
         let found = if is_digest {
-            cache.get(&words[0])
+            cache.get_to_run(&words[0])
         } else {
             Some(cache.add(&words[0], Origin::Evaluated))
         };

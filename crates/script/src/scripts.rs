@@ -116,7 +116,10 @@ impl Scripts {
                         }
                         changes.push(Change::Add(text.clone(), Origin::Evaluated));
                     }
-                    eval.into_task(&mut lock(cache), RandomState::new().hash_one(0))
+                    let mut cache = lock(cache);
+                    eval.check_kept(&cache)
+                        .map_err(|error| Unrun::Stopped { part: place, error })?;
+                    eval.into_task(&mut cache, RandomState::new().hash_one(0))
                 }
                 Part::Cache(request) => {
                     let (reply, change) =

@@ -419,3 +419,16 @@ fn scripts_wait_their_turn_for_memory() {
     }
     talks.iter_mut().for_each(|talk| assert_eq!(talk.reply(), ":1000000"));
 }
+
+#[test]
+fn no_transaction_commits_without_a_script_that_the_cache_has_dropped() {
+    let cluster = TestCluster::start(3);
+    let mut redis = cluster.redis();
+    let texts = (0..20).map(|number| format!("return {number} --{}", "x".repeat(1_000_000)));
+    let load = |text| redis::cmd("SCRIPT").arg("LOAD").arg(text).query::<String>(&mut redis);
+    let digests = texts.map(load).collect::<Result<Vec<_>, _>>().unwrap();
+    let mut talk = Talk::open(cluster.address());
+    talk.send(format!("MULTI\r\nEVALSHA {} 0\r\nINCR n\r\nEXEC\r\n", digests[0]));
+    let replies = [(); 4].map(|()| talk.reply());
+    assert!(replies[3].starts_with('-') && replies[3].contains("NOSCRIPT"), "{replies:?}");
+}

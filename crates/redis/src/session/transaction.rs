@@ -224,7 +224,10 @@ fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
     for (place, (protocol, meaning)) in meanings.into_iter().enumerate() {
         let member = match meaning {
             Meaning::Reply(reply) => Member::Ready(reply),
-            Meaning::Data { part, writes } => {
+            Meaning::Data { mut part, writes } => {
+                if let Part::Eval(eval) = &mut part {
+                    eval.is_in_transaction = true;
+                }
                 unit.writes |= writes;
                 unit.add(part, runs_beside)
             }
