@@ -31,7 +31,7 @@ redis-py was given two gateways, and failed for good once the one in use died. I
 | **Name them only to redis-py** | It has no command in flight when it changes. Gateways announce themselves to the coordinator's three hosts, which keep that in memory. |
 
 A dead gateway stays named for 30 s. Otherwise a client would forget it just as it turned to the other, and a rolling restart would strand it. redis-py before 5 gives no name, and so still needs its option.
-Clients in Java, Go and PHP weren't tried. The test is `.ci/stock/run target/debug/huddle LostGateways`.
+Bugs [303](bugs/303-cluster-client-stays-with-dead-gateway.md) and [321](bugs/321-glide-cannot-connect-to-three-gateways.md) cover other clients. The test is `.ci/stock/run target/debug/huddle LostGateways`.
 
 ## Tags
 

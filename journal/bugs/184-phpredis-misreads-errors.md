@@ -78,3 +78,6 @@ We ran 5.3.7 and 6.2.0 against a full cluster, with three transactions each: a `
 | new, in a pipeline | gave `[]`, and stayed in step |
 
 So the bug is left for `connect`, for a pooled connection's first use, and for gateways in cluster mode, where the same `ECHO` may be `RedisCluster`'s. The test is `phpredis_gets_an_error_for_each_command_of_a_failed_transaction`, in `crates/redis/src/connection/tests.rs`.
+
+We looked once more for a reply that only phpredis reads differently, and built nothing. It takes the first line after the last `QUEUED`, skips a byte, and raises only if a positive number follows. For every other client that line must be an error whose first word says what happened.
+A further line could hide inside `QUEUED`, behind a bare line feed, but clients compare that word, and many split lines as phpredis does.

@@ -5,7 +5,7 @@ Each client makes a SET and a GET every 0.2 s, and tries again after an error. T
 and the client has 20 s to succeed again. The control kills the gateway that it doesn't use. With `--cut-off`, the
 gateway lives but loses its links to all servers. It needs PHP with phpredis, ruby-redis, redis-py and nft. With
 `--node`, it also runs the Node packages `ioredis`, `redis` and `redis-4` (an alias of redis@4), which must be in
-NODE_PATH.
+NODE_PATH. `--without-php` leaves phpredis out.
 """
 
 import os
@@ -54,6 +54,8 @@ for i in itertools.count():
     time.sleep(0.2)""",
     ],
 }
+if "--without-php" in sys.argv:
+    del CLIENTS["phpredis"]
 if "--node" in sys.argv:
     CLIENTS["ioredis"] = ["node", "-e", NODES + "new (require('ioredis').Cluster)(nodes); " + LOOP]
     CLIENTS["node-redis"] = ["node", "-e", NODES + "require('redis')" + ROOTS + LOOP]

@@ -1,21 +1,55 @@
 //! In cluster mode, gateways learn of each other from the coordinator's hosts. Any one host will do.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_redis::cluster_mode::Endpoint;
+use futures_util::future::join_all;
+use huddle_commands::Reply;
+use huddle_redis::cluster_mode::{Endpoint, slots};
 use huddle_wire::ServerEntry;
 use huddle_wire::control::{Control, Notice};
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::gateway::Gateway;
+use crate::records::Record;
 
 /// Derived: a connection that is idle for longer than 2 s is closed.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The first interval, which doubles. Gateways often start together, just before their clients. Guessed.
 const FIRST_INTERVAL: Duration = Duration::from_millis(20);
+/// An older connection's client has chosen its gateway, and may have commands in flight. Derived: GLIDE's time to connect.
+const CONNECTING_MAX: Duration = Duration::from_secs(2);
+/// How long a host has to name a client's gateway. Derived: little of that.
+const AGREEING_MAX: Duration = Duration::from_millis(100);
+
+/// The slots of whichever gateway the client's machine has just reached first, or else of this one.
+pub async fn agreed_slots(gateway: &Gateway, record: &Record) -> Reply {
+    let own = gateway.args.advertise.clone().unwrap_or(record.local.into());
+    let is_connecting = record.opened_at.elapsed() < CONNECTING_MAX;
+    let Some(router) = gateway.first_client.get().filter(|_| is_connecting) else {
+        return slots(&own, &[]);
+    };
+    let claim = async |host: &ServerEntry| {
+        let machine = match own.is_loopback() {
+            true => own_ip(Ipv4Addr::UNSPECIFIED.into(), host).await.ok()?,
+            false => record.remote.ip().to_canonical(),
+        };
+        let (address, has_tls) = (own.to_string(), gateway.args.tls_certificate.is_some());
+        match router.ask_server(host, &Control::ClaimClient { machine, address, has_tls }).await {
+            Ok(Notice::Gateways(first)) => first.first()?.parse::<Endpoint>().ok(),
+            _ => None,
+        }
+    };
+    let (map, mut claims) = (router.map(), Vec::new());
+    for id in map.coordinator.servers {
+        claims.extend(map.server(id).map(|host| timeout(AGREEING_MAX, claim(host))));
+    }
+    let first = join_all(claims).await.into_iter().flatten().flatten().next();
+    slots(first.as_ref().unwrap_or(&own), &[])
+}
 
 /// Announces the gateway, which listens at `bound`, for as long as the process lives.
 pub async fn keep_current(gateway: Arc<Gateway>, bound: SocketAddr) {

@@ -2,6 +2,7 @@
 //! its clients. Nothing is saved or replicated, since they announce themselves every second.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use huddle_base::Time;
@@ -15,22 +16,37 @@ const GATEWAYS_MAX: usize = 4096;
 const ADDRESS_BYTES_MAX: usize = 264;
 /// How many others each is told of. Guessed: it is unlikely that all of them fail with it.
 const NAMED_MAX: usize = 8;
+/// How long a machine's clients are sent to the gateway that one of them reached first. Guessed: longer than
+/// a client takes to ask all its gateways.
+const CLAIMED_FOR: Duration = Duration::from_millis(500);
 
-/// When each was last heard, by whether it speaks TLS and by its address.
 #[derive(Default)]
-pub(crate) struct Gateways(BTreeMap<(bool, String), Time>);
+pub(crate) struct Gateways {
+    /// By whether each speaks TLS, and by its address.
+    heard_at: BTreeMap<(bool, String), Time>,
+    claims: BTreeMap<(IpAddr, bool), (String, Time)>,
+}
 
 impl Gateways {
+    /// Returns the gateway that was the first to claim this client lately.
+    pub fn claim(&mut self, now: Time, client: (IpAddr, bool), address: String) -> String {
+        self.claims.retain(|_, (_, claimed_at)| now - *claimed_at < CLAIMED_FOR);
+        if self.claims.len() == GATEWAYS_MAX || address.len() > ADDRESS_BYTES_MAX {
+            return address;
+        }
+        self.claims.entry(client).or_insert((address, now)).0.clone()
+    }
+
     /// Notes a gateway, and returns others. They are an even sample, since neighbours may share a zone.
     pub fn announce(&mut self, now: Time, address: String, has_tls: bool) -> Vec<String> {
-        self.0.retain(|_, heard_at| now - *heard_at < REMEMBERED_FOR);
+        self.heard_at.retain(|_, heard_at| now - *heard_at < REMEMBERED_FOR);
         let own = (has_tls, address);
-        self.0.remove(&own);
-        let others = self.0.keys().filter(|it| it.0 == has_tls);
+        self.heard_at.remove(&own);
+        let others = self.heard_at.keys().filter(|it| it.0 == has_tls);
         let step = others.clone().count().div_ceil(NAMED_MAX).max(1);
         let named = others.step_by(step).map(|(_, address)| address.clone()).collect();
-        if self.0.len() < GATEWAYS_MAX && own.1.len() <= ADDRESS_BYTES_MAX {
-            self.0.insert(own, now);
+        if self.heard_at.len() < GATEWAYS_MAX && own.1.len() <= ADDRESS_BYTES_MAX {
+            self.heard_at.insert(own, now);
         }
         named
     }
@@ -39,6 +55,16 @@ impl Gateways {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_belongs_for_a_moment_to_the_gateway_that_it_reached_first() {
+        let (mut gateways, now) = (Gateways::default(), Time::ZERO);
+        let [near, far] = [1, 2].map(|it| (IpAddr::from([192, 0, 2, it]), false));
+        assert_eq!(gateways.claim(now, near, "a:1".into()), "a:1");
+        assert_eq!(gateways.claim(now, near, "b:1".into()), "a:1");
+        assert_eq!(gateways.claim(now, far, "b:1".into()), "b:1");
+        assert_eq!(gateways.claim(now + CLAIMED_FOR, near, "b:1".into()), "b:1");
+    }
 
     #[test]
     fn a_gateway_is_told_of_a_few_others_of_its_kind_until_they_have_long_been_silent() {

@@ -3,8 +3,9 @@
 //! Such a client then sends all its commands here, and is never redirected. Redis's slots decide
 //! nothing in Huddle, so a command may name keys of any slots.
 //!
-//! Most clients turn to the other addresses that they were given when their node fails. redis-py forgets
-//! those, and knows only the nodes that it is told of. So to it, other gateways are named as replicas.
+//! Most clients turn to the other addresses that they were given when their node fails. redis-py and redis-rb 4 forget
+//! those, and know only the nodes that they are told of. So to them, other gateways are named as replicas.
+//! GLIDE asks all its addresses at once, and wants them to agree. So it is told of the one that it reached first.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -15,7 +16,7 @@ use huddle_commands::{Error, Reply};
 use huddle_wire::redis_cluster::{REDIS_SLOTS as SLOTS, redis_slot};
 
 use crate::resp::{map, text};
-use crate::settings::Library;
+use crate::settings::Settings;
 
 pub(crate) const DISABLED: &str = "ERR This instance has cluster support disabled; \
     start the gateway with --cluster-mode, or use a standalone client";
@@ -40,9 +41,12 @@ impl Standbys {
     }
 
     /// Every gateway calls itself the primary. A client that asked them in turn would change its connection
-    /// with commands in flight, and those could overtake each other. redis-py has none in flight then.
-    fn named_to(&self, library: &Library) -> Vec<Endpoint> {
-        match library.is_redis_py() {
+    /// with commands in flight, and those could overtake each other. These two have none in flight then.
+    fn named_to(&self, settings: &Settings, verb: &[u8]) -> Vec<Endpoint> {
+        let may_be_redis_rb = settings.library.name.is_none()
+            && verb.iter().all(u8::is_ascii_lowercase)
+            && settings.name.as_ref().is_none_or(|it| !it.starts_with(b"ioredis"));
+        match settings.library.is_redis_py() || may_be_redis_rb {
             true => self.0.lock().unwrap_or_else(PoisonError::into_inner).clone(),
             false => Vec::new(),
         }
@@ -83,7 +87,8 @@ impl std::fmt::Display for Endpoint {
 }
 
 impl Endpoint {
-    fn is_loopback(&self) -> bool {
+    /// Whether only its own machine can reach it.
+    pub fn is_loopback(&self) -> bool {
         self.host.parse::<std::net::IpAddr>().is_ok_and(|it| it.is_loopback())
     }
 
@@ -104,12 +109,17 @@ pub(crate) fn run(
     arguments: &[Bytes],
     Node { own: node, standbys }: &Node,
     has_tls: bool,
-    library: &Library,
+    settings: &Settings,
 ) -> Result<Reply, Error> {
+    let named = |verb| {
+        let mut named = standbys.named_to(settings, verb);
+        named.retain(|it| it != node && (node.is_loopback() || !it.is_loopback()));
+        named
+    };
     Ok(match arguments {
-        [verb] if is(verb, "slots") => slots(node, &standbys.named_to(library)),
+        [verb] if is(verb, "slots") => slots(node, &named(verb)),
         [verb] if is(verb, "shards") => shards(node, has_tls),
-        [verb] if is(verb, "nodes") => nodes(node),
+        [verb] if is(verb, "nodes") => nodes(node, &named(verb)),
         [verb] if is(verb, "info") => info(),
         [verb] if is(verb, "myid") || is(verb, "myshardid") => Reply::bulk(node.node_id()),
         [verb, key] if is(verb, "keyslot") => Reply::Integer(redis_slot(key).into()),
@@ -122,9 +132,8 @@ fn slot_range() -> Vec<Reply> {
     vec![Reply::Integer(0), Reply::Integer((SLOTS - 1).into())]
 }
 
-fn slots(own: &Endpoint, standbys: &[Endpoint]) -> Reply {
-    let standbys =
-        standbys.iter().filter(|&it| it != own && (own.is_loopback() || !it.is_loopback()));
+/// `CLUSTER SLOTS`
+pub fn slots(own: &Endpoint, standbys: &[Endpoint]) -> Reply {
     let mut range = slot_range();
     range.extend([own].into_iter().chain(standbys).map(|node| {
         Reply::Array(vec![
@@ -151,9 +160,12 @@ fn shards(node: &Endpoint, has_tls: bool) -> Reply {
     Reply::Array(vec![map(shard)])
 }
 
-fn nodes(node: &Endpoint) -> Reply {
-    let (Endpoint { host, port }, id, last) = (node, node.node_id(), SLOTS - 1);
-    text(format!("{id} {host}:{port}@{port} myself,master - 0 0 1 connected 0-{last}\n"))
+fn nodes(own: &Endpoint, standbys: &[Endpoint]) -> Reply {
+    let (place, last) = (|it: &Endpoint| format!("{} {it}@{}", it.node_id(), it.port), SLOTS - 1);
+    let mut lines = format!("{} myself,master - 0 0 1 connected 0-{last}\n", place(own));
+    let replica = |it| format!("{} slave {} 0 0 1 connected\n", place(it), own.node_id());
+    lines.extend(standbys.iter().map(replica));
+    text(lines)
 }
 
 fn info() -> Reply {

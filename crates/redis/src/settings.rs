@@ -68,6 +68,10 @@ pub struct Library {
 }
 
 impl Library {
+    pub(crate) fn is_glide(&self) -> bool {
+        self.name.as_ref().is_some_and(|name| name.starts_with(b"Glide"))
+    }
+
     /// Whether it is that, or its fork for Valkey.
     pub(crate) fn is_redis_py(&self) -> bool {
         let name = self.name.as_deref().unwrap_or_default();

@@ -86,6 +86,8 @@ pub enum Own {
 pub enum TaskKind {
     Acl,
     Admin,
+    /// `CLUSTER SLOTS`, for a client that compares several gateways' answers.
+    AgreedSlots,
     Backup,
     Channels(ChannelVerb),
     /// `CLIENT INFO`, `LIST` and `KILL`.
@@ -145,7 +147,13 @@ impl TaskKind {
     pub fn needs_cluster(self) -> bool {
         !matches!(
             self,
-            Self::Client | Self::Info | Self::Join | Self::Script | Self::SlowLog | Self::Time
+            Self::AgreedSlots
+                | Self::Client
+                | Self::Info
+                | Self::Join
+                | Self::Script
+                | Self::SlowLog
+                | Self::Time
         )
     }
 
@@ -168,7 +176,7 @@ impl TaskKind {
     pub fn only_looks(self) -> bool {
         use TaskKind::*;
         matches!(self, Channels(ChannelVerb::PubSub) | Cluster | DbSize | Dump | Explain | HotKeys)
-            || matches!(self, Info | Join | Keys | Scan | Status | Time)
+            || matches!(self, AgreedSlots | Info | Join | Keys | Scan | Status | Time)
     }
 
     pub(crate) fn is_flush(self) -> bool {

@@ -148,6 +148,7 @@ pub async fn run(task: &Task, setting: &Setting<'_>) -> Done {
         TaskKind::Client => return clients::run(task, gateway, setting.record),
         TaskKind::Config => config::run(task, setting).await,
         TaskKind::Acl => users::run(task, setting).await,
+        TaskKind::AgreedSlots => Ok(crate::standbys::agreed_slots(gateway, setting.record).await),
         TaskKind::Time => Ok(time()),
         TaskKind::Info => Ok(info::run(setting.worker, words).await),
         TaskKind::HotKeys => gateway.monitors.hot_keys.answer(words).await,

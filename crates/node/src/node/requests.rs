@@ -180,6 +180,9 @@ impl Node {
             Control::AnnounceGateway { address, has_tls } => {
                 Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))
             }
+            Control::ClaimClient { machine, address, has_tls } => {
+                Some(Notice::Gateways(vec![self.gateways.claim(now, (machine, has_tls), address)]))
+            }
             Control::Channels(request) => {
                 let leads = self.with_hub(|hub| hub.handle(now, connection, request));
                 (!leads).then_some(Notice::NotLeader { id: None, leader: None })

@@ -269,6 +269,13 @@ impl Session {
                 return Ok(Meaning::Data { part: Part::Eval(eval), writes });
             }
             Action::Own(Own::Client) if concerns_others() => TaskKind::Client,
+            Action::Own(Own::Cluster)
+                if self.is_in_cluster_mode()
+                    && self.settings.library.is_glide()
+                    && matches!(&words[..], [verb] if is(verb, "slots")) =>
+            {
+                TaskKind::AgreedSlots
+            }
             Action::Own(Own::Reset) if self.is_subscribed => TaskKind::Channels(ChannelVerb::Reset),
             Action::Own(command) => return self.carry_out(command, &words).map(Meaning::Reply),
             Action::Task(kind) if kind.needs_database() => database.map(|_| kind)?,
@@ -296,7 +303,7 @@ impl Session {
             Own::Command => return handshake::command(words),
             Own::Function => return handshake::flush_functions(words),
             Own::Cluster => {
-                return cluster_mode::run(words, node?, self.host.has_tls, &self.settings.library);
+                return cluster_mode::run(words, node?, self.host.has_tls, &self.settings);
             }
             Own::Hello => return self.hello(words),
             Own::Client => return self.client(words),

@@ -54,7 +54,7 @@ pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
         Scan => parse_scan(words).map(drop),
         Script => CacheRequest::parse(words).map(drop),
         SlowLog => SlowLogRequest::parse(words).map(drop),
-        DbSize | HotKeys | Info | Monitor | Time => Ok(()),
+        AgreedSlots | DbSize | HotKeys | Info | Monitor | Time => Ok(()),
         Acl | Admin | Backup | Cluster | Dump | Explain | Join | Load | Move | Bundle | Status => {
             Ok(())
         }

@@ -90,6 +90,8 @@ pub enum Control {
     Channels(ToHub),
     /// A step of a flush, for a cell's leader.
     Flush { id: RequestId, flush: FlushId, request: FlushRequest },
+    /// A client on `machine` has just reached this gateway. Any server names the first that it reached.
+    ClaimClient { machine: std::net::IpAddr, address: String, has_tls: bool },
 }
 
 /// From a server to a router or an operator.
