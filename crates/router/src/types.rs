@@ -315,8 +315,10 @@ pub struct Counters {
     pub sign_bytes: u64,
     /// Keys in unfinished queries and writes now.
     pub keys_in_flight: u64,
-    /// Queries that wait for room under the limit now.
+    /// Queries that wait for room under the limit, or in a cell's window, now.
     pub queries_waiting: u64,
+    /// Whether most servers have lately reported that requests wait.
+    pub servers_have_queues: bool,
     /// The limit in force on the bytes that running queries may have asked for.
     pub in_flight_limit_bytes: u64,
 }

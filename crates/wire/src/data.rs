@@ -146,6 +146,13 @@ pub struct Reply {
     pub body: ReplyBody,
 }
 
+impl Reply {
+    /// The wait that it reports.
+    pub fn waited(&self) -> Duration {
+        Duration::from_millis(self.waited_millis.into())
+    }
+}
+
 /// The result of a request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplyBody {

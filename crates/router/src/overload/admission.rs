@@ -1,7 +1,7 @@
-//! The queries that wait for room under the limit, and what the running ones count toward it.
+//! The queries that wait for room under the limit or in a cell's window, and what the running ones count toward.
 //!
-//! Queries are admitted in the order in which they came. Nothing is done for one that waits, so
-//! refusing it wastes nothing.
+//! Queries are admitted in the order in which they came, but one that waits for a cell holds up only those that need
+//! that cell. Nothing is sent for one that waits, so refusing it wastes nothing.
 //!
 //! Queries that need a dead cell must not keep all the others waiting. So a query stops counting:
 //!
@@ -10,19 +10,24 @@
 //!   by a queue that all share;
 //! - when it is the oldest of several late ones, now and then, so that a later one can be tried.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_base::Time;
+use huddle_wire::CellId;
 
-use super::Shedding;
 use super::limit::Limit;
+use super::{Rule, Shedding, Turn, Turns};
+use crate::in_flight::InFlight;
 use crate::{Options, QueryRequest, Ticket};
 
 /// What a query counts as beside its keys, and each key beside its value. Guessed: the bytes that
 /// take as long to handle.
 const QUERY_BYTES: usize = 4096;
 const KEY_BYTES: usize = 256;
+/// In a window, a visit *weighs* one, and one more for so many keys. Guessed: they take a server as long.
+const KEYS_PER_WEIGHT: usize = 16;
 /// The size that values are taken to have until some have come. Guessed.
 const FIRST_VALUE_BYTES: usize = 2048;
 /// Each query moves the usual size of values by this part of the difference. Guessed.
@@ -49,6 +54,8 @@ pub(crate) struct Sample {
     /// What its slowest request took. A mean would let a router whose queries need many round trips
     /// see less of a queue than others do, and so take their share.
     pub latency: Duration,
+    /// The longest wait that its servers reported.
+    pub waited: Duration,
     pub mean_value_bytes: usize,
 }
 
@@ -59,6 +66,9 @@ struct RunningQuery {
 
 pub(crate) struct Admission {
     waiting: VecDeque<WaitingQuery>,
+    /// Queries take turns only while some window is narrowed.
+    turns: Turns<WaitingQuery>,
+    latest_arrival: Time,
     /// The running queries that count toward the limit, and those that no longer do.
     counted: BTreeMap<Ticket, RunningQuery>,
     uncounted: BTreeMap<Ticket, RunningQuery>,
@@ -81,6 +91,8 @@ impl Admission {
     pub fn new(options: &Options) -> Self {
         Self {
             waiting: VecDeque::new(),
+            turns: Turns::new(usize::MAX),
+            latest_arrival: Time::ZERO,
             counted: BTreeMap::new(),
             uncounted: BTreeMap::new(),
             latest_prompt: Ticket(0),
@@ -98,20 +110,40 @@ impl Admission {
     }
 
     pub fn push(&mut self, query: WaitingQuery) {
+        self.latest_arrival = query.arrived_at;
         self.waiting.push_back(query);
     }
 
-    /// The query that was pushed last, if it still waits.
-    pub fn newest(&mut self) -> Option<&mut WaitingQuery> {
-        self.waiting.back_mut()
+    /// Changes the query that was pushed last, if it has this ticket and still waits.
+    pub fn change_newest(&mut self, ticket: Ticket, change: impl FnOnce(&mut WaitingQuery)) {
+        match self.waiting.back_mut().filter(|it| it.ticket == ticket) {
+            Some(query) => change(query),
+            None => self.turns.change_newest(ticket, |turn| {
+                change(&mut turn.operation);
+                turn.begins_by = turn.begins_by.min(turn.operation.request.ends_by);
+            }),
+        }
     }
 
     /// Takes the oldest query if it has waited too long.
     pub fn pop_refused(&mut self, now: Time) -> Option<WaitingQuery> {
-        self.has_shed &= !self.waiting.is_empty();
-        let oldest_at = self.waiting.front()?.arrived_at;
+        let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
+        let firsts = [in_line, self.waiting.front()]
+            .map(|first| first.map(|it| (it.arrived_at, self.begins_by(it))));
+        self.has_shed &= firsts != [None; 2];
+        if firsts[0].is_some_and(|times| self.refuses(now, times)) {
+            return self.turns.take_most_urgent().map(|turn| turn.operation);
+        }
+        self.refuses(now, firsts[1]?).then(|| self.waiting.pop_front()).flatten()
+    }
+
+    fn begins_by(&self, query: &WaitingQuery) -> Time {
+        query.request.ends_by.min(query.arrived_at + self.wait_max)
+    }
+
+    fn refuses(&mut self, now: Time, (arrived_at, begins_by): (Time, Time)) -> bool {
         // Callers who have been refused are known not to wait for their answers.
-        let lag = if self.has_shed { now } else { self.waiting.back()?.arrived_at } - oldest_at;
+        let lag = if self.has_shed { now } else { self.latest_arrival } - arrived_at;
         let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
             if Shedding::shows_overload(lag) {
                 shedding.begin(now);
@@ -123,20 +155,56 @@ impl Admission {
         if is_shed {
             (self.has_shed, self.shed_at) = (true, now);
         }
-        self.waiting.pop_front_if(|it| {
-            is_shed || now - oldest_at > self.wait_max || it.request.ends_by <= now
-        })
+        is_shed || now >= begins_by
     }
 
-    /// Takes the oldest query if there is room for it. It then counts as running.
+    fn has_room(&mut self) -> bool {
+        self.limit.has_room(self.counted.len(), self.counted_bytes)
+    }
+
+    /// Takes a query whose turn in its cells has come. It then counts as running.
+    pub fn pop_due(&mut self, now: Time) -> Option<WaitingQuery> {
+        let turn =
+            (self.turns.waiting() > 0 && self.has_room()).then(|| self.turns.take_due(now))??;
+        Some(self.count(now, turn.operation))
+    }
+
+    /// Takes the oldest of the others if there is room for it. It then counts as running.
     pub fn pop_admitted(&mut self, now: Time) -> Option<WaitingQuery> {
-        let (queries, bytes) = (self.counted.len(), self.counted_bytes);
-        let query = self.waiting.pop_front_if(|_| self.limit.has_room(queries, bytes))?;
+        let query =
+            (!self.waiting.is_empty() && self.has_room()).then(|| self.waiting.pop_front())??;
+        Some(self.count(now, query))
+    }
+
+    pub fn are_all_windows_open(&self, now: Time) -> bool {
+        self.turns.are_all_open(now)
+    }
+
+    /// Whether an admitted query of so many `keys` may visit `cells` now.
+    pub fn try_turn(&mut self, now: Time, ticket: Ticket, cells: &[CellId], keys: usize) -> bool {
+        self.turns.try_begin(now, ticket, cells, weight(keys, cells.len()))
+    }
+
+    /// Takes back one that may not.
+    pub fn line_up(&mut self, now: Time, query: WaitingQuery, cells: Vec<CellId>) {
+        let (ticket, begins_by) = (query.ticket, self.begins_by(&query));
+        let weight = weight(query.request.keys.len(), cells.len());
+        self.finish(now, ticket, None);
+        self.turns.line_up(now, Turn { ticket, begins_by, cells, weight, operation: query });
+    }
+
+    /// A cell's reply to a read of that time has reported a wait.
+    pub fn note_wait(&mut self, now: Time, request: (CellId, Time), waited: Duration, rule: Rule) {
+        let keys = self.counted_bytes / (KEY_BYTES + self.usual_value_bytes);
+        self.turns.observe(now, request, waited, self.counted.len() + keys / KEYS_PER_WEIGHT, rule);
+    }
+
+    fn count(&mut self, now: Time, query: WaitingQuery) -> WaitingQuery {
         let bytes = QUERY_BYTES + query.request.keys.len() * (KEY_BYTES + self.usual_value_bytes);
         self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
         self.counted_bytes += bytes;
         self.note_running();
-        Some(query)
+        query
     }
 
     fn note_running(&mut self) {
@@ -151,13 +219,21 @@ impl Admission {
         }
     }
 
+    /// Stops counting late queries, so that they keep no others waiting.
+    pub fn sweep(&mut self, now: Time, in_flight: &InFlight) {
+        let sent = || in_flight.older_than(now, Duration::ZERO).map(|(_, it)| (it.ticket, it.cell));
+        let awaited = LazyCell::new(|| BTreeSet::from_iter(sent()));
+        self.turns.sweep(now, |ticket, cell| awaited.contains(&(ticket, cell)));
+        self.release_late(now, in_flight.read_timeout());
+    }
+
     /// Stops counting the queries that have run for `age` and been overtaken, or else one.
-    pub fn release_late(&mut self, now: Time, age: Duration) {
+    fn release_late(&mut self, now: Time, age: Duration) {
         while let Some((&ticket, query)) = self.counted.first_key_value()
             && now - query.admitted_at >= age
         {
             if ticket > self.latest_prompt {
-                if self.waiting.is_empty() || now - self.probed_at < age {
+                if self.waiting_queries() == 0 || now - self.probed_at < age {
                     return;
                 }
                 self.probed_at = now;
@@ -178,9 +254,11 @@ impl Admission {
         self.note_running();
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
-        if let Some(Sample { latency, mean_value_bytes }) = sample {
+        self.turns.finish(now, ticket, sample.is_some());
+        if let Some(Sample { latency, waited, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
+            let latency = self.limit.excuse(latency, waited);
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
             }
@@ -191,18 +269,16 @@ impl Admission {
     /// A server has refused a read for overload.
     pub fn note_overloaded_server(&mut self, now: Time) {
         self.servers_overloaded_until = now + OVERLOAD_REMEMBERED_FOR;
-        self.limit.note_refusal();
-    }
-
-    /// A server that keeps a request waiting has reported a high load.
-    pub fn note_busy_server(&mut self) {
-        self.limit.note_busy_server();
     }
 
     /// Whether queries have long been waiting, so that any extra request is at the cost of one.
     pub fn is_crowded(&self, now: Time) -> bool {
+        let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
         self.has_shed
-            || self.waiting.front().is_some_and(|it| Shedding::is_too_old(now - it.arrived_at))
+            || in_line
+                .into_iter()
+                .chain(self.waiting.front())
+                .any(|it| Shedding::is_too_old(now - it.arrived_at))
     }
 
     pub fn patience(&self, now: Time) -> Duration {
@@ -210,10 +286,15 @@ impl Admission {
     }
 
     pub fn waiting_queries(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.turns.waiting()
     }
 
     pub fn limit_bytes(&self) -> usize {
         self.limit.bytes()
     }
+}
+
+/// What a query takes of the window of each of its cells.
+fn weight(keys: usize, cells: usize) -> usize {
+    1 + keys / cells.max(1) / KEYS_PER_WEIGHT
 }

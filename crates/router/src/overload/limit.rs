@@ -1,8 +1,8 @@
 //! An adaptive concurrency limit: how many bytes running queries may have asked for.
 //!
-//! Whatever is full, be it this thread, the servers or the network, more queries at once only make
-//! each take longer. So once a *round* the limit is cut if the median query's slowest request took
-//! longer than the *target*, and raised otherwise. The median ignores one slow cell that most
+//! No server can measure a queue in the network or in this thread. So once a *round* the limit is cut if the median
+//! query's slowest request took longer than the *target*, beyond what its servers' waits explain, and raised
+//! otherwise. The median ignores one slow cell that most
 //! queries don't need. As in TCP's slow start, each query that met no queue also raises it at once,
 //! so a burst waits for only a few round trips.
 //!
@@ -17,6 +17,9 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
+use super::turns::QUEUES_IN_TURN;
+use super::window::{WAIT_JAM, WAIT_NONE};
+
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// The unloaded latency is taken to be this at first. Guessed.
@@ -24,7 +27,7 @@ const UNLOADED_FIRST: Duration = Duration::from_millis(10);
 /// It rises no higher than this, or than twice the fastest reply ever if that is more. Derived: a
 /// queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
-/// If the lowest limit hasn't ended a jam in this long, and no server has said that it is busy, the fastest query
+/// If the lowest limit hasn't ended a jam in this long, and no server has reported a queue, the fastest query
 /// of that time shows how distant the servers are. Guessed: longer than most surges.
 const DISTANCE_AFTER: Duration = Duration::from_secs(10);
 /// In a round, it rises by this part of the difference. It is slow, since the queue may be another
@@ -33,8 +36,6 @@ const UNLOADED_RISE_DIVISOR: u32 = 48;
 /// The fair share, and by how much a round brings the limit back to it after a jam.
 const BYTES_FAIR: usize = 256 << 10;
 const FAIR_GROWTH_BYTES: usize = 32 << 10;
-/// A latency above both this and the target is a jam. Derived: servers refuse reads that have waited so long.
-const JAM_LATENCY: Duration = Duration::from_millis(100);
 /// Guessed: a limit that meets a queue is cut several times a second.
 const QUEUE_REMEMBERED_FOR: Duration = Duration::from_millis(500);
 /// Guessed: a few small queries.
@@ -71,7 +72,6 @@ pub(super) struct Limit {
 struct Round {
     ends_at: Time,
     latencies: Vec<Duration>,
-    refusals: usize,
     peak_bytes: usize,
     /// Whether more queries ran at once than the fair share allows.
     was_loaded: bool,
@@ -106,7 +106,7 @@ impl Limit {
     /// While a queue holds queries back, no server is taken for slow before a jam. To avoid one would cost
     /// requests, and so other queries their turn.
     pub fn patience(&self, now: Time) -> Duration {
-        if now < self.queued_until { JAM_LATENCY } else { Duration::ZERO }
+        if now < self.queued_until { WAIT_JAM } else { Duration::ZERO }
     }
 
     /// Whether another query may begin beside `queries` that have asked for `bytes`. Two always
@@ -123,14 +123,12 @@ impl Limit {
         self.round.was_loaded |= queries > 2 && bytes - newest_bytes >= BYTES_FAIR;
     }
 
-    /// A server has refused a read for overload.
-    pub fn note_refusal(&mut self) {
-        self.round.refusals += 1;
-        self.note_busy_server();
-    }
-
-    pub fn note_busy_server(&mut self) {
-        self.pinned = None;
+    /// What is left of a query's `latency` once its servers' wait is allowed for. Windows hold queries back only for the
+    /// cells that they ask first, so a jam counts here too.
+    pub fn excuse(&mut self, latency: Duration, waited: Duration) -> Duration {
+        self.pinned.take_if(|_| waited >= WAIT_NONE);
+        let excused = QUEUES_IN_TURN * waited.min(WAIT_JAM / 2);
+        latency.saturating_sub(excused).max(latency.min(self.unloaded_latency))
     }
 
     /// A query of `bytes` has been answered. `latency` is what its slowest request took.
@@ -168,9 +166,8 @@ impl Limit {
         let mut round = std::mem::take(&mut self.round);
         let middle = round.latencies.len() / 2;
         let median = *round.latencies.select_nth_unstable(middle).1;
-        let was_refused = round.refusals > middle;
-        self.follow_unloaded_latency(median, round.was_loaded || was_refused);
-        let is_slow = median > self.target() || was_refused;
+        self.follow_unloaded_latency(median, round.was_loaded);
+        let is_slow = median > self.target();
         if is_slow && round.was_reached {
             self.queued_until = now + QUEUE_REMEMBERED_FOR;
         }
@@ -188,7 +185,7 @@ impl Limit {
             let lowest = self.bytes - self.bytes / UNUSED_FALL_DIVISOR;
             BYTES_IDLE.max(HEADROOM * round.peak_bytes).clamp(lowest, highest)
         };
-        let is_jam = median > self.target().max(JAM_LATENCY);
+        let is_jam = median > self.target().max(WAIT_JAM);
         let kept = if is_jam { 0 } else { BYTES_FAIR.min(self.bytes + FAIR_GROWTH_BYTES) };
         self.bytes = bytes.max(kept).clamp(BYTES_MIN, self.bytes_max);
     }

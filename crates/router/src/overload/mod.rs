@@ -3,24 +3,27 @@
 //! Overload feeds itself if late requests cause more requests, or if work is begun that can't be
 //! finished. So:
 //!
-//! - `limit` bounds the bytes that running queries have asked for, by the delay that they see;
+//! - `window` says how much each cell is sent at once, by the waits that its servers measure;
+//! - `turns` keeps queries and commits within those windows, and the others waiting, unsent;
+//! - `limit` bounds the bytes that running queries have asked for, by the delay that no server accounts for;
 //! - `admission` keeps the other queries waiting, in order, at almost no cost;
-//! - `turns` bounds the commits that run in each cell, and keeps the others waiting;
 //! - `shedding` says when a backlog should be refused rather than worked off;
-//! - `starvation` spaces out queries while most of a large cluster is too slow for them;
+//! - `usual_wait` says how patient to be while most servers have a queue;
 //! - `budget` keeps hedges and look-ups at homes to a small share of all requests.
 //!
-//! None of this can change an answer. `journal/overload.md` has the measurements.
+//! None of this can change an answer. `journal/overload.md` and `journal/measured-waits.md` have the measurements.
 
 mod admission;
 mod budget;
 mod limit;
 mod shedding;
-mod starvation;
 mod turns;
+mod usual_wait;
+mod window;
 
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;
-pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, Starvation};
 pub(crate) use turns::{Turn, Turns};
+pub(crate) use usual_wait::UsualWait;
+pub(crate) use window::{Rule, WAIT_JAM};

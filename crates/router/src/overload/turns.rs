@@ -1,10 +1,10 @@
-//! Bounds the commits that run in each cell. The others wait here, and nothing is sent for them.
+//! Keeps the operations of one kind that run in each cell within its window. The others wait here, unsent.
 //!
-//! A commit that has been sent must be answered, or its outcome is unknown. So a cell is sent no more than it
-//! can soon answer, and a commit that has waited too long ends unsent.
+//! A commit that has been sent must be answered, or its outcome is unknown, and half of a query is of no use. So
+//! an operation begins only when all its cells have room, and one that has waited too long ends unsent.
 //!
-//! Commits that wait for a locked key, or for another cell, must not keep the others waiting. So a late one
-//! stops counting toward a cell that it doesn't wait for, or in which a later one has taken effect. Until then, one more is
+//! Those that wait for a locked key, or for another cell, must not keep the others waiting. So a late one
+//! stops counting toward a cell that it doesn't wait for, or in which a later one has succeeded. Until then, one more is
 //! tried in each sweep.
 
 use std::collections::BTreeMap;
@@ -13,109 +13,232 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_wire::CellId;
 
+use super::window::{Rule, Window};
 use crate::Ticket;
 
-/// Guessed: even a slow cell answers so many in the last third of a deadline.
-const RUNNING_MAX: usize = 1024;
-/// Guessed: many times what a commit takes.
+/// Guessed: many times what an operation takes.
 const LATE_AFTER: Duration = Duration::from_millis(250);
+/// An operation may wait in so many servers' queues in turn. Derived: its server's, a peer's, and the first again.
+pub(super) const QUEUES_IN_TURN: u32 = 3;
 
-/// A commit that has not begun.
+/// An operation that has not begun.
 pub(crate) struct Turn<T> {
     pub ticket: Ticket,
     /// After this, too little of its time would be left.
     pub begins_by: Time,
-    /// Where its keys are taken to be.
+    /// Those that it asks first.
     pub cells: Vec<CellId>,
-    pub commit: T,
+    /// What it takes of each one's window.
+    pub weight: usize,
+    pub operation: T,
 }
 
 #[derive(Default)]
 struct Load {
+    window: Window,
     running: usize,
-    /// When the latest commit began that has taken effect.
+    /// The latest wait that a server has reported.
+    waited: Duration,
+    /// When the latest operation began that has succeeded.
     answered_through: Time,
 }
 
+/// The most urgent comes first.
+type Place = (Time, Ticket);
+
 pub(crate) struct Turns<T> {
+    /// The bound of an open window.
+    running_max: usize,
     loads: BTreeMap<CellId, Load>,
-    /// When each commit began that counts toward a cell.
-    counted: BTreeMap<(Ticket, CellId), Time>,
-    /// Each waits for one of its cells, the most urgent first.
-    waiting: BTreeMap<CellId, BTreeMap<(Time, Ticket), Turn<T>>>,
+    /// When each operation began that counts toward a cell, and its weight.
+    counted: BTreeMap<(Ticket, CellId), (Time, usize)>,
+    /// Each waits in the line of one of its cells. No line is empty.
+    lines: BTreeMap<CellId, BTreeMap<Place, Turn<T>>>,
+    newest: (CellId, Place),
+    all_open_at: Time,
 }
 
 impl<T> Turns<T> {
-    pub fn new() -> Self {
-        let (loads, counted, waiting) = Default::default();
-        Self { loads, counted, waiting }
+    pub fn new(running_max: usize) -> Self {
+        let (loads, counted, lines, all_open_at) = Default::default();
+        let newest = (CellId(0), (Time::ZERO, Ticket(0)));
+        Self { running_max, loads, counted, lines, newest, all_open_at }
     }
 
-    /// Gives it back if it may begin, or is too late to. Otherwise it waits.
-    pub fn enter(&mut self, now: Time, turn: Turn<T>) -> Option<Turn<T>> {
-        if now > turn.begins_by {
-            return Some(turn);
+    /// A reply from `cell` has reported a wait. `uncounted` is the most that may run there without a turn.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        (cell, sent_at): (CellId, Time),
+        waited: Duration,
+        uncounted: usize,
+        rule: Rule,
+    ) {
+        let load = self.loads.entry(cell).or_default();
+        let running =
+            if load.window.is_open(now) { load.running.max(uncounted) } else { load.running };
+        load.waited = waited;
+        load.window.observe(now, sent_at, waited, running, rule);
+        if !load.window.is_open(now) {
+            self.all_open_at = self.all_open_at.max(load.window.opens_at());
         }
-        if let Some(&cell) = turn.cells.iter().find(|&&cell| self.is_full(cell)) {
-            self.waiting.entry(cell).or_default().insert((turn.begins_by, turn.ticket), turn);
-            return None;
+    }
+
+    /// Whether no cell has lately had a queue.
+    pub fn are_all_open(&self, now: Time) -> bool {
+        now >= self.all_open_at
+    }
+
+    /// Says whether a new operation may begin at once. It then counts as running.
+    pub fn try_begin(
+        &mut self,
+        now: Time,
+        ticket: Ticket,
+        cells: &[CellId],
+        weight: usize,
+    ) -> bool {
+        let may_begin = self.taken_cell(now, cells).is_none();
+        if may_begin {
+            self.count(now, ticket, cells, weight);
         }
-        for &cell in &turn.cells {
-            self.loads.entry(cell).or_default().running += 1;
-            self.counted.insert((turn.ticket, cell), now);
+        may_begin
+    }
+
+    /// Keeps one that may not.
+    pub fn line_up(&mut self, now: Time, turn: Turn<T>) {
+        self.join(self.taken_cell(now, &turn.cells).expect("it couldn't begin"), turn);
+    }
+
+    fn taken_cell(&self, now: Time, cells: &[CellId]) -> Option<CellId> {
+        cells
+            .iter()
+            .copied()
+            .find(|&cell| self.is_full(now, cell) || self.lines.contains_key(&cell))
+    }
+
+    fn join(&mut self, cell: CellId, turn: Turn<T>) {
+        self.newest = (cell, (turn.begins_by, turn.ticket));
+        self.lines.entry(cell).or_default().insert(self.newest.1, turn);
+    }
+
+    fn count(&mut self, now: Time, ticket: Ticket, cells: &[CellId], weight: usize) {
+        for &cell in cells {
+            self.loads.entry(cell).or_default().running += weight;
+            self.counted.insert((ticket, cell), (now, weight));
+        }
+    }
+
+    fn is_full(&self, now: Time, cell: CellId) -> bool {
+        self.loads.get(&cell).is_some_and(|load| load.is_full(now, self.running_max))
+    }
+
+    fn full_cell(&self, now: Time, turn: &Turn<T>) -> Option<CellId> {
+        turn.cells.iter().copied().find(|&cell| self.is_full(now, cell))
+    }
+
+    fn heads(&self) -> impl Iterator<Item = (CellId, &Turn<T>)> {
+        self.lines.iter().filter_map(|(&cell, line)| Some((cell, line.first_key_value()?.1)))
+    }
+
+    /// The line whose head is the most urgent of those that `is_fit`.
+    fn first_line(&self, is_fit: impl Fn(CellId, &Turn<T>) -> bool) -> Option<(CellId, &Turn<T>)> {
+        self.heads()
+            .filter(|&(cell, turn)| is_fit(cell, turn))
+            .min_by_key(|(_, it)| (it.begins_by, it.ticket))
+    }
+
+    fn pop(&mut self, cell: CellId) -> Option<Turn<T>> {
+        let line = self.lines.get_mut(&cell)?;
+        let (_, turn) = line.pop_first()?;
+        if line.is_empty() {
+            self.lines.remove(&cell);
         }
         Some(turn)
     }
 
-    fn is_full(&self, cell: CellId) -> bool {
-        self.loads.get(&cell).is_some_and(|load| load.running >= RUNNING_MAX)
-    }
-
-    /// Takes those that may now begin, or are too late to.
-    pub fn take_due(&mut self, now: Time) -> Vec<Turn<T>> {
-        let mut due = Vec::new();
-        for cell in Vec::from_iter(self.waiting.keys().copied()) {
-            let mut queue = self.waiting.remove(&cell).unwrap_or_default();
-            while let Some(first) = queue.first_entry()
-                && (now > first.get().begins_by || !self.is_full(cell))
-            {
-                due.extend(self.enter(now, first.remove()));
-            }
-            if !queue.is_empty() {
-                self.waiting.insert(cell, queue);
-            }
+    /// Takes one that may now begin, or is too late to.
+    pub fn take_due(&mut self, now: Time) -> Option<Turn<T>> {
+        let (cell, _) = self.first_line(|cell, turn| {
+            now > turn.begins_by || !self.is_full(now, cell) && self.full_cell(now, turn).is_none()
+        })?;
+        let turn = self.pop(cell)?;
+        if now <= turn.begins_by {
+            self.count(now, turn.ticket, &turn.cells, turn.weight);
         }
-        due
+        Some(turn)
     }
 
-    pub fn take_all(&mut self) -> Vec<Turn<T>> {
-        std::mem::take(&mut self.waiting).into_values().flat_map(BTreeMap::into_values).collect()
+    pub fn most_urgent(&self) -> Option<&Turn<T>> {
+        self.first_line(|_, _| true).map(|(_, turn)| turn)
     }
 
-    pub fn finish(&mut self, ticket: Ticket, took_effect: bool) {
+    /// Takes that one, which must not begin.
+    pub fn take_most_urgent(&mut self) -> Option<Turn<T>> {
+        self.pop(self.first_line(|_, _| true)?.0)
+    }
+
+    /// Changes the one that was last to join a line, if it has this ticket.
+    pub fn change_newest(&mut self, ticket: Ticket, change: impl FnOnce(&mut Turn<T>)) {
+        let (cell, place) = self.newest;
+        if place.1 == ticket
+            && let Some(mut turn) = self.lines.get_mut(&cell).and_then(|line| line.remove(&place))
+        {
+            change(&mut turn);
+            self.join(cell, turn);
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.lines.values().map(BTreeMap::len).sum()
+    }
+
+    pub fn finish(&mut self, now: Time, ticket: Ticket, has_succeeded: bool) {
         let own = (ticket, CellId(0))..=(ticket, CellId(u16::MAX));
-        for ((_, cell), began_at) in self.counted.extract_if(own, |_, _| true) {
+        for ((_, cell), (began_at, weight)) in self.counted.extract_if(own, |_, _| true) {
             let load = self.loads.entry(cell).or_default();
-            load.running -= 1;
-            if took_effect {
+            load.leave(now, weight);
+            if has_succeeded {
                 load.answered_through = load.answered_through.max(began_at);
             }
         }
     }
 
-    /// Stops counting the late commits that are held up by no queue, or else one in each full cell.
-    pub fn release_late(&mut self, now: Time, awaits: impl Fn(Ticket, CellId) -> bool) {
-        if self.waiting.is_empty() {
+    /// Clears the lines of cells with room of those that wait for another cell. Then it stops counting the late
+    /// operations that are held up by no queue, or else one in each full cell.
+    pub fn sweep(&mut self, now: Time, awaits: impl Fn(Ticket, CellId) -> bool) {
+        if self.lines.is_empty() {
             return;
         }
-        self.counted.retain(|&(ticket, cell), &mut began_at| {
+        for cell in Vec::from_iter(self.lines.keys().copied().filter(|&it| !self.is_full(now, it)))
+        {
+            while let Some((_, head)) = self.lines.get(&cell).and_then(BTreeMap::first_key_value)
+                && let Some(other) = self.full_cell(now, head)
+                && let Some(turn) = self.pop(cell)
+            {
+                self.join(other, turn);
+            }
+        }
+        self.counted.retain(|&(ticket, cell), &mut (began_at, weight)| {
             let load = self.loads.entry(cell).or_default();
-            let is_released = now - began_at >= LATE_AFTER
+            let is_released = now - began_at >= LATE_AFTER + QUEUES_IN_TURN * load.waited
                 && (began_at < load.answered_through
-                    || load.running >= RUNNING_MAX
+                    || load.is_full(now, self.running_max)
                     || !awaits(ticket, cell));
-            load.running -= usize::from(is_released);
+            if is_released {
+                load.leave(now, weight);
+            }
             !is_released
         });
+    }
+}
+
+impl Load {
+    fn is_full(&self, now: Time, running_max: usize) -> bool {
+        self.running >= running_max || !self.window.has_room(now, self.running)
+    }
+
+    fn leave(&mut self, now: Time, weight: usize) {
+        self.running -= weight;
+        self.window.note_left(now);
     }
 }

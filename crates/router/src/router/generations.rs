@@ -34,7 +34,9 @@ impl Router {
             }
             self.end(now, ticket, operation);
         }
-        self.turns.take_all().into_iter().for_each(|it| self.end(now, it.ticket, it.commit));
+        while let Some(turn) = self.turns.take_most_urgent() {
+            self.end(now, turn.ticket, turn.operation);
+        }
         self.held = Default::default();
         self.shared.closings.forget(&mut self.shared.cluster);
         self.shared.cluster.close_all();

@@ -36,6 +36,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 const SWEEPS_PER_PATIENCE: u32 = 4;
 const SWEEP_INTERVAL_MAX: Duration = Duration::from_millis(50);
 
+/// The most commits that run in one cell. Guessed: even a slow cell answers so many in the last third of a deadline.
+const COMMITS_MAX: usize = 1024;
+
 /// One router.
 pub struct Router {
     shared: Shared,
@@ -94,7 +97,7 @@ impl Router {
         Self {
             background,
             admission: Admission::new(&shared.options),
-            turns: Turns::new(),
+            turns: Turns::new(COMMITS_MAX),
             unhedged: VecDeque::new(),
             found_silent: Vec::new(),
             shared,
@@ -162,8 +165,8 @@ impl Router {
             if !self.woke_late {
                 self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
-                self.admission.release_late(now, self.shared.in_flight.read_timeout());
-                self.turns.release_late(now, |ticket, cell| {
+                self.admission.sweep(now, &self.shared.in_flight);
+                self.turns.sweep(now, |ticket, cell| {
  matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(cell))
  });
             }
@@ -190,6 +193,7 @@ impl Router {
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
             let idle = self.operations.is_empty()
+                && self.admission.waiting_queries() + self.turns.waiting() == 0
                 && !self.shared.write_windows.has_sent()
                 && self.shared.closings.is_empty();
             let interval = (self.shared.in_flight.patience / SWEEPS_PER_PATIENCE)
@@ -281,7 +285,7 @@ impl Router {
         }
         let output = operation.end(now, &mut self.shared);
         if let Output::Committed(_, result, _) = &output {
-            self.turns.finish(ticket, result.is_ok());
+            self.turns.finish(now, ticket, result.is_ok());
         }
         self.shared.cluster.outputs.push_back(output);
     }
@@ -334,6 +338,7 @@ impl Router {
         let mut counters = Counters {
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
+            servers_have_queues: !self.shared.in_flight.patience.is_zero(),
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
         };

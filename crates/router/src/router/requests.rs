@@ -51,8 +51,8 @@ impl Router {
     pub fn hasten(&mut self, ticket: Ticket) {
         if let Some(operation) = self.operations.get_mut(&ticket) {
             operation.hasten();
-        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
-            query.is_hasty = true;
+        } else {
+            self.admission.change_newest(ticket, |query| query.is_hasty = true);
         }
     }
 
@@ -74,8 +74,8 @@ impl Router {
     pub fn end_by(&mut self, ticket: Ticket, deadline: Time) {
         if let Some(operation) = self.operations.get_mut(&ticket) {
             operation.end_by(deadline);
-        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
-            query.request.ends_by = deadline;
+        } else {
+            self.admission.change_newest(ticket, |query| query.request.ends_by = deadline);
         }
     }
 
@@ -92,22 +92,38 @@ impl Router {
             probe::hit("router: refused a query that had waited");
             self.refuse(query.ticket, query.request.keys.len());
         }
+        while let Some(waiting) = self.admission.pop_due(now) {
+            self.begin_query(now, waiting, false);
+        }
         while let Some(waiting) = self.admission.pop_admitted(now) {
-            let WaitingQuery { ticket, request, .. } = waiting;
-            let (shared, count, ends_by) = (&mut self.shared, request.keys.len(), request.ends_by);
-            if !shared.cluster.admits_query(now) {
-                probe::hit("router: refused a query, for the sake of starved servers");
-                self.admission.finish(now, ticket, None);
-                self.refuse(ticket, count);
-                continue;
+            self.begin_query(now, waiting, !self.admission.are_all_windows_open(now));
+        }
+    }
+
+    /// Only its plan shows which cells a query needs. If it must wait for one, it is planned again later.
+    fn begin_query(&mut self, now: Time, waiting: WaitingQuery, needs_turn: bool) {
+        let WaitingQuery { ticket, arrived_at, request, is_hasty } = waiting;
+        let (shared, ends_by) = (&mut self.shared, request.ends_by);
+        let mut query = Query::new(now, ticket, request, shared);
+        if needs_turn {
+            let cells = query.first_cells(now, shared);
+            if !self.admission.try_turn(now, ticket, &cells, query.len()) {
+                probe::hit("router: a query waits for a cell's window");
+                let request = QueryRequest { ends_by, ..query.put_off(shared) };
+                self.admission.line_up(
+                    now,
+                    WaitingQuery { ticket, arrived_at, request, is_hasty },
+                    cells,
+                );
+                self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+                return;
             }
-            let mut query = Query::new(now, ticket, request, shared);
-            query.backdate(waiting.arrived_at, shared);
-            self.begin(now, ticket, Operation::Query(query.into()));
-            self.end_by(ticket, ends_by);
-            if waiting.is_hasty {
-                self.hasten(ticket);
-            }
+        }
+        query.backdate(arrived_at, shared);
+        self.begin(now, ticket, Operation::Query(query.into()));
+        self.end_by(ticket, ends_by);
+        if is_hasty {
+            self.hasten(ticket);
         }
     }
 
@@ -138,21 +154,30 @@ impl Router {
             Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, terms, &mut self.shared)?;
         let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
         let (begins_by, cells) = (commit.begins_by(), commit.cells());
-        let turn = Turn { ticket, begins_by, cells, commit: Operation::Commit(commit.into()) };
-        if let Some(turn) = self.turns.enter(now, turn) {
-            self.take_turn(now, turn);
+        let turn = Turn {
+            ticket,
+            begins_by,
+            cells,
+            weight: 1,
+            operation: Operation::Commit(commit.into()),
+        };
+        match now > begins_by || self.turns.try_begin(now, ticket, &turn.cells, turn.weight) {
+            true => self.take_turn(now, turn),
+            false => self.turns.line_up(now, turn),
         }
         Ok(ticket)
     }
 
     pub(super) fn begin_waiting_commits(&mut self, now: Time) {
-        self.turns.take_due(now).into_iter().for_each(|turn| self.take_turn(now, turn));
+        while let Some(turn) = self.turns.take_due(now) {
+            self.take_turn(now, turn);
+        }
     }
 
     fn take_turn(&mut self, now: Time, turn: Turn<Operation>) {
         match now <= turn.begins_by {
-            true => _ = self.begin(now, turn.ticket, turn.commit),
-            false => self.end(now, turn.ticket, turn.commit),
+            true => _ = self.begin(now, turn.ticket, turn.operation),
+            false => self.end(now, turn.ticket, turn.operation),
         }
     }
 

@@ -66,9 +66,6 @@ impl Router {
         for id in in_flight.newly_late(now, |server| cluster.server(server).progressed_at) {
             let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
-            if sent.is_read() && cluster.server(sent.server).is_busy(now) {
-                self.admission.note_busy_server();
-            }
             if cluster.server(sent.server).heard_at() <= sent.sent_at {
                 // A healthy leader may be slow over a write, so only a slow read marks it as
                 // stalled.

@@ -15,6 +15,7 @@ mod restarting;
 mod siblings;
 mod silences;
 mod surging;
+mod windows;
 mod witnesses;
 mod writing;
 

@@ -117,15 +117,20 @@ fn when_every_read_is_late_few_are_hedged() {
 
 #[test]
 fn a_lasting_delay_is_taken_for_distance_unless_servers_are_busy() {
-    for (delay_millis, load) in [(200, 0), (400, 0), (400, 1000)] {
+    for (delay_millis, queue_millis) in [(200, 0), (400, 0), (400, 400)] {
         let mut cluster = FakeCluster::warm(1, plain());
         let set = known_set(&mut cluster, "a", CellId(0));
         delay_cell(&mut cluster, CellId(0), delay_millis);
-        cluster.loads.extend(seats(CellId(0)).map(|server| (server, load)));
+        cluster.queues.extend(seats(CellId(0)).map(|server| (server, millis(queue_millis))));
         trickle(&mut cluster, &set, 40_000);
         cluster.refused.clear();
         trickle(&mut cluster, &set, 30_000);
-        assert_eq!(cluster.refused.is_empty(), load == 0, "{} refused", cluster.refused.len());
+        assert_eq!(
+            cluster.refused.is_empty(),
+            queue_millis == 0,
+            "{} refused",
+            cluster.refused.len()
+        );
     }
 }
 

@@ -81,6 +81,8 @@ pub(crate) struct Query {
     sampling: Option<Sampling>,
     redirects: Redirects,
     waits: WaitRecord,
+    /// The longest wait that a server has reported to it.
+    waited: Duration,
     plan: Plan,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
@@ -131,6 +133,7 @@ impl Query {
             plan: Plan::default(),
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
+            waited: Duration::ZERO,
             summarized_to,
             slow,
         };
@@ -164,7 +167,11 @@ impl Query {
     pub fn sample(&self) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
         let latency = self.waits.longest().filter(|_| shows_load)?;
-        Some(Sample { latency, mean_value_bytes: self.value_bytes / self.keys.len() })
+        Some(Sample {
+            latency,
+            waited: self.waited,
+            mean_value_bytes: self.value_bytes / self.keys.len(),
+        })
     }
 
     pub fn awaits_a_reply(&self) -> bool {
@@ -226,6 +233,13 @@ impl Query {
     /// Those that count toward its fan-out so far.
     pub fn take_servers(&mut self) -> Vec<ServerId> {
         self.search.take_servers()
+    }
+
+    /// Undoes a query that has sent nothing, so that it can begin later.
+    pub fn put_off(self, shared: &mut Shared) -> QueryRequest {
+        shared.value_bytes -= self.value_bytes;
+        shared.guard.end(self.search.ticket);
+        self.into_request()
     }
 
     /// What it was begun with, but for its deadline.

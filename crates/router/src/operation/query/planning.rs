@@ -128,22 +128,37 @@ impl Query {
             if self.plan.is_complete || is_probing() {
                 return;
             }
-            if !self.choose_holders(now, Step::Probe, shared) {
-                self.plan.is_complete = true;
-                if self.plan.route.is_some() {
-                    self.consult_signs_of_items(shared);
-                }
-                if self.plan.lacks_hints {
-                    self.sampling = Sampling::begin(
-                        now,
-                        &mut self.search.per_key,
-                        self.plan.clues(shared.cluster.map().cells.len()),
-                    );
-                    shared.counters.queries_sampled +=
-                        self.sampling.as_ref().map_or(0, |it| u64::from(it.samples));
-                }
-                self.choose_holders(now, Step::Cover, shared);
+            self.plan_step(now, shared);
+        }
+    }
+
+    /// Plans its first step, and gives the cells that it will ask then.
+    pub fn first_cells(&mut self, now: Time, shared: &mut Shared) -> Vec<CellId> {
+        self.plan_step(now, shared);
+        let asked = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW);
+        let holders = self.plan.unsent.iter().map(|(seat, _)| seat.cell());
+        let mut cells = Vec::from_iter(asked.map(|it| it.cell).chain(holders));
+        cells.sort_unstable();
+        cells.dedup();
+        cells
+    }
+
+    fn plan_step(&mut self, now: Time, shared: &mut Shared) {
+        if !self.choose_holders(now, Step::Probe, shared) {
+            self.plan.is_complete = true;
+            if self.plan.route.is_some() {
+                self.consult_signs_of_items(shared);
             }
+            if self.plan.lacks_hints {
+                self.sampling = Sampling::begin(
+                    now,
+                    &mut self.search.per_key,
+                    self.plan.clues(shared.cluster.map().cells.len()),
+                );
+                shared.counters.queries_sampled +=
+                    self.sampling.as_ref().map_or(0, |it| u64::from(it.samples));
+            }
+            self.choose_holders(now, Step::Cover, shared);
         }
     }
 

@@ -29,6 +29,7 @@ impl Query {
         shared: &mut Shared,
     ) {
         self.waits.note_ended(now, &sent);
+        self.waited = self.waited.max(reply.waited());
         let round = self.rounds.round_of(reply.id);
         let ReplyBody::Read { mut answers, framed, dates, lent, .. } = reply.body else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);

@@ -1,0 +1,86 @@
+//! Cells whose servers report that requests wait.
+
+use huddle_commands::changes::Change;
+use huddle_router::Want;
+use huddle_wire::CellId;
+
+use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+use crate::overload::{known_set, stream};
+use crate::{assert_whole, plain};
+
+fn queue_cell(cluster: &mut FakeCluster, cell: CellId, wait_millis: u64) {
+    cluster.queues.extend(seats(cell).map(|server| (server, millis(wait_millis))));
+}
+
+#[test]
+fn a_full_cell_costs_only_the_queries_that_need_it() {
+    for wait_millis in [60, 150] {
+        let mut cluster = FakeCluster::warm(2, plain());
+        let hot = known_set(&mut cluster, "a", CellId(0));
+        let other = known_set(&mut cluster, "b", CellId(1));
+        queue_cell(&mut cluster, CellId(0), wait_millis);
+        stream(&mut cluster, &hot, 1, 1000);
+        for _ in 0..100 {
+            stream(&mut cluster, &hot, 1, 20);
+            let (ticket, began) = (cluster.begin_read(&other, Want::Values), cluster.now);
+            assert_whole(&cluster.end_read(ticket));
+            assert!(cluster.now - began < millis(20), "{:?}", cluster.now - began);
+        }
+        assert!(!cluster.refused.is_empty());
+    }
+}
+
+#[test]
+fn one_server_with_a_queue_narrows_no_window() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    let set = known_set(&mut cluster, "a", CellId(0));
+    cluster.queues.insert(seats(CellId(0))[0], millis(150));
+    stream(&mut cluster, &set, 2, 3000);
+    assert_eq!(cluster.refused.len(), 0);
+}
+
+/// Begins three writes every millisecond for two seconds. Gives how many were sent, and how many took effect.
+fn flood_with_writes(cluster: &mut FakeCluster, prefix: &str) -> (usize, usize) {
+    let items = cluster.items.len();
+    cluster.requests.clear();
+    for some in keys(prefix, 6000).chunks(3) {
+        some.iter().for_each(|key| _ = cluster.begin_write(vec![Change::set(key.clone(), "")]));
+        cluster.wait(millis(1));
+    }
+    cluster.wait(millis(3000));
+    assert_eq!(cluster.router.counters().keys_in_flight, 0);
+    (cluster.commit_requests().count(), cluster.items.len() - items)
+}
+
+#[test]
+fn writes_that_a_full_leader_has_no_room_for_end_unsent_and_a_distant_one_gets_all() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    queue_cell(&mut cluster, CellId(0), 200);
+    let (sent, applied) = flood_with_writes(&mut cluster, "a");
+    assert!(
+        (1000..3000).contains(&applied) && sent < applied + 10,
+        "{sent} sent, {applied} applied"
+    );
+
+    cluster.delays = std::mem::take(&mut cluster.queues);
+    cluster.wait(millis(5000));
+    assert_eq!(flood_with_writes(&mut cluster, "b").1, 6000);
+}
+
+#[test]
+fn a_query_that_waits_for_a_window_ends_by_its_callers_deadline() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    let set = known_set(&mut cluster, "a", CellId(0));
+    queue_cell(&mut cluster, CellId(0), 40);
+    stream(&mut cluster, &set, 1, 500);
+    let ticket = cluster.begin_read(&set, Want::Values);
+    cluster.router.end_by(ticket, cluster.now + millis(100));
+    let in_flight = cluster.router.counters().queries_waiting;
+    cluster.wait(millis(120));
+    assert!(in_flight > 100);
+    if !cluster.refused.contains(&ticket) {
+        let ended_at = cluster.now;
+        cluster.end_read(ticket);
+        assert!(cluster.now - ended_at < millis(5));
+    }
+}
