@@ -6,10 +6,11 @@
 //! turn. But when several lag badly, the gateway is offered more than it can do, and their backlog
 //! would outlast the surge many times over. So their old reads are refused.
 //!
-//! A connection also falls behind while one batch *stalls*: it waits for an election, a lock or a dead cell, and
-//! for no queue. Refusing reads wouldn't shorten that. So only the lag since the last stall shows overload.
+//! Only the lag since the gateway last had room shows overload: see [`crate::fullness`].
 //!
-//! A slow link spreads a pipeline's arrivals out. Then it is known by its client reading nothing.
+//! A slow link spreads a pipeline's arrivals out. But it cuts them wherever a packet or a buffer ends, while those of a
+//! *stream* of separate requests end with their commands. A pipeline that is sent in whole commands is known by its
+//! client reading nothing.
 //!
 //! Invariants: a write is never refused here, and nothing is while few connections lag. This module
 //! does no I/O.
@@ -45,9 +46,14 @@ const UNREAD_FOR: Duration = Duration::from_millis(100);
 const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
 /// Input is left in its socket for this long. Guessed: far less than any client waits to send.
 const HELD_BACK_FOR: Duration = Duration::from_millis(250);
-/// A batch that takes this long has stalled, unless others wait for memory or their turn. Derived: less than
-/// the router gives a dead cell, and far more than it lets a query queue at the servers.
-const STALL_MIN: Duration = Duration::from_millis(250);
+/// A client is a stream once its *evidence* reaches this. A read that ends with a line adds one, and any other takes
+/// two away. Derived: a pipeline's first and last piece may end so, and one in four of the others by chance.
+const STREAM_EVIDENCE_MIN: i8 = 3;
+const CUT_EVIDENCE: i8 = 2;
+/// The bound on the evidence either way. Guessed: no run of chances gets that far.
+const EVIDENCE_MAX: i8 = 32;
+/// Buffers and records of TLS are multiples of this, and so may all end where commands of one length do.
+const PAGE_BYTES: usize = 4096;
 
 /// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
@@ -71,7 +77,9 @@ pub struct Backlog {
     /// Whether a read has been refused since the client last had every reply.
     was_refused: bool,
     refusals_in_a_row: u32,
-    stalled_until: Time,
+    stream_evidence: i8,
+    /// The latest arrival before the gateway last had room.
+    had_room_at: Time,
 }
 
 impl Backlog {
@@ -85,6 +93,7 @@ impl Backlog {
         }
         self.received_bytes += bytes as u64;
         (self.latest_at, self.is_shedding) = (now, None);
+        self.stream_evidence = EVIDENCE_MAX.min(self.stream_evidence + 1);
         self.is_bulk |= self.received_bytes >= BULK_BYTES && now - self.began_at <= BULK_WITHIN;
         let arrived_at = self.held_back_since.unwrap_or(now);
         let is_full = self.arrivals.len() == ARRIVALS_MAX;
@@ -93,6 +102,13 @@ impl Backlog {
                 *end = self.received_bytes;
             }
             _ => self.arrivals.push_back((self.received_bytes, arrived_at)),
+        }
+    }
+
+    /// That read took all there was, which was these bytes.
+    pub fn note_ending(&mut self, bytes: &[u8]) {
+        if !bytes.ends_with(b"\n") || bytes.len().is_multiple_of(PAGE_BYTES) {
+            self.stream_evidence = (self.stream_evidence - 1 - CUT_EVIDENCE).max(-EVIDENCE_MAX);
         }
     }
 
@@ -128,10 +144,11 @@ impl Backlog {
         self.unread_since = None;
     }
 
-    /// A batch has ended. A client that is being refused gets no allowance for a stall.
-    pub fn note_batch(&mut self, took: Duration, others_wait: impl FnOnce() -> bool) {
-        if took >= STALL_MIN && !self.was_refused && !others_wait() {
-            self.stalled_until = self.latest_at;
+    /// A batch has ended. What a client that is being refused has left behind is refused to its end.
+    #[inline]
+    pub fn note_batch(&mut self, is_gateway_full: impl FnOnce() -> bool) {
+        if self.latest_at > self.arrival() && !self.was_refused && !is_gateway_full() {
+            self.had_room_at = self.latest_at;
         }
     }
 
@@ -144,6 +161,7 @@ impl Backlog {
     #[inline]
     fn may_refuse_at(&self, arrived_at: Time) -> bool {
         !self.is_bulk
+            && (self.was_refused || self.stream_evidence >= STREAM_EVIDENCE_MIN)
             && self.received_bytes >= self.pipeline_bytes_max
             && self.is_shedding != Some(false)
             && Shedding::is_too_old(self.latest_at - arrived_at)
@@ -160,7 +178,7 @@ impl Backlog {
     #[inline]
     pub fn refuse_at(&mut self, overload: &Overload, arrived_at: Time) -> bool {
         let (now, id) = (self.latest_at, self.connection_id);
-        let lag = now - arrived_at.max(self.stalled_until);
+        let lag = now - arrived_at.max(self.had_room_at);
         let is_refused = self.may_refuse_at(arrived_at)
             && *self.is_shedding.get_or_insert_with(|| overload.should_shed(now, id, lag))
             && self.refusals_in_a_row < REFUSALS_IN_A_ROW_MAX;
@@ -178,7 +196,7 @@ impl Backlog {
         self.arrivals.clear();
         self.arrivals.shrink_to(4);
         (self.received_bytes, self.pipeline_bytes_max, self.held_back_since) = (0, 0, None);
-        (self.is_bulk, self.was_refused) = (false, false);
+        (self.is_bulk, self.was_refused, self.stream_evidence) = (false, false, 0);
     }
 
     /// Forgets the arrivals before that of the last byte parsed.
@@ -287,9 +305,30 @@ mod tests {
         assert!(is_refused_behind_replies(false, 20 << 20));
     }
 
-    /// This is a known limit: nothing shows that this sender reads only at the end.
+    /// Whether any read is refused, while the gateway sheds, of commands that come in pieces of this size.
+    fn is_refused_in_pieces(command: &str, piece_bytes: usize) -> bool {
+        let (mut backlog, overload) = (Backlog::new(9), Overload::default());
+        (0..4).for_each(|other| _ = overload.should_shed(at(0), other, Duration::from_secs(1)));
+        let commands = command.repeat(400 * piece_bytes / command.len());
+        (0..).zip(commands.as_bytes().chunks(piece_bytes)).any(|(turn, piece)| {
+            backlog.note_read(at(turn * 10), piece.len());
+            backlog.note_ending(piece);
+            backlog.refuse_at(&overload, at(0))
+        })
+    }
+
     #[test]
-    #[should_panic(expected = "a slow pipeline is shed")]
+    fn a_pipeline_is_known_by_the_cuts_that_its_link_makes() {
+        for key in ["k", "key:00000001", "a-somewhat-longer-key"] {
+            let command = format!("*2\r\n$3\r\nGET\r\n${}\r\n{key}\r\n", key.len());
+            for piece_bytes in [1448, 1460, 16 << 10] {
+                assert!(!is_refused_in_pieces(&command, piece_bytes), "{key}, {piece_bytes}");
+            }
+            assert!(is_refused_in_pieces(&command, 100 * command.len()));
+        }
+    }
+
+    #[test]
     fn a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused() {
         assert!(!refused(&[(0, 1448, false), (700, 1448, false)])[0], "a slow pipeline is shed");
     }
@@ -299,7 +338,7 @@ mod tests {
         let overload = Overload::default();
         (0..6).map(Backlog::new).any(|mut backlog| {
             (0..=100).for_each(|turn| backlog.note_read(at(turn * 10), 9));
-            backlog.note_batch(Duration::from_secs(1), || others_wait);
+            backlog.note_batch(|| others_wait);
             backlog.note_read(at(1000 + later_millis), 9);
             backlog.refuse_at(&overload, at(10))
         })

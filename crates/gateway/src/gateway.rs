@@ -17,6 +17,7 @@ use crate::args::Args;
 use crate::backlog::Overload;
 use crate::budget::{Budget, Holding};
 use crate::channels::Channels;
+use crate::fullness::Fullness;
 use crate::join_lanes::JoinLanes;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
@@ -35,6 +36,8 @@ pub struct Gateway {
     strangers_budget: Budget,
     pub spool_room: SpoolRoom,
     pub overload: Overload,
+    /// Each thread's.
+    fullness: Vec<Fullness>,
     pub metrics: Arc<Metrics>,
     pub connections: Connections,
     pub monitors: Monitors,
@@ -95,6 +98,7 @@ impl Gateway {
             budget: Budget::new(args.buffer_bytes),
             strangers_budget: Budget::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             overload: Overload::default(),
+            fullness: (0..args.thread_count()).map(|_| Fullness::default()).collect(),
             spool_room: SpoolRoom::default(),
             standbys: Standbys::default(),
             move_counts: Default::default(),
@@ -232,6 +236,16 @@ impl Drop for Running<'_> {
 impl Worker {
     pub fn counters(&self) -> &ThreadCounters {
         &self.gateway.thread_counters[self.index]
+    }
+
+    /// As [`Fullness`] explains.
+    pub fn is_full(&self, is_link_full: bool) -> bool {
+        let router = self.gateway.clients[self.index].get().map(Client::counters);
+        let others_are_full = self.gateway.budget.is_short()
+            || router.is_some_and(|it| it.queries_waiting > 0 || it.servers_have_queues);
+        let worked = tokio::runtime::Handle::current().metrics().worker_total_busy_duration(0);
+        self.gateway.fullness[self.index].is_full(clock::now(), worked, others_are_full)
+            || is_link_full
     }
 
     pub fn observe_query(&self, fanout: u32, took: Duration) {

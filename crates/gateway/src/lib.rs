@@ -20,6 +20,7 @@ mod backlog;
 mod budget;
 mod channels;
 mod connection;
+mod fullness;
 #[cfg(test)]
 mod fuzz;
 mod gateway;

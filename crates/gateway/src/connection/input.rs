@@ -95,6 +95,9 @@ impl Input {
         if count > 0 {
             self.backlog.forget_parsed(bytes_before);
             self.backlog.note_read(clock::now(), count);
+            if !was_cut_short {
+                self.backlog.note_ending(&self.bytes[bytes_before..]);
+            }
         } else {
             self.backlog.note_silence(clock::now);
         }

@@ -96,12 +96,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
             let mut cost = Cost::default();
             outcome = Some(self.carry_out(batch, &mut cost).await);
-            let (took, client) = (began.elapsed(), &gateway.clients[self.worker.index]);
-            let others_wait = || {
-                gateway.budget.is_short()
-                    || client.get().is_some_and(|it| it.counters().queries_waiting > 0)
-            };
-            self.socket.input.backlog.note_batch(took, others_wait);
+            let (took, is_link_full) = (began.elapsed(), self.socket.was_link_full());
+            self.socket.input.backlog.note_batch(|| self.worker.is_full(is_link_full));
             if is_logged {
                 let words = self.connection.oldest_command();
                 let (client_address, settings) =

@@ -51,6 +51,7 @@ pub(super) struct Socket<'a, S> {
     pub is_flushed: bool,
     /// Whether something waits for the socket to take it.
     is_blocked: bool,
+    was_link_full: bool,
     /// When the socket last took a part of a reply.
     pub written_at: Instant,
     /// Whether the client has filled the input buffer, and has read nothing for a while.
@@ -80,6 +81,7 @@ impl<'a, S> Socket<'a, S> {
             limits,
             is_flushed: true,
             is_blocked: false,
+            was_link_full: false,
             written_at: Instant::now(),
             reads_only_after_sending: false,
             watches_for_end: false,
@@ -93,6 +95,11 @@ impl<'a, S> Socket<'a, S> {
 
     pub fn is_written(&self) -> bool {
         self.is_flushed && !self.outbox.has_remaining()
+    }
+
+    /// Whether the socket has refused a write since the last call.
+    pub fn was_link_full(&mut self) -> bool {
+        std::mem::take(&mut self.was_link_full)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -180,6 +187,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket<'_, S> {
             let stream = Pin::new(&mut self.stream);
             let Poll::Ready(written) = huddle_net::poll_write_pieces(stream, context, &self.outbox)
             else {
+                self.was_link_full = true;
                 // A gateway that was held up may not have heard yet that its client has read meanwhile.
                 match (self.socket_of)(&self.stream).is_some_and(takes_replies) {
                     true => self.input.backlog.note_written(),
