@@ -74,6 +74,8 @@ pub(crate) struct Cluster {
     workload: (Workload, Time),
     /// Whether the router's queries had long been waiting for their turn, at its last sweep.
     pub is_crowded: bool,
+    /// Whether any cell's window was narrowed then.
+    pub has_queues: bool,
     spare_connection_at: Time,
     /// While all of these stay silent, any silent server is taken to have gone with them, and not to be overloaded.
     pub silent_in_one_domain: Vec<ServerId>,
@@ -106,6 +108,7 @@ impl Cluster {
             servers: FxHashMap::default(),
             workload: Default::default(),
             is_crowded: false,
+            has_queues: false,
             spare_connection_at: Time::ZERO,
             silent_in_one_domain: Vec::new(),
             silences: Silences::default(),

@@ -317,7 +317,7 @@ pub struct Counters {
     pub keys_in_flight: u64,
     /// Queries that wait for room under the limit, or in a cell's window, now.
     pub queries_waiting: u64,
-    /// Whether most servers have lately reported that requests wait.
+    /// Whether the servers of some cell have lately reported that requests wait.
     pub servers_have_queues: bool,
     /// The limit in force on the bytes that running queries may have asked for.
     pub in_flight_limit_bytes: u64,

@@ -18,7 +18,7 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
 use super::turns::QUEUES_IN_TURN;
-use super::window::{WAIT_JAM, WAIT_NONE};
+use super::window::WAIT_JAM;
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
@@ -126,7 +126,7 @@ impl Limit {
     /// What is left of a query's `latency` once its servers' wait is allowed for. Windows hold queries back only for the
     /// cells that they ask first, so a jam counts here too.
     pub fn excuse(&mut self, latency: Duration, waited: Duration) -> Duration {
-        self.pinned.take_if(|_| waited >= WAIT_NONE);
+        self.pinned.take_if(|_| waited >= QUEUE_DELAY);
         let excused = QUEUES_IN_TURN * waited.min(WAIT_JAM / 2);
         latency.saturating_sub(excused).max(latency.min(self.unloaded_latency))
     }

@@ -58,7 +58,7 @@ impl UsualWait {
 
     /// No request is late before this.
     pub fn patience(&self, now: Time) -> Duration {
-        (self.get(now).saturating_sub(WAIT_NONE) * PATIENCE_MULTIPLE).min(PATIENCE_MAX)
+        (self.get(now) * PATIENCE_MULTIPLE).min(PATIENCE_MAX)
     }
 
     /// If most servers are jammed, until when the cluster counts as starved.

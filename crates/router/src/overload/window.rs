@@ -12,7 +12,7 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
 /// A shorter wait shows no queue. Derived: above the error of the servers' measure.
-pub(super) const WAIT_NONE: Duration = Duration::from_millis(10);
+pub(super) const WAIT_NONE: Duration = Duration::from_millis(5);
 /// So long a wait is a *jam*. Derived: servers refuse reads behind such a backlog.
 pub(crate) const WAIT_JAM: Duration = Duration::from_millis(100);
 /// Guessed: a few replies come in it, even from a busy cell.
@@ -41,7 +41,7 @@ impl Rule {
     pub fn for_queries(is_in_crowd: bool) -> Self {
         match is_in_crowd {
             true => Self { wait_max: WAIT_JAM / 2, size_min: 1, pause_max: PAUSE_MAX },
-            false => Self { wait_max: WAIT_JAM / 4, size_min: 32, pause_max: Duration::ZERO },
+            false => Self { wait_max: 2 * WAIT_NONE, size_min: 48, pause_max: Duration::ZERO },
         }
     }
 
@@ -128,7 +128,7 @@ impl Window {
             return self.widen(wait, round.peak);
         }
         self.queued_at = now;
-        if was_queued {
+        if was_queued || self.size.is_some() {
             self.narrow(rule.wait_max.div_duration_f32(wait), round.peak, rule);
         }
     }

@@ -159,6 +159,8 @@ impl Router {
         if sweeping {
             self.shared.outages.note_sweep(now);
             self.shared.in_flight.patience = self.shared.cluster.patience(now);
+            self.shared.cluster.has_queues =
+                !(self.admission.are_all_windows_open(now) && self.turns.are_all_open(now));
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
@@ -338,7 +340,7 @@ impl Router {
         let mut counters = Counters {
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
-            servers_have_queues: !self.shared.in_flight.patience.is_zero(),
+            servers_have_queues: self.shared.cluster.has_queues,
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
         };

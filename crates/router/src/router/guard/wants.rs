@@ -75,12 +75,14 @@ impl Guard {
     /// A witness is shared by one process's queries, and a check by one server's readers.
     ///
     /// A check crosses a full network three times. So a busy router with a backlog makes checks too, or it would see
-    /// a third of the queue that the others see, and take their share: `journal/checks-in-a-surge.md`.
+    /// a third of the queue that the others see, and take their share: `journal/checks-in-a-surge.md`. But if the
+    /// queue is at the servers, checks would only add to their work.
     pub(super) fn uses_witnesses(&self, cluster: &Cluster) -> bool {
         let may_spare_pings = || {
             cluster.routers() <= FEW_ROUTERS_MAX && cluster.median_latency.get() < QUEUED_LATENCY
         };
-        !cluster.is_in_crowd() && !cluster.is_crowded && (self.is_busy || may_spare_pings())
+        let may_fill_network = cluster.is_crowded && !cluster.has_queues;
+        !cluster.is_in_crowd() && !may_fill_network && (self.is_busy || may_spare_pings())
     }
 
     pub fn prefer_checks(&mut self, now: Time, cell: CellId) {
