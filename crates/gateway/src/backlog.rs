@@ -46,14 +46,14 @@ const UNREAD_FOR: Duration = Duration::from_millis(100);
 const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
 /// Input is left in its socket for this long. Guessed: far less than any client waits to send.
 const HELD_BACK_FOR: Duration = Duration::from_millis(250);
-/// A client is a stream once its *evidence* reaches this. A read that ends with a line adds one, and any other takes
-/// two away. Derived: a pipeline's first and last piece may end so, and one in four of the others by chance.
-const STREAM_EVIDENCE_MIN: i8 = 3;
-const CUT_EVIDENCE: i8 = 2;
+/// A client is a stream while its *evidence* isn't negative. A read that ends with a line adds one, and one that is cut
+/// takes this away. Derived: up to one in four of a pipeline's cuts comes after a line.
+const CUT_EVIDENCE: i8 = 3;
 /// The bound on the evidence either way. Guessed: no run of chances gets that far.
 const EVIDENCE_MAX: i8 = 32;
-/// Buffers and records of TLS are multiples of this, and so may all end where commands of one length do.
-const PAGE_BYTES: usize = 4096;
+/// A read of only full packets or pages is cut too, since those may all end where commands of one length do.
+/// Derived: Ethernet's with and without TCP's timestamps, and what buffers and records of TLS are multiples of.
+const FULL_PIECE_BYTES: [usize; 3] = [1448, 1460, 4096];
 
 /// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
@@ -77,7 +77,9 @@ pub struct Backlog {
     /// Whether a read has been refused since the client last had every reply.
     was_refused: bool,
     refusals_in_a_row: u32,
-    stream_evidence: i8,
+    /// That of the reads before the latest, and that of the latest.
+    evidence: i8,
+    latest_evidence: i8,
     /// The latest arrival before the gateway last had room.
     had_room_at: Time,
 }
@@ -93,7 +95,10 @@ impl Backlog {
         }
         self.received_bytes += bytes as u64;
         (self.latest_at, self.is_shedding) = (now, None);
-        self.stream_evidence = EVIDENCE_MAX.min(self.stream_evidence + 1);
+        self.evidence = (self.evidence + self.latest_evidence).clamp(-EVIDENCE_MAX, EVIDENCE_MAX);
+        let is_cut =
+            FULL_PIECE_BYTES.iter().any(|&piece| bytes >= piece && bytes.is_multiple_of(piece));
+        self.latest_evidence = if is_cut { -CUT_EVIDENCE } else { 1 };
         self.is_bulk |= self.received_bytes >= BULK_BYTES && now - self.began_at <= BULK_WITHIN;
         let arrived_at = self.held_back_since.unwrap_or(now);
         let is_full = self.arrivals.len() == ARRIVALS_MAX;
@@ -105,10 +110,12 @@ impl Backlog {
         }
     }
 
-    /// That read took all there was, which was these bytes.
-    pub fn note_ending(&mut self, bytes: &[u8]) {
-        if !bytes.ends_with(b"\n") || bytes.len().is_multiple_of(PAGE_BYTES) {
-            self.stream_evidence = (self.stream_evidence - 1 - CUT_EVIDENCE).max(-EVIDENCE_MAX);
+    /// That read ended with these bytes. If it `was_cut_short` by the gateway, it shows nothing of its sender.
+    pub fn note_ending(&mut self, bytes: &[u8], was_cut_short: bool) {
+        if was_cut_short {
+            self.latest_evidence = 0;
+        } else if !bytes.ends_with(b"\n") {
+            self.latest_evidence = -CUT_EVIDENCE;
         }
     }
 
@@ -161,7 +168,7 @@ impl Backlog {
     #[inline]
     fn may_refuse_at(&self, arrived_at: Time) -> bool {
         !self.is_bulk
-            && (self.was_refused || self.stream_evidence >= STREAM_EVIDENCE_MIN)
+            && (self.was_refused || self.evidence + self.latest_evidence >= 0)
             && self.received_bytes >= self.pipeline_bytes_max
             && self.is_shedding != Some(false)
             && Shedding::is_too_old(self.latest_at - arrived_at)
@@ -196,7 +203,8 @@ impl Backlog {
         self.arrivals.clear();
         self.arrivals.shrink_to(4);
         (self.received_bytes, self.pipeline_bytes_max, self.held_back_since) = (0, 0, None);
-        (self.is_bulk, self.was_refused, self.stream_evidence) = (false, false, 0);
+        (self.is_bulk, self.was_refused, self.evidence, self.latest_evidence) =
+            (false, false, 0, 0);
     }
 
     /// Forgets the arrivals before that of the last byte parsed.
@@ -312,7 +320,7 @@ mod tests {
         let commands = command.repeat(400 * piece_bytes / command.len());
         (0..).zip(commands.as_bytes().chunks(piece_bytes)).any(|(turn, piece)| {
             backlog.note_read(at(turn * 10), piece.len());
-            backlog.note_ending(piece);
+            backlog.note_ending(piece, false);
             backlog.refuse_at(&overload, at(0))
         })
     }

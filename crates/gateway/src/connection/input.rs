@@ -95,9 +95,7 @@ impl Input {
         if count > 0 {
             self.backlog.forget_parsed(bytes_before);
             self.backlog.note_read(clock::now(), count);
-            if !was_cut_short {
-                self.backlog.note_ending(&self.bytes[bytes_before..]);
-            }
+            self.backlog.note_ending(&self.bytes, was_cut_short);
         } else {
             self.backlog.note_silence(clock::now);
         }
