@@ -24,3 +24,9 @@ A share that is prepared already, and is run again for a later time, has no allo
 ## A wrong guess
 
 The first version counted the refused work as spent. Each stopped entry then ended its server's turn, and the test showed no gain at all.
+
+## Dropped pages
+
+No command pays for the pages of a collection that it deletes or replaces ([bug 385](bugs/385-deleting-large-collections.md)). One `DEL` of 50 sets of a million members took about 1 s, or 20 ms for each. The log reckons 0.2 s for 8 MiB of work, so a dropped byte counts as a sixteenth.
+
+Dropping the pages later, in entries of their own, would spread that time further. It wasn't built: a key that is made again reuses its pages' names, and a backup keeps notes on them.

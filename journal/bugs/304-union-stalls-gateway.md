@@ -1,6 +1,6 @@
 # 304. One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory
 
-**Partly fixed.** A model testing commands at their edges found it.
+**Fixed.** A model testing commands at their edges found it.
 
 **How it showed.** A `ZUNION` of nine sets of 500,000 members kept other clients' `PING`s waiting for 5 to 6 s. Four at once took 2.5 GB.
 
@@ -16,5 +16,5 @@ The same mistake was in the commands that run beside the gateway, such as `RENAM
 
 **Cost.** A join that takes longer than the deadline now gets `UNAVAILABLE`. One that has begun runs to its end, and keeps its memory until then. The largest take turns.
 
-**What is left.** In a transaction that writes, a join still runs on the gateway's thread, since [it mustn't fail after the commit](389-transaction-loses-its-union.md). Next, try a task that no deadline or limit ends.
-`a_large_join_becomes_a_task_also_in_a_transaction_that_writes` is expected to fail.
+**In a transaction that writes,** a join [mustn't fail after the commit](389-transaction-loses-its-union.md). So there it is an *owed* join, which runs on another thread too, but which no deadline or limit ends. It comes after the transaction's other tasks, so that no message waits for it.
+The tests are `a_large_join_becomes_a_task_also_in_a_transaction_that_writes` and `a_transaction_that_has_committed_sends_its_messages_first_and_loses_no_join_to_its_deadline`.

@@ -14,4 +14,7 @@
 
 **Tests.** `the_first_lock_outlasts_the_run_that_met_a_conflict`, `a_lock_holds_each_key_until_the_share_that_has_it` and `an_older_write_that_holds_nothing_waits_for_a_lock`. The case is `transactions/slow_command_never_commits`.
 
-**Cost.** Other writers of the keys wait for the second run. Both runs must fit in the deadline.
+**What that left.** Both runs had to fit in the deadline, so a command of over 1.35 s still never committed. A run that has taken 150 ms now locks its keys without reading them, and renews that lock until it ends (`crates/script/src/slow_runs.rs`). If a key has changed by then, the run is given up at once. A lone script is first left its second of CPU time, since two such runs fit, and one that never ends should hold up no writer.
+The tests are in that file. With `--long`, the case runs a transaction of 1.6 to 1.8 s: 8 of 8 failed before, and none after.
+
+**Cost.** Other writers of the keys wait for any run of over 150 ms, up to nine tenths of a deadline.

@@ -1,6 +1,6 @@
 # 322. A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE`
 
-**Partly fixed.** A model testing the clients found it.
+**Fixed.** A model testing the clients found it.
 
 **How it showed.** A loop that added the `GET` of each of 2,000 undeclared keys ran out of time on an idle cluster. With `or 0` after the call it took 0.04 s.
 
@@ -14,7 +14,7 @@
 
 **A relapse.** The first fix of [bug 378](378-stand-in-names-itself.md) took the 17th command on a stand-in for a circle, so a loop over 24 fields of each hash again found one key in each run. A model testing that fix found it. The limit now follows how often the run used the keys that it had. The tests are `a_loop_with_many_commands_on_each_key_takes_few_runs` and the case `connectors/loop_over_records_never_ends`.
 
-**What is open.** The same model found that a loop still fails if `l:7` holds JSON that names `p:7`, which holds a number. The shared id counts for more than the short prefix, so the wrong kind of record stands in. Ignoring digits wouldn't help with hexadecimal ids, and no fix has been tried. `a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs` is expected to fail, and that case shows it with `--json`.
+**Short prefixes.** The same model found that a loop still failed if `l:7` holds JSON that names `p:7`, which holds a number. The shared id counted for more than the prefix, so the wrong kind of record stood in. Names that differ only in their digits, or in words that have one, now come first. Where that still picks wrongly, the script [scouts](386-long-chain-of-keys.md). The test is `a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs`, and that case shows it with `--json`.
 
 **Cost.** A script may read up to 8,192 keys that it doesn't need, in a few of its runs.
 A long chain, in which each key names the next, is [bug 386](386-long-chain-of-keys.md).

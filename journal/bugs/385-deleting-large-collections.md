@@ -1,11 +1,13 @@
 # 385. Deleting many large collections at once holds up their cell
 
-**Open.** A model trying the leads of bug 298 found it.
+**Fixed.** A model trying the leads of bug 298 found it.
 
 **How it shows.** One `DEL` of 50 sets of a million members took 1 s, and another client's writes failed for 3.4 s. When 50 such sets expired together, a write waited 2.7 s. That was one run, on a busy machine.
 
-**Cause.** An entry deletes every page of each collection, and nothing weighs or meters that.
+**Cause.** An entry deleted every page of each collection, and nothing weighed or metered that.
 
-**What to try.** Count dropped pages toward a share's work and a Settle's weight, and end a sweep's batch by its bytes. No fix has been tried.
+**Fix.** Dropped pages [count toward a share's work](../metered-entries.md#dropped-pages) and a Settle's weight. An entry that has dropped 16 MiB goes on to no further item: a share is then cut smaller, and an expiry leaves the rest to the next sweep.
 
-**Test.** `deleting_many_large_collections_takes_several_entries` is expected to fail.
+**Tests.** `deleting_many_large_collections_takes_several_entries` and `expiring_many_large_collections_takes_several_entries`.
+
+**Cost.** Deleting a collection of over about 20 KB takes a second entry, since the first only shows its weight.

@@ -2,7 +2,8 @@
 """A script that takes 0.6 s, of the 1 s that it may, never commits while another client writes its key. No fault.
 
 The other client sends 20 writes a second. In the control it writes another key.
-With `--store` the command is a SUNIONSTORE of a set that takes as long. That form must pass too."""
+With `--store` the command is a SUNIONSTORE of a set that takes as long. With `--long` it is a transaction of three
+such scripts, for which a deadline has room only once. Those forms must pass too."""
 
 import sys
 import threading
@@ -11,7 +12,7 @@ import time
 from case_rig import CONTROL, main
 from rig import Client, Error
 
-SECONDS = 0.6
+SECONDS, SCRIPTS = 0.6, 3 if "--long" in sys.argv else 0
 
 
 def case(cluster):
@@ -43,7 +44,8 @@ def case(cluster):
             time.sleep(0.05)
 
     threading.Thread(target=keep_writing, daemon=True).start()
-    failed = [reply for reply in (client(*command) for _ in range(8)) if isinstance(reply, Error)]
+    commands = [["MULTI"], *[command] * SCRIPTS, ["EXEC"]] if SCRIPTS else [command]
+    failed = [reply for reply in (client.pipeline(commands)[-1] for _ in range(8)) if isinstance(reply, Error)]
     assert written
     return len(failed) > 4, f"alone it takes {alone:.2f} s; beside the writer, {len(failed)} of 8 failed {failed[:1]}"
 

@@ -284,7 +284,8 @@ mod tests {
         let (keys, rank, hold) =
             (vec![(vec![0; value_bytes].into(), None)], Default::default(), Default::default());
         let body = RequestBody::Commit(
-            huddle_wire::commit::shares::CommitRequest::Lock { keys, rank, hold }.into(),
+            huddle_wire::commit::shares::CommitRequest::Lock { keys, rank, hold, is_bare: false }
+                .into(),
         );
         link.queue(Request {
             id: RequestId(1),

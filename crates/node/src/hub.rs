@@ -6,8 +6,8 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_commands::Glob;
 use huddle_wire::channels::{
-    Announcement, EventPlace, FromHub, HubAnswer, LastEvent, NAME_BYTES_MAX, Publication, ToHub,
-    Topic, TopicKind, may_hear_events,
+    Announcement, Audience, EventPlace, FromHub, HubAnswer, LastEvent, NAME_BYTES_MAX, Publication,
+    ToHub, Topic, TopicKind, may_hear_events,
 };
 use huddle_wire::coordination::Report;
 use huddle_wire::limits::REPLY_BYTES_MAX;
@@ -67,15 +67,15 @@ impl Hub {
             ToHub::Publish(all, Some(turn)) if !self.turns.is_held((from, turn)) => {
                 probe::hit("node: messages came out of turn");
                 answer.counts = vec![0; all.len()];
-                let matched =
-                    BTreeSet::from_iter(all.iter().flat_map(|it| self.matches(&it.channel).0));
-                self.outputs
-                    .extend(matched.into_iter().map(|(to, it)| (to, FromHub::Withheld(it))));
+                self.withhold(&Audience::of(all.into_iter().map(|it| it.channel)));
             }
             ToHub::Publish(all, _) => {
                 answer.counts.extend(all.into_iter().map(|it| self.publish(it)))
             }
-            ToHub::AwaitTurn(turn, keys) => answer.is_full = !self.turns.ask((from, turn), keys),
+            ToHub::AwaitTurn(turn, keys, audience) => {
+                answer.is_full = !self.turns.ask((from, turn), keys, audience)
+            }
+            ToHub::Withhold(audience) => self.withhold(&audience),
             ToHub::EndTurn(turn) => self.turns.end((from, turn)),
             ToHub::Count(topics) => answer.counts.extend(topics.iter().map(|it| self.count(it))),
             ToHub::MoveTo(link) if self.links.contains(&ConnectionId(link)) => {
@@ -96,7 +96,18 @@ impl Hub {
         self.tell_turns();
     }
 
+    fn withhold(&mut self, Audience(channels): &Audience) {
+        let matched: BTreeSet<_> = match channels {
+            Some(channels) => channels.iter().flat_map(|it| self.matches(it).0).collect(),
+            None => (self.topics.iter())
+                .flat_map(|(topic, all)| all.keys().map(|&to| (to, vec![topic.clone()])))
+                .collect(),
+        };
+        self.outputs.extend(matched.into_iter().map(|(to, it)| (to, FromHub::Withheld(it))));
+    }
+
     fn tell_turns(&mut self) {
+        std::mem::take(&mut self.turns.lost).iter().for_each(|it| self.withhold(it));
         self.outputs
             .extend(self.turns.granted.drain(..).map(|(to, turn)| (to, FromHub::Turn(turn))));
     }
@@ -233,7 +244,11 @@ mod tests {
         let (topics, turn) = (vec![news.channel.clone()], huddle_wire::channels::TurnId(1));
         hub.handle(Time::ZERO, gateway, ToHub::Subscribe(vec![(topics[0].clone(), 1)]));
         for (request, expected, count) in [
-            (ToHub::AwaitTurn(turn, None), FromHub::Delivery(news.clone(), topics.clone()), 1),
+            (
+                ToHub::AwaitTurn(turn, None, Audience(None)),
+                FromHub::Delivery(news.clone(), topics.clone()),
+                1,
+            ),
             (ToHub::EndTurn(turn), FromHub::Withheld(topics.clone()), 0),
         ] {
             hub.handle(Time::ZERO, gateway, request);
@@ -246,10 +261,27 @@ mod tests {
     }
 
     #[test]
+    fn a_gateway_that_dies_in_its_turn_has_the_subscribers_of_its_channels_closed() {
+        let (channel, turn) = (news(TopicKind::Channel).channel, huddle_wire::channels::TurnId(1));
+        let of = |kind| Audience::of([news(kind).channel].into_iter());
+        let [hearer, writer] = [1, 2].map(ConnectionId);
+        for (audience, is_closed) in
+            [(of(TopicKind::Channel), true), (of(TopicKind::Shard), false), (Audience(None), true)]
+        {
+            let mut hub = Hub::default();
+            hub.handle(Time::ZERO, hearer, ToHub::Subscribe(vec![(channel.clone(), 1)]));
+            hub.handle(Time::ZERO, writer, ToHub::AwaitTurn(turn, None, audience));
+            hub.forget(writer);
+            let closing = (hearer, FromHub::Withheld(vec![channel.clone()]));
+            assert_eq!(hub.outputs.contains(&closing), is_closed);
+        }
+    }
+
+    #[test]
     fn a_turn_moves_with_its_gateways_link() {
         let (mut hub, turn) = (Hub::default(), huddle_wire::channels::TurnId(1));
         hub.handle(Time::ZERO, ConnectionId(2), ToHub::Subscribe(Vec::new()));
-        hub.handle(Time::ZERO, ConnectionId(1), ToHub::AwaitTurn(turn, None));
+        hub.handle(Time::ZERO, ConnectionId(1), ToHub::AwaitTurn(turn, None, Audience(None)));
         hub.handle(Time::ZERO, ConnectionId(1), ToHub::MoveTo(2));
         assert!(hub.turns.is_held((ConnectionId(2), turn)));
     }

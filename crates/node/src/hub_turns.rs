@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::channels::{CHECK_INTERVAL, TurnId};
+use huddle_wire::channels::{Audience, CHECK_INTERVAL, TurnId};
 use huddle_wire::{ConnectionId, KeyHash};
 
 /// The most keys of all turns, where each turn counts as one more. Guessed: about 64 MiB.
 const KEYS_MAX: usize = 1 << 20;
+/// The most that all their audiences take. Guessed.
+const AUDIENCE_BYTES_MAX: usize = 64 << 20;
 /// A gateway that is silent for longer loses the turns that others wait for. Derived: they still have half a deadline.
 const SILENCE_MAX: Duration = CHECK_INTERVAL.saturating_mul(3);
 
@@ -27,6 +29,9 @@ pub(crate) struct Turns {
     next_sweep: Time,
     /// The turns that have just come.
     pub granted: Vec<Owner>,
+    /// The audiences of those that have just been taken from their gateways, which may have committed.
+    pub lost: Vec<Audience>,
+    audience_bytes: usize,
 }
 
 type Line = Option<u64>;
@@ -37,6 +42,7 @@ struct Turn {
     /// In how many of those another turn is ahead.
     behind: usize,
     is_held: bool,
+    audience: Audience,
 }
 
 impl Turns {
@@ -45,17 +51,20 @@ impl Turns {
     }
 
     /// Says whether there was room.
-    pub fn ask(&mut self, owner: Owner, keys: Option<Vec<KeyHash>>) -> bool {
+    pub fn ask(&mut self, owner: Owner, keys: Option<Vec<KeyHash>>, audience: Audience) -> bool {
         self.end(owner);
         let lines: BTreeSet<Line> =
             keys.map_or([None].into(), |keys| keys.into_iter().map(|it| Some(it.0)).collect());
-        if self.all.len() + self.lines.len() + lines.len() >= KEYS_MAX {
+        if self.all.len() + self.lines.len() + lines.len() >= KEYS_MAX
+            || self.audience_bytes >= AUDIENCE_BYTES_MAX
+        {
             return false;
         }
+        self.audience_bytes += size_bytes(&audience);
         let serial = self.all.last_key_value().map_or(0, |(last, _)| last + 1);
         let behind = lines.iter().filter(|&&line| self.first_in(line).is_some()).count();
         self.lines.extend(lines.iter().map(|&line| (line, serial)));
-        self.all.insert(serial, Turn { owner, lines, behind, is_held: false });
+        self.all.insert(serial, Turn { owner, lines, behind, is_held: false, audience });
         self.serials.insert(owner, serial);
         self.grant_if_due(serial);
         true
@@ -64,6 +73,7 @@ impl Turns {
     pub fn end(&mut self, owner: Owner) {
         let Some(serial) = self.serials.remove(&owner) else { return };
         let turn = self.all.remove(&serial).expect("each serial has its turn");
+        self.audience_bytes -= size_bytes(&turn.audience);
         let mut next = Vec::from_iter(self.all.keys().next().copied());
         for &line in &turn.lines {
             let was_first = self.first_in(line) == Some(serial);
@@ -91,7 +101,7 @@ impl Turns {
 
     pub fn forget(&mut self, gateway: ConnectionId) {
         self.heard_at.remove(&gateway);
-        self.turns_of(gateway).into_iter().rev().for_each(|(_, owner)| self.end(owner));
+        self.turns_of(gateway).into_iter().rev().for_each(|(serial, _)| self.take_away(serial));
     }
 
     /// Those that wait keep sending requests, so this is timer enough.
@@ -102,10 +112,10 @@ impl Turns {
         }
         self.next_sweep = now + CHECK_INTERVAL / 2;
         let silent = self.heard_at.iter().filter(|(_, at)| **at + SILENCE_MAX < now);
-        for (serial, owner) in BTreeSet::from_iter(silent.flat_map(|it| self.turns_of(*it.0))) {
+        for (serial, _) in BTreeSet::from_iter(silent.flat_map(|it| self.turns_of(*it.0))) {
             if self.is_awaited(serial) {
                 probe::hit("node: a silent gateway lost a turn");
-                self.end(owner);
+                self.take_away(serial);
             }
         }
     }
@@ -113,6 +123,12 @@ impl Turns {
     /// Those that have sent any request.
     pub fn into_gateways(self) -> impl Iterator<Item = ConnectionId> {
         self.heard_at.into_keys()
+    }
+
+    fn take_away(&mut self, serial: u64) {
+        let Turn { owner, is_held, ref audience, .. } = self.all[&serial];
+        self.lost.extend(is_held.then(|| audience.clone()));
+        self.end(owner);
     }
 
     fn turns_of(&self, gateway: ConnectionId) -> BTreeSet<(u64, Owner)> {
@@ -142,6 +158,10 @@ impl Turns {
     }
 }
 
+fn size_bytes(Audience(channels): &Audience) -> usize {
+    channels.iter().flatten().map(|it| size_of_val(it) + it.1.len()).sum()
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::SmallRng;
@@ -162,7 +182,11 @@ mod tests {
                 let bits = if random.random_ratio(1, 8) { u8::MAX } else { two };
                 let keys = (0..8).filter(|key| bits >> key & 1 == 1).map(KeyHash).collect();
                 open.push(((ConnectionId(1), TurnId(id)), bits));
-                assert!(turns.ask((ConnectionId(1), TurnId(id)), (bits < u8::MAX).then_some(keys)));
+                assert!(turns.ask(
+                    (ConnectionId(1), TurnId(id)),
+                    (bits < u8::MAX).then_some(keys),
+                    Audience(None)
+                ));
             }
             let mut taken = 0;
             for &(owner, bits) in &open {
@@ -180,7 +204,7 @@ mod tests {
         let owners = [(1, 1), (1, 2), (2, 1)].map(|(gateway, key)| {
             let owner = (ConnectionId(gateway), TurnId(key));
             turns.note_request(Time::ZERO, owner.0);
-            turns.ask(owner, Some(vec![KeyHash(key)]));
+            turns.ask(owner, Some(vec![KeyHash(key)]), Audience(None));
             owner
         });
         for (silences, held) in [(1, [true, true, false]), (2, [false, true, true])] {

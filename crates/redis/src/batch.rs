@@ -1,12 +1,14 @@
 //! What a connection asks its caller to do, and what the caller reports. All keys are qualified.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_commands::{Error, Reply};
+use huddle_commands::{Error, Join, Reply};
 use huddle_router::{Dating, Uncommitted};
 use huddle_script::Part;
 use huddle_wire::ServerId;
-use huddle_wire::channels::Publication;
+use huddle_wire::channels::{Audience, Publication};
 use huddle_wire::commit::Commit;
 use huddle_wire::guard::Version;
 use huddle_wire::keys::Keys;
@@ -48,6 +50,8 @@ pub struct TurnWish {
     pub keys: Vec<Bytes>,
     /// Whether it could touch any other.
     pub is_on_all_keys: bool,
+    /// Those who are to hear its messages.
+    pub audience: Audience,
     /// If the turn comes late, its batch may go on until this.
     pub overtime_ends: Time,
 }
@@ -63,11 +67,16 @@ pub enum Work {
     Program {
         /// In order. A limit's step is a place among these.
         parts: Vec<Part>,
+        /// For each part, as in a [commit](Commit::units).
+        units: Vec<u32>,
         /// The versions that must still hold.
         expected: Vec<(Bytes, Version)>,
     },
     /// It ends as [`Outcome::Replied`].
     Task(Task),
+    /// To work out a join of a transaction that has committed. It ends as [`Outcome::Replied`], however long that takes,
+    /// and must not be refused.
+    OwedJoin(Arc<Join>),
     /// To send some messages of a transaction. It ends as [`Outcome::Published`].
     Publish {
         /// In order.
@@ -119,7 +128,7 @@ pub enum Outcome {
     Published(Vec<Reply>),
     /// The wait has ended.
     Waited,
-    /// Any work may end so. It did nothing, and never will.
+    /// Any work but an owed join may end so. It did nothing, and never will.
     Refused(Refusal),
     /// It wasn't begun, and waits for its client to read. That time doesn't count toward its deadline.
     Postponed,

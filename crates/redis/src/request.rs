@@ -99,6 +99,15 @@ pub(crate) enum Member {
     },
 }
 
+fn keys_of(data: Option<&Data>) -> impl Iterator<Item = &Bytes> + Clone {
+    let (steps, parts): (&[Step], &[Part]) = match data {
+        Some(Data::Steps(steps)) => (steps, &[]),
+        Some(Data::Parts(parts)) => (&[], parts),
+        None => (&[], &[]),
+    };
+    steps.iter().map(|step| &step.key).chain(parts.iter().flat_map(Part::keys))
+}
+
 impl Task {
     /// The database that it concerns, if any does.
     pub fn database(&self) -> Database {
@@ -119,19 +128,13 @@ impl Member {
 impl Request {
     /// The keys that it names, in order.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> + Clone {
-        let (keys, steps, parts): (&[Bytes], &[Step], &[Part]) = match self {
-            Self::Plain(_, keys) => (keys, &[], &[]),
-            Self::Watch(keys) => (keys, &[], &[]),
-            Self::Unit(unit) => match &unit.data {
-                Some(Data::Steps(steps)) => (&[], steps, &[]),
-                Some(Data::Parts(parts)) => (&[], &[], parts),
-                None => (&[], &[], &[]),
-            },
-            _ => (&[], &[], &[]),
+        let (keys, data): (&[Bytes], _) = match self {
+            Self::Plain(_, keys) => (keys, None),
+            Self::Watch(keys) => (keys, None),
+            Self::Unit(unit) => (&[], unit.data.as_ref()),
+            _ => (&[], None),
         };
-        keys.iter()
-            .chain(steps.iter().map(|step| &step.key))
-            .chain(parts.iter().flat_map(Part::keys))
+        keys.iter().chain(keys_of(data))
     }
 
     /// Those, and the ones that it depends on.
@@ -299,6 +302,10 @@ impl Unit {
         member
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        keys_of(self.data.as_ref())
+    }
+
     /// How many replies its data has.
     pub fn data_len(&self) -> usize {
         match &self.data {
@@ -329,11 +336,7 @@ impl Unit {
         for (_, member) in &mut self.members {
             if let Member::Data(count, combine) = member {
                 let own = replies.by_ref().take(*count);
-                *member = match self.writes {
-                    // It has committed, so no deadline or limit of a task may fail its joins.
-                    true => Member::Ready(combine.apply(own)),
-                    false => Member::of_replies(combine, own, joined_bytes, settings),
-                };
+                *member = Member::of_replies(combine, own, joined_bytes, settings);
             }
         }
     }
@@ -341,7 +344,11 @@ impl Unit {
     /// The member whose task must run next, unless it is the data's turn.
     pub fn next_task(&self) -> Option<usize> {
         let is_due = |(_, member): &(_, Member)| matches!(member, Member::Task { is_early, .. } if *is_early || self.data.is_none());
-        self.members.iter().position(is_due)
+        let first = self.members.iter().position(is_due)?;
+        // Once it has committed, its joins have no deadline, and so must not keep its other tasks waiting.
+        let must_wait = |it: &Task| self.writes && it.kind == TaskKind::Join;
+        let mut rest = self.members[first..].iter().map(|(_, it)| it.task());
+        Some(first + rest.position(|it| it.is_some_and(|it| !must_wait(it))).unwrap_or(0))
     }
 
     /// It must be ready.

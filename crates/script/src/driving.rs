@@ -11,10 +11,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use huddle_base::UnixMillis;
 use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted};
 use huddle_commands::{Error, Reply};
-use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Lock, Seen};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, HOLD_MAX, Lock, Seen};
 use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -23,7 +24,8 @@ use crate::attempt::{Attempt, Circumstances, Next};
 use crate::cache::Cache;
 use crate::lock;
 use crate::performing::perform_if_light;
-use crate::runners::Runners;
+use crate::runners::{Caller, Runners};
+use crate::slow_runs::{guard, patience_with};
 use crate::slowest_clock::SlowestClock;
 use crate::work::{Ending, Ran, Stop, Task, Work};
 
@@ -33,6 +35,8 @@ const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
 const FREE_BYTES_MAX: usize = 8 << 10;
 /// Keys that were guessed at are waited for during one part in this many of the time that is left. Guessed.
 const GUESS_DIVISOR: u32 = 3;
+/// So many runs may scout at once. Guessed: a cell that is down then leaves most runners free.
+const SCOUTS_MAX: usize = 4;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
 
 /// Why some parts have no replies.
@@ -81,6 +85,7 @@ pub(crate) struct Driver {
     /// One permit is one byte.
     room: Semaphore,
     room_bytes: usize,
+    scouts: Semaphore,
     /// Counts tasks, so that scripts seldom share a `TIME`. Gateways begin at different counts.
     tasks: AtomicU64,
     observe: Box<dyn Fn(Note) + Send + Sync>,
@@ -91,11 +96,23 @@ impl Driver {
         let (room_bytes, (cache, runners)) =
             (room_bytes.clamp(1, u32::MAX as usize), Default::default());
         let tasks = AtomicU64::new(RandomState::new().hash_one(0) >> 1);
-        Self { cache, runners, room: Semaphore::new(room_bytes), room_bytes, tasks, observe }
+        Self {
+            cache,
+            runners,
+            room: Semaphore::new(room_bytes),
+            room_bytes,
+            scouts: Semaphore::new(SCOUTS_MAX),
+            tasks,
+            observe,
+        }
     }
 
-    /// Also says whether another writer got in its way.
-    pub async fn drive(&self, call: &Call) -> (Result<Vec<Reply>, Unrun>, bool) {
+    /// Also says whether another writer got in its way. `seeks` is told before each step whether that fetches undeclared keys.
+    pub async fn drive(
+        &self,
+        call: &Call,
+        seeks: &(dyn Fn(bool) + Sync),
+    ) -> (Result<Vec<Reply>, Unrun>, bool) {
         let count = call.tasks.len().min(999) as u64;
         let micros = (self.tasks.fetch_add(count, Relaxed) % (1001 - count)) as u16;
         let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -103,7 +120,7 @@ impl Driver {
             (UnixMillis(since_1970.as_millis() as i64), RandomState::new().hash_one(0));
         let given = Circumstances { time, micros, seed, ..call.given.clone() };
         let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
-        let result = self.go_on(call, &mut attempt, next, &mut last_run).await;
+        let result = self.go_on(call, &mut attempt, next, &mut last_run, seeks).await;
         last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
         let has_conflicted = attempt.has_conflicted();
         if let Some(unlock) = attempt.into_unlock() {
@@ -115,10 +132,11 @@ impl Driver {
 
     async fn go_on(
         &self,
-        Call { client, tasks, last_start, deadline, .. }: &Call,
+        call @ Call { client, tasks, last_start, deadline, .. }: &Call,
         attempt: &mut Attempt,
         mut next: Next,
         last_run: &mut Option<Ran>,
+        seeks: &(dyn Fn(bool) + Sync),
     ) -> Result<Vec<Reply>, Unrun> {
         let (mut clock, mut room) = (SlowestClock::default(), None);
         let mut is_after_guesses = false;
@@ -130,6 +148,7 @@ impl Driver {
                 None => {}
             }
             let has_guessed = std::mem::take(&mut is_after_guesses);
+            seeks(has_guessed);
             next = match next {
                 Next::Read(keys) if has_guessed && keys.len() > 1 => {
                     let mut seen = read_guesses(client, &keys, tasks.len() - 1, *deadline).await?;
@@ -177,11 +196,17 @@ impl Driver {
                 Next::Run(_) if attempt.record_bytes() > RECORD_BYTES_MAX => {
                     return Err(too_large(tasks.len() - 1));
                 }
-                Next::Run(work) => {
+                Next::Run(mut work) => {
                     let (mut bytes, mut ran) = (attempt.record_bytes(), None);
                     if self.extend_room(&mut room, bytes) {
                         let began = Instant::now();
-                        bytes += bytes_of(&ran.insert(self.run(&work, *deadline).await?).ending);
+                        let Some(ended) = self.run(call, attempt, &mut work).await? else {
+                            (self.observe)(Note::Conflict);
+                            attempt.note_run_time(HOLD_MAX);
+                            next = attempt.conflicted();
+                            continue;
+                        };
+                        bytes += bytes_of(&ran.insert(ended).ending);
                         attempt.note_run_time(began.elapsed());
                     }
                     drop(work);
@@ -203,11 +228,24 @@ impl Driver {
         }
     }
 
-    async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, Unrun> {
+    /// None if it was given up, since a key had changed.
+    async fn run(
+        &self,
+        call: &Call,
+        attempt: &mut Attempt,
+        work: &mut Work,
+    ) -> Result<Option<Ran>, Unrun> {
         if let Some(ran) = perform_if_light(work) {
-            return Ok(ran);
+            return Ok(Some(ran));
         }
-        self.runners.run(work, deadline).await.map_err(|why| failed(ClientError::Unavailable(why)))
+        let scout = work.may_scout.then(|| self.scouts.try_acquire().ok()).flatten();
+        work.may_scout = scout.is_some();
+        let reader = scout.as_ref().map(|_| for_guesses(&call.client, call.deadline));
+        let caller = Caller { client: reader.as_ref(), ..Caller::default() };
+        let run = (self.runners.run(work, &caller, call.deadline), &caller.begun);
+        let lock = |lock| call.client.lock(lock).map(Result::ok);
+        let ran = guard(run, (patience_with(work), call.last_start), attempt, lock).await;
+        ran.transpose().map_err(|why| failed(ClientError::Unavailable(why)))
     }
 
     async fn commit(

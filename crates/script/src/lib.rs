@@ -11,7 +11,7 @@
 //! | `work`, `performing`, `overlay`, `stand_ins` | one run of all the parts, on given records |
 //! | `lua` | the sandbox and its libraries |
 //! | `runners`, `runner` | the child processes that run Lua, and one such process |
-//! | `scripts`, `queues`, `driving` | a gateway's side: scripts on one key share a commit, and the loop's I/O |
+//! | `scripts`, `queues`, `driving`, `slow_runs` | a gateway's side: scripts on one key share a commit, and the loop's I/O |
 //!
 //! Invariants: the parts of a call take effect together, at one instant, and at most once. A run may
 //! see records that never existed together, but nothing that it gave reaches a client, not even an error.
@@ -28,6 +28,7 @@ mod queues;
 mod runner;
 mod runners;
 mod scripts;
+mod slow_runs;
 mod slowest_clock;
 mod stand_ins;
 mod work;

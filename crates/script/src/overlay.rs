@@ -2,7 +2,10 @@
 //!
 //! A run doesn't wait for a missing key, or a cell that is down would soon hold every runner. It takes
 //! the key for absent, or gives it a stand-in, and goes on *guessing*, so that one more read can fetch all the
-//! keys that a loop will touch. Nothing else of such a run is used.
+//! keys that a loop will touch. Nothing else of such a run is used. Where each key names the next, no guess helps, so
+//! a few runs at a time may *scout*: they get each real record as its stand-in.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_base::Seeded;
@@ -21,22 +24,36 @@ const MADE_BYTES_MAX: usize = 64 << 20;
 /// What a word takes in an item beside its bytes. Derived: a handle, an allocation, and a place.
 const WORD_MEMORY_BYTES: usize = 64;
 
+/// A scout says how far it has got after so many keys. Guessed: they take a small part of its time.
+const SCOUTED_KEYS_PER_REPORT: usize = 512;
+
+const GUESSED_ENOUGH: &str = "ERR the script has guessed enough";
+
+/// Gives a key's record, or none if it is absent. The outer none ends the run.
+pub(crate) type Scout<'a> = &'a dyn Fn(&Bytes) -> Option<Option<Bytes>>;
+
 pub(crate) struct Overlay<'a> {
     pub keys: Keys,
     /// The place of the task that is running.
     pub task: usize,
     /// With the last task to touch each.
     touched: IndexMap<Bytes, usize, Seeded>,
+    ties: BTreeSet<(usize, usize)>,
     /// None until a key was missing.
     guessed_commands: Option<usize>,
     stand_ins: Option<StandIns<'a>>,
+    scout: Option<Scout<'a>>,
     made_bytes: usize,
     /// Is told how the run has ended if it never returns.
     pub if_never_ending: &'a dyn Fn(Ending),
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(work: &'a Work, if_never_ending: &'a dyn Fn(Ending)) -> Self {
+    pub fn new(
+        work: &'a Work,
+        if_never_ending: &'a dyn Fn(Ending),
+        scout: Option<Scout<'a>>,
+    ) -> Self {
         let mut keys = Keys::new(work.time, work.seed, usize::MAX);
         work.records.iter().for_each(|(key, stored)| keys.load(key.clone(), stored.clone()));
         keys.allow_only(work.task_bytes_max.or(Some(usize::MAX)));
@@ -46,7 +63,9 @@ impl<'a> Overlay<'a> {
             keys,
             task: 0,
             touched,
+            ties: BTreeSet::new(),
             stand_ins,
+            scout,
             guessed_commands: None,
             made_bytes: 0,
             if_never_ending,
@@ -55,7 +74,7 @@ impl<'a> Overlay<'a> {
 
     /// After an error the run is over.
     pub fn execute(&mut self, command: &Command) -> Result<Reply, Error> {
-        self.touched.extend(command.keys().iter().map(|key| (key.clone(), self.task)));
+        command.keys().iter().for_each(|key| self.touch(key));
         if self.touched.len() > COMMAND_KEYS_MAX && !self.is_guessing() {
             return Err(Limit::KeyCount.into());
         }
@@ -68,8 +87,7 @@ impl<'a> Overlay<'a> {
                 if self.keys.is_loaded(key) {
                     continue;
                 }
-                let record =
-                    self.stand_ins.as_mut().and_then(|it| it.record_for(command.row().name, key));
+                let record = self.stand_in(command, key).ok_or(GUESSED_ENOUGH)?;
                 self.keys.load(key.clone(), record);
             }
         }
@@ -81,7 +99,7 @@ impl<'a> Overlay<'a> {
         self.guessed_commands = self.guessed_commands.map(|count| count + command.keys().len());
         let is_circling = self.stand_ins.as_mut().is_some_and(|it| it.is_circling(command.keys()));
         if is_circling || self.guessed_commands > Some(GUESSED_COMMANDS_MAX) {
-            return Err("ERR the script has guessed enough".into());
+            return Err(GUESSED_ENOUGH.into());
         }
         let item_bytes =
             |keys: &Keys| command.keys().iter().map(|key| keys.item_bytes(key)).sum::<usize>();
@@ -95,12 +113,29 @@ impl<'a> Overlay<'a> {
         self.unless_too_much(reply)
     }
 
-    /// The same for a step, whose key is always given.
+    fn stand_in(&mut self, command: &Command, key: &Bytes) -> Option<Option<Bytes>> {
+        let Some(scout) = self.scout else {
+            return Some(
+                self.stand_ins.as_mut().and_then(|it| it.record_for(command.row().name, key)),
+            );
+        };
+        if self.touched.len().is_multiple_of(SCOUTED_KEYS_PER_REPORT) {
+            (self.if_never_ending)(self.wants());
+        }
+        scout(key)
+    }
+
+    /// Like [`Self::execute`], for a step, whose key is always given.
     pub fn run(&mut self, step: &Step) -> Result<Reply, Error> {
-        self.touched.insert(step.key.clone(), self.task);
+        self.touch(&step.key);
         self.made_bytes += growth_bytes_max(step);
         let reply = Reply::decode(self.keys.run(step)?);
         self.unless_too_much(reply)
+    }
+
+    fn touch(&mut self, key: &Bytes) {
+        let earlier = self.touched.insert(key.clone(), self.task).filter(|&it| it != self.task);
+        self.ties.extend(earlier.map(|it| (it, self.task)));
     }
 
     fn unless_too_much(&self, reply: Reply) -> Result<Reply, Error> {
@@ -125,6 +160,6 @@ impl<'a> Overlay<'a> {
 
     pub fn done(self, replies: Vec<Bytes>) -> Ending {
         let (time_use, touched) = (self.keys.time_use(), self.touched.into_iter().collect());
-        Ending::Done { replies, steps: self.keys.into_steps(), touched, time_use }
+        Ending::Done { replies, steps: self.keys.into_steps(), touched, ties: self.ties, time_use }
     }
 }

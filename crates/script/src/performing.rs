@@ -3,7 +3,7 @@
 use huddle_commands::{Error, Limit, Reply};
 
 use crate::lua::{self, Notes};
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, Scout};
 use crate::work::{Ending, Ran, Task, Work};
 
 /// Commands on so little run on the gateway's own thread, and any others in a runner. Guessed: they take
@@ -39,7 +39,15 @@ pub(crate) fn perform_if_light(work: &Work) -> Option<Ran> {
 /// Lua may never return, or may end the process, so only a runner should be given any. Before each
 /// script, and when it begins to guess, `if_never_ending` is told what holds in that case.
 pub fn perform(work: &Work, if_never_ending: &dyn Fn(Ending)) -> Ran {
-    let mut overlay = Overlay::new(work, if_never_ending);
+    perform_with(work, if_never_ending, None)
+}
+
+pub(crate) fn perform_with(
+    work: &Work,
+    if_never_ending: &dyn Fn(Ending),
+    scout: Option<Scout<'_>>,
+) -> Ran {
+    let mut overlay = Overlay::new(work, if_never_ending, scout);
     let (mut lacks, mut invalid, mut replies) = (Vec::new(), Vec::new(), Vec::new());
     let mut reply_bytes = 0;
     let result = work.tasks.iter().enumerate().try_for_each(|(place, task)| {

@@ -4,7 +4,8 @@
 //! Without this, a busy key would take one script for each entry of its log.
 //!
 //! Invariants: a group is fixed before its records are read. No call fails for what another of its group
-//! did: it runs again alone. A group has the deadline of its oldest call, so each is answered by its own.
+//! did: it runs again alone. A group has the deadline of its oldest call, so each is answered by its own. One that waits for
+//! an undeclared key leaves the queue, since those behind it may not need that key's cell.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -15,8 +16,8 @@ use bytes::Bytes;
 use huddle_base::SeededMap;
 use huddle_client::{CommitError, Contacts, Error as ClientError, Uncommitted};
 use huddle_commands::Reply;
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout};
 
 use crate::driving::{Call, Driver, Unrun, failed, unreachable};
 use crate::lock;
@@ -29,6 +30,8 @@ const GROUP_REPLY_BYTES_MAX: usize = 8 << 20;
 const QUICK_GROUP_TIME_MAX: Duration = Duration::from_millis(100);
 /// A group may be this many times as large as a quick one before it. Guessed.
 const GROWTH_FACTOR: usize = 4;
+/// A group leaves its queue once it has waited this long for undeclared keys. Guessed: far more than a read takes.
+const SEEK_TIME_MAX: Duration = Duration::from_millis(200);
 
 /// Some keys have a queue exactly while a task is draining it. Each connection adds at most one call.
 #[derive(Default)]
@@ -66,15 +69,31 @@ impl Queues {
         while let Some(group) = self.take_group(&keys, tasks_max) {
             let (mut call, began) = (joined(&group), Instant::now());
             call.given.is_contended = is_contended;
-            let contacts = Contacts::default();
-            call.client = call.client.noting(&contacts);
-            let (result, has_conflicted) = driver.drive(&call).await;
+            let (tasks, (seeking, seeks)) = (call.tasks.len(), watch::channel(false));
+            let (contacts, own_driver) = (Contacts::default(), driver.clone());
+            if group.len() > 1 {
+                call.client = call.client.noting(&contacts);
+            }
+            let mut driving = Box::pin(async move {
+                own_driver.drive(&call, &|seeks| _ = seeking.send_replace(seeks)).await
+            });
+            let ended = tokio::select! { biased; ended = &mut driving => Some(ended), () = stall(seeks) => None };
             let contacts = contacts.take();
             group.iter().for_each(|job| job.call.client.note_contacts(contacts.clone()));
+            let Some((result, has_conflicted)) =
+                ended.filter(|it| group.len() == 1 || !is_unreachable(&it.0))
+            else {
+                match group.len() == 1 {
+                    true => _ = tokio::spawn(async move { answer(group, driving.await.0) }),
+                    false => disperse(&driver, group),
+                }
+                tasks_max = GROUP_TASKS_MAX.min(tasks_max * GROWTH_FACTOR);
+                continue;
+            };
             is_contended |= has_conflicted;
             tasks_max = match began.elapsed() <= QUICK_GROUP_TIME_MAX {
-                true => tasks_max.max(call.tasks.len() * GROWTH_FACTOR).min(GROUP_TASKS_MAX),
-                false => call.tasks.len().div_ceil(2),
+                true => tasks_max.max(tasks * GROWTH_FACTOR).min(GROUP_TASKS_MAX),
+                false => tasks.div_ceil(2),
             };
             let again = answer(group, result);
             let mut queues = lock(&self.0);
@@ -103,12 +122,47 @@ impl Queues {
     }
 }
 
+/// Ends once a fetch of undeclared keys has taken too long. No commit is under way then.
+async fn stall(mut seeks: watch::Receiver<bool>) {
+    while seeks.wait_for(|it| *it).await.is_ok() {
+        if timeout(SEEK_TIME_MAX, seeks.changed()).await.is_err() {
+            return;
+        }
+    }
+    std::future::pending().await
+}
+
+fn is_unreachable(result: &Result<Vec<Reply>, Unrun>) -> bool {
+    matches!(result, Err(Unrun::Commit(CommitError::Uncommitted(Uncommitted::Unreachable { .. }))))
+}
+
+/// Runs each call by itself, outside the queue.
+fn disperse(driver: &Arc<Driver>, group: Vec<Job>) {
+    for job in group {
+        let driver = driver.clone();
+        tokio::spawn(async move {
+            let (result, _) = driver.drive(&job.call, &drop).await;
+            job.end(result);
+        });
+    }
+}
+
 /// One call for all of a group.
 fn joined(group: &[Job]) -> Call {
     let calls = || group.iter().map(|job| &job.call);
     let mut call = calls().min_by_key(|call| call.deadline).expect("a group has a call").clone();
     if group.len() > 1 {
         call.tasks = calls().flat_map(|call| call.tasks.iter().cloned()).collect();
+        call.given.units = calls()
+            .scan(0, |start, call| {
+                let first = std::mem::replace(start, *start + call.tasks.len() as u32);
+                Some(
+                    (0..call.tasks.len())
+                        .map(move |at| first + call.given.units.get(at).unwrap_or(&0)),
+                )
+            })
+            .flatten()
+            .collect();
         let reply_bytes =
             calls().map(|call| call.given.reply_bytes_max).fold(GROUP_REPLY_BYTES_MAX, usize::min);
         call.given.reply_bytes_max = reply_bytes;

@@ -4,19 +4,21 @@
 //! outlives its gateway for long. It holds no password or key. Unless it is root's, it can open no file
 //! or socket.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::DeserializeOwned;
 
-use crate::performing::perform;
+use crate::performing::perform_with;
 use crate::runners::{BYTES_MAX_VARIABLE, Report, frame};
 use crate::work::{Ending, Task, Work};
 
 /// Guessed: thousands of times what a lock or a rate limiter takes, and well within a deadline.
-const CPU_TIME_MAX: Duration = Duration::from_secs(1);
+pub(crate) const CPU_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same once it is guessing. Guessed: more than all the commands take that it may then run.
 const GUESSING_TIME_MAX: Duration = Duration::from_millis(200);
 /// How often the time is looked at while a script runs. Guessed.
@@ -37,13 +39,8 @@ pub fn serve_scripts() -> io::Result<()> {
         let bytes = Some(bytes.parse().map_err(io::Error::other)?);
         setrlimit(Resource::Data, Rlimit { current: bytes, maximum: bytes })?;
     }
-    let mut input = io::stdin().lock();
-    let mut length = [0; 4];
-    while input.read_exact(&mut length).is_ok() {
-        let mut request = vec![0; u32::from_le_bytes(length) as usize];
-        input.read_exact(&mut request)?;
-        let work: Work =
-            postcard::from_bytes(&std::mem::take(&mut request)).map_err(io::Error::other)?;
+    while !io::stdin().lock().fill_buf()?.is_empty() {
+        let work: Work = receive()?;
         let first = work.tasks.iter().position(Task::is_lua);
         let if_never_ending = |ending: Ending| {
             // The gateway assumes this one, which spares most scripts a message.
@@ -52,7 +49,10 @@ pub fn serve_scripts() -> io::Result<()> {
             }
             drop(notes.send(Some(ending)));
         };
-        let ran = perform(&work, &if_never_ending);
+        let scout = |key: &Bytes| {
+            report(&Report::Lacks(key.clone())).and_then(|()| receive()).ok().flatten()
+        };
+        let ran = perform_with(&work, &if_never_ending, work.may_scout.then_some(&scout));
         notes.send(None).map_err(io::Error::other)?;
         report(&Report::Ran(ran))?;
     }
@@ -87,6 +87,14 @@ fn keep_time(noted: &Receiver<Option<Ending>>) {
             _ => {}
         }
     }
+}
+
+fn receive<T: DeserializeOwned>() -> io::Result<T> {
+    let (mut input, mut length) = (io::stdin().lock(), [0; 4]);
+    input.read_exact(&mut length)?;
+    let mut message = vec![0; u32::from_le_bytes(length) as usize];
+    input.read_exact(&mut message)?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
 }
 
 fn report(report: &Report) -> io::Result<()> {

@@ -13,11 +13,13 @@ use std::io;
 use std::process::Stdio;
 use std::sync::Mutex;
 
+use bytes::Bytes;
+use huddle_client::Client;
 use huddle_wire::commit::COMMIT_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::lock;
@@ -30,10 +32,14 @@ const SMALL_RUNNERS_MAX: usize = 16;
 const LARGE_RUNNERS_MAX: usize = 2;
 /// Derived: a few copies of the largest hash, beside the program's own data and a thread's stack.
 const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
+/// Derived: twice what a union of the most short members that a run may read takes.
+const LARGE_RUNNER_BYTES_MAX: u64 = 2 << 30;
 /// Derived: the records that a run was given, what it may add to them, and its replies.
 const ANSWER_BYTES_MAX: usize = 4 * COMMIT_BYTES_MAX;
+/// A larger record ends a scout's run. Guessed: little enough to need no room in the gateway.
+const SCOUTED_RECORD_BYTES_MAX: usize = 256 << 10;
 
-/// Tells a small runner its limit.
+/// Tells a runner its limit.
 pub const BYTES_MAX_VARIABLE: &str = "HUDDLE_RUNNER_BYTES_MAX";
 
 const LATE: &str = "the script couldn't be run before its deadline";
@@ -43,8 +49,19 @@ const LATE: &str = "the script couldn't be run before its deadline";
 pub enum Report {
     /// This holds if the runner ends before it says more.
     IfNeverEnding(Ending),
+    /// It scouts, and waits for what a [`Scout`](crate::overlay::Scout) gives for this key.
+    Lacks(Bytes),
     /// The last report.
     Ran(Ran),
+}
+
+/// What a run needs of its caller while it goes on.
+#[derive(Default)]
+pub struct Caller<'a> {
+    /// Is told when a runner takes the work.
+    pub begun: Notify,
+    /// Reads records for a scout.
+    pub client: Option<&'a Client>,
 }
 
 pub struct Runners {
@@ -56,7 +73,7 @@ struct Pool {
     idle: Mutex<Vec<Runner>>,
     places: Semaphore,
     /// What the system lets each runner allocate.
-    bytes_max: Option<u64>,
+    bytes_max: u64,
 }
 
 struct Runner {
@@ -77,47 +94,55 @@ pub fn frame(message: &impl Serialize) -> Vec<u8> {
 impl Default for Runners {
     fn default() -> Self {
         Self {
-            small: Pool::new(SMALL_RUNNERS_MAX, Some(SMALL_RUNNER_BYTES_MAX)),
-            large: Pool::new(LARGE_RUNNERS_MAX, None),
+            small: Pool::new(SMALL_RUNNERS_MAX, SMALL_RUNNER_BYTES_MAX),
+            large: Pool::new(LARGE_RUNNERS_MAX, LARGE_RUNNER_BYTES_MAX),
         }
     }
 }
 
 impl Runners {
     /// The error says why the work couldn't be run.
-    pub async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, String> {
-        let ran = timeout_at(deadline, self.run_on_any(work)).await.map_err(|_| LATE)?;
+    pub async fn run(
+        &self,
+        work: &Work,
+        caller: &Caller<'_>,
+        deadline: Instant,
+    ) -> Result<Ran, String> {
+        let ran = timeout_at(deadline, self.run_on_any(work, caller)).await.map_err(|_| LATE)?;
         ran.map_err(|error| format!("can't start Lua: {error}"))
     }
 
-    async fn run_on_any(&self, work: &Work) -> io::Result<Ran> {
-        Ok(match self.small.run(work).await? {
-            Err(Ending::Stopped(_)) => self.large.run(work).await?.unwrap_or_else(Ran::from),
+    async fn run_on_any(&self, work: &Work, caller: &Caller<'_>) -> io::Result<Ran> {
+        Ok(match self.small.run(work, caller).await? {
+            Err(Ending::Stopped(_)) => {
+                self.large.run(work, caller).await?.unwrap_or_else(Ran::from)
+            }
             ran => ran.unwrap_or_else(Ran::from),
         })
     }
 }
 
 impl Pool {
-    fn new(places: usize, bytes_max: Option<u64>) -> Self {
+    fn new(places: usize, bytes_max: u64) -> Self {
         Self { idle: Mutex::default(), places: Semaphore::new(places), bytes_max }
     }
 
     /// The inner error is what holds since the work has ended its runner.
-    async fn run(&self, work: &Work) -> io::Result<Result<Ran, Ending>> {
+    async fn run(&self, work: &Work, caller: &Caller<'_>) -> io::Result<Result<Ran, Ending>> {
         let _place = self.places.acquire().await;
+        caller.begun.notify_one();
         let (request, idle) = (frame(work), lock(&self.idle).pop());
         let first = || crashed(work.tasks.iter().position(Task::is_lua).unwrap_or(0));
         // An idle runner may have been killed, so only a new one's end is blamed on the script.
         let mut ending = first();
         if let Some(runner) = idle {
-            match self.ask(runner, &request, &mut ending).await {
+            match self.ask(runner, &request, caller, &mut ending).await {
                 Ok(ran) => return Ok(Ok(ran)),
                 Err(_) if matches!(ending, Ending::Wants { .. }) => return Ok(Err(ending)),
                 Err(_) => ending = first(),
             }
         }
-        let ran = self.ask(Runner::start(self.bytes_max)?, &request, &mut ending).await;
+        let ran = self.ask(Runner::start(self.bytes_max)?, &request, caller, &mut ending).await;
         Ok(ran.map_err(|_| ending))
     }
 
@@ -125,6 +150,7 @@ impl Pool {
         &self,
         mut runner: Runner,
         request: &[u8],
+        caller: &Caller<'_>,
         if_never_ending: &mut Ending,
     ) -> io::Result<Ran> {
         runner.input.write_all(request).await?;
@@ -137,6 +163,9 @@ impl Pool {
             runner.output.read_exact(&mut report).await?;
             match postcard::from_bytes(&report).map_err(io::Error::other)? {
                 Report::IfNeverEnding(ending) => *if_never_ending = ending,
+                Report::Lacks(key) => {
+                    runner.input.write_all(&frame(&caller.record(key).await)).await?
+                }
                 Report::Ran(ran) => {
                     lock(&self.idle).push(runner);
                     return Ok(ran);
@@ -146,14 +175,21 @@ impl Pool {
     }
 }
 
+impl Caller<'_> {
+    async fn record(&self, key: Bytes) -> Option<Option<Bytes>> {
+        let mut all = self.client?.records(vec![key], SCOUTED_RECORD_BYTES_MAX).await.ok()?;
+        Some(all.pop()??.stored)
+    }
+}
+
 impl Runner {
-    fn start(bytes_max: Option<u64>) -> io::Result<Self> {
+    fn start(bytes_max: u64) -> io::Result<Self> {
         // On Linux this is the running program, even once an upgrade has replaced its file.
         let is_linux = cfg!(target_os = "linux");
         let program = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
         let mut command = Command::new(program);
         command.arg0("huddle").arg("script-runner").env_clear().kill_on_drop(true);
-        command.envs(bytes_max.map(|bytes| (BYTES_MAX_VARIABLE, bytes.to_string())));
+        command.env(BYTES_MAX_VARIABLE, bytes_max.to_string());
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");

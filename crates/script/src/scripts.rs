@@ -39,23 +39,23 @@ impl Scripts {
     }
 
     /// Has all the parts take effect at one instant, if each `watched` key still has its version. The
-    /// calls of `client` must end by `deadline`.
+    /// calls of `client` must end by `deadline`. For `units`, see [`Circumstances`].
     pub async fn run(
         &self,
         client: &Client,
         deadline: Instant,
-        parts: Vec<Part>,
+        (parts, units): (Vec<Part>, Vec<u32>),
         watched: Vec<(Bytes, Version)>,
         reply_bytes_max: usize,
     ) -> Result<Vec<Reply>, Unrun> {
         let mut keys: Vec<_> = parts.iter().flat_map(Part::keys).cloned().collect();
         let (tasks, changes) = self.prepare(parts, deadline).await?;
         let (tasks, is_watched) = (tasks.into(), !watched.is_empty());
-        let given = Circumstances { watched, reply_bytes_max, ..Circumstances::default() };
+        let given = Circumstances { watched, units, reply_bytes_max, ..Circumstances::default() };
         let last_start = deadline - deadline.duration_since(Instant::now()) / LAST_START_DIVISOR;
         let call = Call { client: client.clone(), tasks, given, last_start, deadline };
         let replies = if is_watched || keys.is_empty() {
-            self.driver.drive(&call).await.0?
+            self.driver.drive(&call, &drop).await.0?
         } else {
             keys.sort_unstable();
             keys.dedup();
@@ -157,7 +157,12 @@ impl Scripts {
     async fn flaw_in(&self, text: &Bytes, deadline: Instant) -> Result<Option<Reply>, Uncompiled> {
         let tasks = [Task::Compile(text.clone())].into();
         let work = Work { tasks, reply_bytes_max: usize::MAX, ..Work::default() };
-        let ran = self.driver.runners.run(&work, deadline).await.map_err(Uncompiled::NoRunner)?;
+        let ran = self
+            .driver
+            .runners
+            .run(&work, &Default::default(), deadline)
+            .await
+            .map_err(Uncompiled::NoRunner)?;
         match ran.ending {
             Ending::Done { mut replies, .. } => {
                 Ok(replies.pop().map(Reply::decode).filter(|it| matches!(it, Reply::Error(_))))

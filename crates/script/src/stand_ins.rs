@@ -69,9 +69,16 @@ impl<'a> StandIns<'a> {
     }
 }
 
-/// How many bytes two names share at their starts and at their ends.
-fn likeness(one: &[u8], other: &[u8]) -> usize {
+/// Whether two names differ only in their numbers, whether only in words that have a digit, as most ids do, and how many
+/// bytes they share at their starts and at their ends.
+fn likeness(one: &[u8], other: &[u8]) -> (bool, bool, usize) {
+    let [letters, other_letters] =
+        [one, other].map(|it| it.iter().filter(|it| !it.is_ascii_digit()));
+    let [words, other_words] = [one, other].map(|name| {
+        name.split(|it| !it.is_ascii_alphanumeric()).filter(|it| !it.iter().any(u8::is_ascii_digit))
+    });
     let is_same = |(left, right): &(&u8, &u8)| left == right;
-    one.iter().zip(other).take_while(is_same).count()
-        + one.iter().rev().zip(other.iter().rev()).take_while(is_same).count()
+    let shared_bytes = one.iter().zip(other).take_while(is_same).count()
+        + one.iter().rev().zip(other.iter().rev()).take_while(is_same).count();
+    (letters.eq(other_letters), words.eq(other_words), shared_bytes)
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_commands::{Access, Command, Error, TimeUse};
+use huddle_commands::{Access, Command, Error, TimeUse, only_reads};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,8 @@ pub struct Work {
     pub reply_bytes_max: usize,
     /// Whether a key that it wasn't given is taken to be like one that it was, and not for absent.
     pub uses_stand_ins: bool,
+    /// Whether a runner may ask its gateway for each such key, which is then only a better stand-in.
+    pub may_scout: bool,
     /// If a task would do more work than this, the run is stopped as at the limit on work.
     pub task_bytes_max: Option<usize>,
 }
@@ -93,6 +95,8 @@ pub enum Ending {
         steps: Vec<Step>,
         /// Each key that it touched, and the last task to do so.
         touched: Vec<(Bytes, usize)>,
+        /// Pairs of tasks that touched some key one after the other.
+        ties: BTreeSet<(usize, usize)>,
         /// How far it depends on the time.
         time_use: TimeUse,
     },
@@ -124,6 +128,15 @@ impl Task {
             Self::Step(step) => std::slice::from_ref(&step.key),
             Self::Script(script) => &script.keys,
             Self::Compile(_) | Self::Answered(_) => &[],
+        }
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        match self {
+            Self::Command(command) => command.row().writes,
+            Self::Step(step) => !only_reads(step),
+            Self::Script(script) => script.may_write,
+            Self::Compile(_) | Self::Answered(_) => false,
         }
     }
 

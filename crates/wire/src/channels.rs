@@ -7,11 +7,12 @@
 //!
 //! Transactions that publish take *turns* on their keys, from before their commits until their messages are out. So
 //! messages come in the order of the commits. A turn may be lost with its hub or its gateway. Its messages are then
-//! not delivered, and those who would have heard them are closed.
+//! not delivered, and those who would have heard them are closed. So they are if a commit's outcome is unknown.
 //!
 //! Cells send it the events of keys, and those may be lost on the way. But every replica knows where the last event
 //! is in its log, so the hub notices a gap at the cell's next event or report.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,23 @@ pub struct Publication {
     pub channel: Topic,
     /// What subscribers get.
     pub message: Bytes,
+}
+
+/// The channels of some transactions, or none if they are too many to name. All subscribers are then concerned.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audience(pub Option<BTreeSet<Topic>>);
+
+impl Audience {
+    /// That of these channels.
+    pub fn of(channels: impl Iterator<Item = Topic>) -> Self {
+        Self(Some(BTreeSet::from_iter(channels)).filter(|all| all.len() <= MESSAGES_MAX))
+    }
+
+    /// That of all these together.
+    pub fn of_all<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        let named: Option<Vec<_>> = all.map(|it| it.0.as_ref()).collect();
+        named.map_or(Self(None), |all| Self::of(all.into_iter().flatten().cloned()))
+    }
 }
 
 /// How the channels of events begin: those for each key, and those for each kind.
@@ -108,9 +126,12 @@ pub enum ToHub {
     /// message on this one.
     MoveTo(u64),
     /// Asks for a turn on these keys, or else on all. It is answered at once, and [`FromHub::Turn`] follows.
-    AwaitTurn(TurnId, Option<Vec<KeyHash>>),
+    /// If the turn is lost, its audience is closed.
+    AwaitTurn(TurnId, Option<Vec<KeyHash>>, Audience),
     /// Ends that turn, or the wait for it.
     EndTurn(TurnId),
+    /// Has these closed, since a transaction may have committed without its messages.
+    Withhold(Audience),
 }
 
 /// From the hub to a gateway.
@@ -124,7 +145,7 @@ pub enum FromHub {
     EventsLost,
     /// This turn has come.
     Turn(TurnId),
-    /// A message for these topics came out of turn. Their subscribers must be closed.
+    /// A message for these topics may be missing. Their subscribers must be closed.
     Withheld(Vec<Topic>),
 }
 

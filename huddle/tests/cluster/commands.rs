@@ -335,13 +335,13 @@ fn a_full_list_of_long_elements_is_moved_renamed_backed_up_and_restored() {
     assert!(read == pages);
 }
 
-// Expected to fail: bug 387.
 #[test]
-#[should_panic(expected = "more than 65536 keys")]
 fn a_transaction_may_have_very_many_commands_on_one_key() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
-    talk.send(format!("MULTI\r\n{}EXEC\r\n", "RPUSH list 1\r\n".repeat(70_000)));
-    let reply = Vec::from_iter((0..70_002).map(|_| talk.reply())).pop().unwrap();
-    assert!(reply.starts_with("*70000"), "{reply}");
+    for command in ["RPUSH list 1\r\n", "LLEN list\r\n"] {
+        talk.send(format!("MULTI\r\n{}EXEC\r\n", command.repeat(70_000)));
+        let reply = Vec::from_iter((0..70_002).map(|_| talk.reply())).pop().unwrap();
+        assert!(reply.starts_with("*70000"), "{reply}");
+    }
 }

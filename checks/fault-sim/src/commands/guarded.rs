@@ -98,6 +98,7 @@ impl Running {
         let call = self.script.run(name, &mut keys);
         let (time_use, touched) = (keys.time_use(), vec![(name.clone(), 0)]);
         self.next = self.attempt.ran(Ending::Done {
+            ties: Default::default(),
             replies: Vec::new(),
             steps: keys.into_steps(),
             touched,

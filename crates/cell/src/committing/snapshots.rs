@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, TimeSpan};
-use huddle_commands::{Stored, is_placeholder};
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::commit::{HOLD_MAX, Rank, Seen, Version};
 use huddle_wire::data::Refusal;
@@ -19,7 +18,7 @@ use super::{Committing, reply};
 use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::proposal::Requester;
-use crate::state::{ItemKey, Location, Record, State};
+use crate::state::{Header, ItemKey, Location, Record, State};
 
 /// Any more are refused. Guessed.
 const WAITING_MAX: usize = 4096;
@@ -29,6 +28,7 @@ pub(crate) struct LockRequest {
     pub keys: Vec<(Bytes, Option<MoveId>)>,
     pub rank: Rank,
     pub hold: Duration,
+    pub is_bare: bool,
 }
 
 struct Waiting {
@@ -110,7 +110,8 @@ impl Committing {
 fn see_all(context: &Context, lock: &LockRequest, time: TimeSpan) -> Vec<Result<Seen, Redirect>> {
     let mut bytes = 0;
     let see_next = |(key, proof): &(Bytes, _)| {
-        let seen = (bytes < REPLY_BYTES_MAX).then(|| see(context, key, *proof, time))?;
+        let seen =
+            (bytes < REPLY_BYTES_MAX).then(|| see(context, key, *proof, time, lock.is_bare))?;
         bytes += seen.iter().flat_map(|seen| &seen.stored).map(Bytes::len).sum::<usize>();
         Some(seen)
     };
@@ -123,23 +124,21 @@ fn see(
     key: &[u8],
     proof: Option<MoveId>,
     time: TimeSpan,
+    is_bare: bool,
 ) -> Result<Seen, Redirect> {
     let (state, table, key) = (&context.state, context.replica.table(), ItemKey::new(key));
-    let record = State::copy_of_record(table, key).unwrap_or_default();
-    let owned = (!record.is_empty()).then(|| Record::decode(&record).owned()).flatten();
-    let (index, stored) = match owned {
-        Some(item) => (item.version, item.value.map(|value| record.slice_ref(value))),
-        None => match state.find_unowned(table, key, proof) {
-            // The log had no room for its adoption.
-            Location::Released(id, _) => {
-                return Err(Redirect::Moved { cell: state.id, proof: Some(id) });
-            }
-            Location::Absent => (0, None),
-            Location::Elsewhere(redirect) => return Err(redirect),
-        },
-    };
-    let stored =
-        stored.filter(|it| !is_placeholder(it) && !Stored::parse(it).is_due(time.earliest));
-    let version = if stored.is_some() { state.versions().of(index, true) } else { Version::ABSENT };
+    let item = State::header(table, key).and_then(Header::owned);
+    match item.is_none().then(|| state.find_unowned(table, key, proof)) {
+        // The log had no room for its adoption.
+        Some(Location::Released(id, _)) => {
+            return Err(Redirect::Moved { cell: state.id, proof: Some(id) });
+        }
+        Some(Location::Elsewhere(redirect)) => return Err(redirect),
+        Some(Location::Absent) | None => {}
+    }
+    let item = item.filter(|it| it.exists && it.expires_at.is_none_or(|at| at >= time.earliest));
+    let version = item.map_or(Version::ABSENT, |it| state.versions().of(it.version, true));
+    let record = item.filter(|_| !is_bare).and_then(|_| State::copy_of_record(table, key));
+    let stored = record.and_then(|it| Record::into_value(it).ok()?);
     Ok(Seen { stored, version, wall_time: time.earliest, doubt_millis: time.doubt_millis() })
 }

@@ -63,7 +63,7 @@ impl Committing {
         asker: Asker,
     ) -> Result<(), ProposeError> {
         let share = context.state.shares.prepared().get(&id).filter(|_| verdict != Verdict::Abort);
-        let work_bytes = share.map_or(0, |share| share.memory_bytes());
+        let work_bytes = share.map_or(0, |share| share.work_bytes());
         if !self.settles.has_room(work_bytes) {
             return self.settles.wait(id, verdict, asker).then_some(()).ok_or(ProposeError::Busy);
         }

@@ -16,6 +16,7 @@ use super::{BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, Recover
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most entries are commits")]
 pub(crate) enum Command {
     /// Takes up the first slots, once the coordinator knows that the cell is no longer new.
     Found { slots: Option<SlotRange>, capacity: Capacity },

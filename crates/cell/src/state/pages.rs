@@ -12,14 +12,31 @@ use bytes::Bytes;
 use huddle_base::probe;
 use huddle_commands::trees::{Split, has_pages, split, whole};
 use huddle_store::{Lookup, Table};
+use huddle_wire::limits::VALUE_BYTES_MAX;
 
 use super::Applier;
-use super::layout::{Header, Item, ItemKey, Record, Section};
+use super::layout::{Header, Item, ItemHeader, ItemKey, Record, Section};
 
 /// The first byte of a note: the old page follows, or there was none, or it is still in its place.
 const REPLACED: u8 = 0;
 const ADDED: u8 = 1;
 const DELETED: u8 = 2;
+
+/// Dropping pages costs one part in this many of handling their bytes. Measured: `journal/metered-entries.md`.
+const DROP_DIVISOR: usize = 16;
+/// An entry that has dropped pages for so much work goes on to no further item. Derived: one of the largest items.
+pub(crate) const DROP_WORK_BYTES_MAX: usize = VALUE_BYTES_MAX / DROP_DIVISOR;
+
+impl ItemHeader {
+    /// The work of deleting it, or of replacing it whole.
+    pub fn drop_work_bytes(self) -> usize {
+        self.value_bytes.filter(|_| self.has_pages).map_or(0, drop_work_bytes)
+    }
+}
+
+pub(crate) fn drop_work_bytes(item_bytes: usize) -> usize {
+    item_bytes / DROP_DIVISOR
+}
 
 /// Reads one item's pages.
 pub(crate) struct PageReader<'a> {

@@ -86,7 +86,7 @@ impl Writing<'_> {
                 let command = Command::Commit(CommitCommand::Cancel(id));
                 context.propose(&command, Purpose::Commit(asker)).map_err(refusal_of)?;
             }
-            (_, CommitRequest::Lock { keys, rank, hold })
+            (_, CommitRequest::Lock { keys, rank, hold, is_bare })
                 if keys.len() <= SHARE_KEYS_MAX
                     && keys.iter().all(|it| keyspace::is_within_limit(&it.0)) =>
             {
@@ -94,7 +94,7 @@ impl Writing<'_> {
                 if hold.is_zero() {
                     committing.holders.end_turn(rank);
                 }
-                self.lock(now, requester, LockRequest { keys, rank, hold });
+                self.lock(now, requester, LockRequest { keys, rank, hold, is_bare });
             }
             _ => return Err(Refusal::Invalid),
         }

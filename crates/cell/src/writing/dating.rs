@@ -84,7 +84,9 @@ impl Writing<'_> {
         let is_checked =
             |rank| self.committing.as_ref().is_some_and(|it| it.holders.has_turn(rank));
         match request {
-            CommitRequest::Lock { keys, rank, hold } if !hold.is_zero() && !is_checked(*rank) => {
+            CommitRequest::Lock { keys, rank, hold, .. }
+                if !hold.is_zero() && !is_checked(*rank) =>
+            {
                 Some(
                     keys.iter().fold(size_of::<Waiting>(), |sum, it| {
                         sum + it.0.len() + WRITE_OVERHEAD_BYTES

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::KeyHash;
-use huddle_wire::channels::{CHECK_INTERVAL, HubAnswer, ToHub, TurnId};
+use huddle_wire::channels::{Audience, CHECK_INTERVAL, HubAnswer, ToHub, TurnId};
 use tokio::sync::oneshot::{self, error::RecvError};
 use tokio::time::{Instant, timeout_at};
 
@@ -41,13 +41,15 @@ impl Channels {
     pub async fn await_turn(
         self: &Arc<Self>,
         keys: Option<Vec<KeyHash>>,
+        audience: Audience,
         deadline: Instant,
     ) -> Option<Arc<Turn>> {
         let turn = Turn::new(self.clone(), TurnId(self.turns_taken.fetch_add(1, Relaxed)));
         loop {
             let (sender, granted) = oneshot::channel();
             lock(&self.state).turns.insert(turn.id, sender);
-            match timeout_at(deadline, self.ask(ToHub::AwaitTurn(turn.id, keys.clone()))).await {
+            let request = ToHub::AwaitTurn(turn.id, keys.clone(), audience.clone());
+            match timeout_at(deadline, self.ask(request)).await {
                 Ok(Ok(Some(answer))) if answer.is_full => return None,
                 Ok(Ok(Some(_))) => match timeout_at(deadline, granted).await {
                     Ok(Err(_)) => {}
@@ -87,7 +89,7 @@ impl Channels {
             let counts =
                 if let ToHub::Publish(all, _) = &request { vec![0; all.len()] } else { vec![] };
             _ = asker.send(Some(HubAnswer { counts, ..HubAnswer::default() }));
-            if let ToHub::AwaitTurn(turn, _) = request {
+            if let ToHub::AwaitTurn(turn, ..) = request {
                 self.grant(turn);
             }
             request
@@ -120,7 +122,8 @@ mod tests {
                     tokio::time::sleep(CHECK_INTERVAL).await;
                 }
             };
-            let waiting = channels.await_turn(None, Instant::now() + 6 * CHECK_INTERVAL);
+            let waiting =
+                channels.await_turn(None, Audience(None), Instant::now() + 6 * CHECK_INTERVAL);
             assert_eq!(tokio::join!(waiting, hub).0.is_some(), goes_on);
         }
     }

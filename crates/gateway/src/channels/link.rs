@@ -14,9 +14,9 @@ use futures_util::future::select_ok;
 use huddle_client::Client;
 use huddle_net::{Connection, Security};
 use huddle_wire::ServerEntry;
-use huddle_wire::channels::{CHECK_INTERVAL, FromHub, HubAnswer, ToHub};
+use huddle_wire::channels::{CHECK_INTERVAL, FromHub, HubAnswer, MESSAGE_BYTES_MAX, ToHub};
 use huddle_wire::control::{Control, Notice};
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::{Semaphore, SetOnce, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{Channels, lock};
@@ -25,6 +25,9 @@ use super::{Channels, lock};
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// How often it moves, while it does. Guessed: an operator's steps are further apart.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// The most that its unanswered messages take. Derived: the hub ends a link for which 64 MiB wait, and 16 gateways may
+/// publish at once.
+const WINDOW_BYTES: usize = 2 * MESSAGE_BYTES_MAX;
 const CHECK: ToHub = ToHub::Subscribe(Vec::new());
 
 /// Runs for as long as the process lives.
@@ -117,7 +120,7 @@ async fn serve(
     successor: impl Future<Output = Result<Link>>,
     patience: Duration,
 ) -> Result<Link> {
-    let next = Mutex::new(None);
+    let (next, window) = (Mutex::new(None), Semaphore::new(WINDOW_BYTES));
     let renewing = async {
         *lock(&next) = Some(successor.await?);
         channels.has_requests.notify_one();
@@ -130,7 +133,7 @@ async fn serve(
             let ready = lock(&next).take();
             if let Some(link) = ready {
                 let (asker, answer) = oneshot::channel();
-                lock(&waiting).push_back(asker);
+                lock(&waiting).push_back((asker, None));
                 timeout(patience, writer.send(&Control::Channels(ToHub::MoveTo(link.first.link))))
                     .await??;
                 ensure!(
@@ -139,9 +142,14 @@ async fn serve(
                 );
                 return Ok(link);
             }
-            let unsent = std::mem::take(&mut lock(&channels.state).unsent);
-            for (request, asker) in unsent {
-                lock(&waiting).push_back(asker);
+            // What waits for room stays there, so that it is known to be unsent if the link ends.
+            let count = lock(&channels.state).unsent.len();
+            for _ in 0..count {
+                let bytes = message_bytes(&lock(&channels.state).unsent[0].0);
+                let room = window.acquire_many(bytes.min(WINDOW_BYTES) as u32).await?;
+                let (request, asker) =
+                    lock(&channels.state).unsent.pop_front().expect("it was counted");
+                lock(&waiting).push_back((asker, Some(room)));
                 timeout(patience, writer.send(&Control::Channels(request))).await??;
             }
             if timeout(CHECK_INTERVAL, channels.has_requests.notified()).await.is_err() {
@@ -160,7 +168,7 @@ async fn serve(
                     if answer.link == own_link {
                         channels.note_answer();
                     }
-                    _ = lock(&waiting).pop_front().map(|asker| asker.send(Some(answer)));
+                    _ = lock(&waiting).pop_front().map(|(asker, _)| asker.send(Some(answer)));
                 }
                 Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),
                 Notice::Channels(FromHub::Turn(turn)) => channels.grant(turn),
@@ -170,7 +178,7 @@ async fn serve(
                     let unanswered = std::mem::take(&mut *lock(&waiting));
                     lock(&channels.state)
                         .unsent
-                        .extend(unanswered.into_iter().map(|it| (CHECK, it)));
+                        .extend(unanswered.into_iter().map(|(asker, _)| (CHECK, asker)));
                     bail!("the coordinator has changed leaders")
                 }
                 _ => bail!("the hub has left its term"),
@@ -178,4 +186,9 @@ async fn serve(
         }
     };
     tokio::select! { ended = sending => ended, ended = receiving => ended, ended = renewing => ended }
+}
+
+fn message_bytes(request: &ToHub) -> usize {
+    let ToHub::Publish(all, _) = request else { return 0 };
+    all.iter().map(|it| it.message.len()).sum()
 }

@@ -51,7 +51,7 @@ struct State {
     /// Who waits for each turn.
     turns: BTreeMap<TurnId, oneshot::Sender<()>>,
     /// A connection has one of these at a time, and one more as it or its turn ends.
-    unsent: Vec<Asking>,
+    unsent: VecDeque<Asking>,
     /// How many requests there have been for this link, and how many the hub has answered.
     asked: u64,
     answered: u64,
@@ -120,7 +120,7 @@ impl Channels {
     }
 
     fn send(&self, state: &mut State, asking: Asking) {
-        state.unsent.push(asking);
+        state.unsent.push_back(asking);
         state.asked += 1;
         self.has_requests.notify_one();
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use huddle_wire::channels::{ToHub, TurnId};
+use huddle_wire::channels::{Audience, ToHub, TurnId};
 use tokio::sync::oneshot;
 
 use super::{Answer, Asking, Channels, lock};
@@ -28,6 +28,8 @@ struct Unsent {
 pub struct Place {
     pub turn: Arc<Turn>,
     number: usize,
+    /// Those who are closed if it is dropped before its last message.
+    pub audience: Option<Audience>,
 }
 
 impl Turn {
@@ -35,11 +37,11 @@ impl Turn {
         Arc::new(Self { channels, id, places: Mutex::default() })
     }
 
-    pub fn next_place(self: &Arc<Self>) -> Place {
+    pub fn next_place(self: &Arc<Self>, audience: Audience) -> Place {
         let mut places = lock(&self.places);
         let number = places.last_key_value().map_or(0, |(last, _)| last + 1);
         places.insert(number, Unsent::default());
-        Place { turn: self.clone(), number }
+        Place { turn: self.clone(), number, audience: Some(audience) }
     }
 }
 
@@ -72,6 +74,7 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
+        self.audience.take().into_iter().for_each(|it| drop(self.ask(ToHub::Withhold(it))));
         self.update(|own| own.is_done = true);
     }
 }

@@ -1,14 +1,18 @@
 //! Carries out the commit of a transaction that publishes, which `turns` may join with others.
 
-use huddle_client::{CommitError, Contacts, Error, Questions, Uncommitted};
+use std::sync::Arc;
+
+use huddle_client::{CommitError, Contacts, Error, Pending, Questions, Resolution, Uncommitted};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::{TurnWish, Work};
 use huddle_script::Unrun;
+use huddle_wire::channels::{Audience, ToHub};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Shell;
 use super::running::write;
+use crate::channels::Channels;
 use crate::gateway::Worker;
 use crate::turns::{Terms, Transaction, Writer, Written};
 
@@ -23,8 +27,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     pub(super) async fn write_in_turn(
         &mut self,
         work: Work,
-        terms: Terms,
-        TurnWish { keys, is_on_all_keys, overtime_ends }: TurnWish,
+        mut terms: Terms,
+        TurnWish { keys, is_on_all_keys, audience, overtime_ends }: TurnWish,
     ) -> Result<Vec<Reply>, Unrun> {
         let (worker, other_bytes) = (self.worker, self.command_bytes());
         let channels = &worker.gateway.channels;
@@ -40,9 +44,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             channels.note_wasted_turn();
             return Err(Unrun::Commit(Error::Unavailable(String::new()).into()));
         }
+        // So would they if it needs that cell only for a key that it doesn't declare.
+        terms.is_hasty |= is_on_all_keys && channels.has_wasted_a_turn();
         let (due, overtime) = (clock::instant(terms.ends_by), overtime_ends - terms.ends_by);
         let (writer, keys) = (worker.clone(), (!is_on_all_keys).then_some(keys));
-        let transaction = Transaction { writer, work, terms, due, overtime, keys };
+        let transaction =
+            Transaction { writer, work, terms, due, overtime, keys, audience: audience.clone() };
         let committing = worker.gateway.turns.commit(channels, transaction);
         let ((result, contacts), place) =
             self.socket.attend(committing, &self.holding, other_bytes).await;
@@ -54,6 +61,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         {
             channels.note_wasted_turn();
         }
+        if let Err(Unrun::Commit(CommitError::Unknown { outcome, .. })) = &result {
+            tokio::spawn(withhold_if_committed(channels.clone(), outcome.clone(), audience));
+        }
         result
+    }
+}
+
+/// Those who were closed for an unknown outcome may have subscribed again, and read the keys as they were.
+async fn withhold_if_committed(channels: Arc<Channels>, outcome: Pending, audience: Audience) {
+    if outcome.await != Resolution::NotCommitted {
+        _ = channels.insist(ToHub::Withhold(audience)).await;
     }
 }

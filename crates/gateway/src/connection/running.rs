@@ -140,7 +140,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     }
 
     async fn carry_out(&mut self, batch: Batch, cost: &mut Cost) -> Outcome {
-        if let Some(refusal) = self.refuse_unjudged(&batch.work) {
+        if !matches!(batch.work, Work::OwedJoin(_))
+            && let Some(refusal) = self.refuse_unjudged(&batch.work)
+        {
             return Outcome::Refused(refusal);
         }
         let task_bytes =
@@ -199,6 +201,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             }
             Work::Publish { messages, is_last } => {
                 return Box::pin(self.publish_by(messages, is_last, ends_by)).await;
+            }
+            Work::OwedJoin(join) => {
+                socket.begin_notices();
+                let joining = Box::pin(worker.gateway.joins.work_out(join, usize::MAX));
+                let reply = socket.attend(joining, holding, other_bytes).await;
+                socket.notices = None;
+                return Outcome::Replied(reply.into(), None);
             }
             Work::AwaitDoubt => return Box::pin(self.await_doubt(ends_by)).await,
         };
@@ -326,9 +335,10 @@ pub(super) async fn write(
     let result = match work {
         Work::Commit(commit) => (client.commit(commit).await.map_err(Unrun::Commit))
             .map(|it| (it.replies.into_iter().map(Reply::decode).collect(), it.versions)),
-        Work::Program { parts, expected } => {
+        Work::Program { parts, units, expected } => {
             let (scripts, deadline) = (&worker.gateway.scripts, clock::instant(ends_by));
-            let running = Box::pin(scripts.run(&client, deadline, parts, expected, reply_bytes));
+            let running =
+                Box::pin(scripts.run(&client, deadline, (parts, units), expected, reply_bytes));
             running.await.map(|replies| (replies, Vec::new()))
         }
         other => unreachable!("{other:?} writes nothing"),

@@ -139,7 +139,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             None => channels.ask(request.clone()),
         };
         let answer = channels.insist_after(answer, request);
-        self.turn.take_if(|_| is_last);
+        if let Some(mut place) = self.turn.take_if(|_| is_last) {
+            place.audience = None;
+        }
         match self.hear(answer, Failure::Unknown).await {
             Ok(answer) => answer.counts.into_iter().map(|it| Reply::Integer(it.into())).collect(),
             Err(error) => vec![Reply::Error(error); count],

@@ -157,13 +157,20 @@ fn joined<W: Writer>(jobs: &[Job<W>]) -> (Work, Terms) {
     };
     let terms = jobs.iter().map(Job::terms).reduce(add).expect("there is a job");
     let expected = jobs.iter().flat_map(Job::expected).cloned().collect();
+    let numbered = |count: fn(&Job<W>) -> usize| {
+        (0..).zip(jobs).flat_map(move |(number, job)| std::iter::repeat_n(number, count(job)))
+    };
     let work = match jobs[0].transaction.work {
         Work::Program { .. } => {
-            Work::Program { parts: jobs.iter().flat_map(Job::parts).cloned().collect(), expected }
+            let parts = jobs.iter().flat_map(Job::parts).cloned().collect();
+            Work::Program { parts, units: numbered(|job| job.parts().len()).collect(), expected }
         }
         _ => {
             let commit = Commit::of(jobs.iter().flat_map(Job::steps).cloned().collect());
-            Work::Commit(Commit { expected, reply_bytes_max: terms.reply_bytes, ..commit })
+            let units = numbered(|job| job.steps().len())
+                .chain(numbered(|job| job.expected().len()))
+                .collect();
+            Work::Commit(Commit { expected, units, reply_bytes_max: terms.reply_bytes, ..commit })
         }
     };
     (work, terms)
@@ -192,7 +199,8 @@ fn answer<W: Writer>(jobs: Vec<Job<W>>, (mut result, contacts): Written, turn: &
             Contact { server: *server, positions: positions.collect() }
         };
         let result = replies.as_mut().map(|it| it.take(count).collect()).map_err(|it| it.clone());
-        let place = result.is_ok().then(|| turn.next_place());
+        let place = (!result.as_ref().is_err_and(has_done_nothing))
+            .then(|| turn.next_place(job.transaction.audience.clone()));
         job.end((result, contacts.iter().map(narrow).collect()), place);
         start = own.end;
     }

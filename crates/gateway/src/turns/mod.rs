@@ -22,6 +22,7 @@ use huddle_net::clock;
 use huddle_redis::Work;
 use huddle_script::Unrun;
 use huddle_wire::KeyHash;
+use huddle_wire::channels::Audience;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -61,6 +62,7 @@ pub struct Transaction<W> {
     pub overtime: Duration,
     /// None if it could touch any.
     pub keys: Option<Vec<Bytes>>,
+    pub audience: Audience,
 }
 
 struct Job<W> {
@@ -85,7 +87,7 @@ impl<W> Default for Turns<W> {
 }
 
 impl<W: Writer> Turns<W> {
-    /// One that has taken effect gets the place for its messages.
+    /// One that may have taken effect gets the place for its messages.
     pub async fn commit(
         self: &Arc<Self>,
         channels: &Arc<Channels>,
@@ -123,7 +125,8 @@ impl<W: Writer> Turns<W> {
     async fn drain(self: Arc<Self>, channels: Arc<Channels>, line: u64, mut group: Group<W>) {
         let mut keys = Vec::new();
         while let Some(due) = self.fill(line, &mut group, &mut keys) {
-            match channels.await_turn(keys.iter().copied().collect(), due).await {
+            let audience = Audience::of_all(group.jobs.iter().map(|job| &job.transaction.audience));
+            match channels.await_turn(keys.iter().copied().collect(), audience, due).await {
                 Some(turn) => group.commit(&turn).await,
                 None => group.refuse_through(due.max(Instant::now())),
             }

@@ -46,7 +46,15 @@ async fn errors_of(commits: impl Iterator<Item = Commit>) -> Vec<(usize, Uncommi
     let run = async |(number, commit): (usize, Commit)| {
         let terms = Terms { ends_by: clock::now(), is_hasty: false, reply_bytes: 0 };
         let (keys, work) = (Some(commit.keys().cloned().collect()), Work::Commit(commit));
-        let own = Transaction { writer: log.clone(), work, terms, due, overtime: SYNC, keys };
+        let own = Transaction {
+            writer: log.clone(),
+            work,
+            terms,
+            due,
+            overtime: SYNC,
+            keys,
+            audience: Audience(None),
+        };
         match turns.commit(&channels, own).await {
             ((Ok(replies), _), Some(place)) => {
                 sleep(SYNC * (number as u32 % 3) / 3).await;
@@ -99,4 +107,12 @@ async fn of_many_that_watch_one_key_and_write_it_only_one_commits() {
         Commit { expected: vec![("seat".into(), Version::ABSENT)], ..setting(&["busy", "seat"]) };
     let errors = errors_of([setting(&["busy"])].into_iter().chain(vec![watching; 400])).await;
     assert_eq!(errors, Vec::from_iter((2..=400).map(|own| (own, Uncommitted::Conflict))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_drops_its_messages_has_their_audience_closed() {
+    let channels = Arc::<Channels>::default();
+    let turn = channels.await_turn(None, Audience(None), Instant::now()).await.unwrap();
+    drop((turn.next_place(Audience(None)), turn));
+    assert!(matches!(channels.answer_all()[1..], [ToHub::Withhold(_), ToHub::EndTurn(_)]));
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use huddle_base::Time;
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
 use huddle_wire::ConnectionId;
-use huddle_wire::channels::FromHub;
+use huddle_wire::channels::{FromHub, ToHub};
 use huddle_wire::control::Notice;
 use huddle_wire::peer::Output;
 
@@ -20,13 +20,37 @@ const HELD_MAX: usize = 1 << 18;
 
 #[derive(Default)]
 pub(super) struct Publishing {
-    pub hub: Hub,
+    hub: Hub,
     /// Oldest first, each with the check that it waits for.
     held: VecDeque<(ReadCheck, ConnectionId, FromHub)>,
     ask_again_at: Time,
+    /// The open connections that were told that this server doesn't lead. Their gateways take every unanswered request
+    /// for void, so none may be served in a later term.
+    dismissed: BTreeSet<ConnectionId>,
+}
+
+impl Publishing {
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.hub.forget(connection);
+        self.dismissed.remove(&connection);
+    }
 }
 
 impl Node {
+    pub(super) fn ask_hub(&mut self, now: Time, from: ConnectionId, request: ToHub) {
+        let leads = self.with_hub(|_| {});
+        match leads && !self.publishing.dismissed.contains(&from) {
+            true => self.publishing.hub.handle(now, from, request),
+            false => self.dismiss(from),
+        }
+    }
+
+    fn dismiss(&mut self, gateway: ConnectionId) {
+        self.publishing.dismissed.insert(gateway);
+        let notice = Notice::NotLeader { id: None, leader: None };
+        self.outputs.push_back(Output::Notice(gateway, notice));
+    }
+
     /// Does nothing, and says so, unless this server leads the coordinator.
     pub(super) fn with_hub(&mut self, work: impl FnOnce(&mut Hub)) -> bool {
         let replica = self.coordinator().filter(|it| it.leads()).map(|it| it.replica());
@@ -35,18 +59,17 @@ impl Node {
         if hub.term != term || held.len() + hub.outputs.len() > HELD_MAX {
             let former = std::mem::replace(hub, Hub::new(term));
             let gateways = former.into_gateways().chain(held.drain(..).map(|it| it.1));
-            let end = |to| Output::Notice(to, Notice::NotLeader { id: None, leader: None });
-            self.outputs.extend(BTreeSet::from_iter(gateways).into_iter().map(end));
+            BTreeSet::from_iter(gateways).into_iter().for_each(|it| self.dismiss(it));
         }
         if term > 0 {
-            work(hub);
+            work(&mut self.publishing.hub);
         }
         term > 0
     }
 
     /// A leader's pings are timer enough for asking again.
     pub(super) fn hold_hubs_outputs(&mut self, now: Time) {
-        let Publishing { hub, held, ask_again_at } = &mut self.publishing;
+        let Publishing { hub, held, ask_again_at, .. } = &mut self.publishing;
         if (!hub.outputs.is_empty() || !held.is_empty() && now >= *ask_again_at)
             && let Some(coordinator) = &mut self.replicas.coordinator
             && let Some(check) = coordinator.replica_mut().request_read_check(now)

@@ -183,10 +183,7 @@ impl Node {
             Control::ClaimClient { machine, address, has_tls } => {
                 Some(Notice::Gateways(vec![self.gateways.claim(now, (machine, has_tls), address)]))
             }
-            Control::Channels(request) => {
-                let leads = self.with_hub(|hub| hub.handle(now, connection, request));
-                (!leads).then_some(Notice::NotLeader { id: None, leader: None })
-            }
+            Control::Channels(request) => return self.ask_hub(now, connection, request),
             Control::Recover(request) => return self.handle_recover(now, connection, request),
             // A holder that has only missed an added cell must still be able to answer revocations.
             Control::Copies { history, .. }
@@ -205,7 +202,7 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
-        self.publishing.hub.forget(connection);
+        self.publishing.handle_closed(connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(self.advanced_at, connection);

@@ -62,7 +62,8 @@ fn an_item_that_its_target_has_served_outlives_its_source() {
 #[test]
 fn so_does_one_that_a_lock_has_seen() {
     let (mut shop, item) = release_unheard();
-    let (now, lock) = (shop.now, Lock { keys: vec![key(item)], rank: None, hold: seconds(0) });
+    let (now, lock) =
+        (shop.now, Lock { keys: vec![key(item)], rank: None, hold: seconds(0), is_bare: false });
     let ticket = shop.router().lock(now, lock, Time::NEVER).unwrap();
     let Output::Locked(_, Ok(locked), _) = shop.finish(ticket) else { panic!("it wasn't locked") };
     assert!(locked.seen[0].stored.is_some());

@@ -154,7 +154,7 @@ fn a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn() {
     let mut shop = Shop::open(3, 3);
     let (leader, hold) = (shop.leader_of(CellId(0)).unwrap(), Duration::from_millis(50));
     for _ in 0..20 {
-        let (now, lock) = (shop.now, Lock { keys: vec![key(0)], rank: None, hold });
+        let (now, lock) = (shop.now, Lock { keys: vec![key(0)], rank: None, hold, is_bare: false });
         shop.router().lock(now, lock, Time::NEVER).unwrap();
     }
     shop.run(hold / 2);

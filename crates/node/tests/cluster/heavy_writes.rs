@@ -218,15 +218,31 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     assert_eq!(shop.status_of(CellId(0)).term, term);
 }
 
-// Expected to fail: bug 385.
-#[test]
-#[should_panic(expected = "one entry deleted them all")]
-fn deleting_many_large_collections_takes_several_entries() {
+fn with_large_lists() -> (Shop, Vec<bytes::Bytes>) {
     let mut shop = Shop::open(3, 3);
     let (keys, element) = (shop.keys_of(0, 16), "x".repeat(3000));
     for key in keys.chunks(1) {
         shop.commit(on_all("rpush", key, &[&element[..]; 2000])).unwrap();
     }
+    (shop, keys)
+}
+
+#[test]
+fn expiring_many_large_collections_takes_several_entries() {
+    let (mut shop, keys) = with_large_lists();
+    shop.commit(on_all("pexpire", &keys, &["500"])).unwrap();
+    let bytes = |shop: &Shop| shop.status_of(CellId(0)).bytes;
+    let bytes_before = bytes(&shop);
+    while bytes(&shop) == bytes_before {
+        shop.step();
+    }
+    assert!(bytes(&shop) > bytes_before / 2, "one entry deleted most of them");
+    assert_eq!(shop.values(&keys), ["-"; 16]);
+}
+
+#[test]
+fn deleting_many_large_collections_takes_several_entries() {
+    let (mut shop, keys) = with_large_lists();
     let ticket = shop.begin(on_all("del", &keys, &[]));
     let huddle_router::Output::Committed(_, Ok(_), requests) = shop.finish(ticket) else {
         panic!("it failed")

@@ -10,7 +10,7 @@ use huddle_wire::service::{Change, Events};
 use huddle_wire::{CellId, ServerId};
 
 use crate::commits::on_all;
-use crate::harness::Packet;
+use crate::harness::{Cluster, Packet};
 use crate::seconds;
 use crate::shop::Shop;
 
@@ -74,6 +74,10 @@ fn a_hub_that_was_deposed_unawares_neither_delivers_nor_answers() {
         shop.start(other);
         shop.wait_until_ready();
     }
+    shop.tell(hub, Control::Channels(ToHub::Publish(vec![news.clone()], None)));
+    shop.run(Duration::from_millis(20));
+    assert_eq!(heard(shop), "e", "a late request counts in no later term");
+    shop.node(hub).handle_closed(Cluster::operator(hub));
     shop.tell(hub, Control::Channels(ToHub::Publish(vec![news], None)));
     shop.run(Duration::from_millis(20));
     assert_eq!(heard(shop), "a", "no subscription outlasts its term");

@@ -10,6 +10,7 @@ use huddle_base::Time;
 use huddle_script::Part;
 use huddle_wire::commit::Commit;
 use huddle_wire::keys::Keys;
+use huddle_wire::limits::COMMAND_KEYS_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
 use super::{Connection, Entry, Kind, Running};
@@ -66,6 +67,10 @@ impl Connection {
             reply_bytes: 0,
             turn: None,
         };
+        if let Some(join) = self.queue[0].request.owed_join() {
+            let batch = Batch { work: Work::OwedJoin(join), ends_by: Time::NEVER, ..batch };
+            return Some(self.begin(now, batch, Kind::Task, 1));
+        }
         let doubted = self.doubted_places();
         self.doubts.are_overdue |= !doubted.is_empty() && now >= due;
         if !doubted.is_empty() && !is_hasty && !self.doubts.are_overdue {
@@ -112,11 +117,15 @@ impl Connection {
             self.give_data(kind, span, &mut batch);
             batch.turn = self.queue[0].request.wish_for_turn(due + grace);
         }
+        Some(self.begin(now, batch, kind, span))
+    }
+
+    fn begin(&mut self, now: Time, batch: Batch, kind: Kind, span: usize) -> Batch {
         let Batch { commands, can_be_cut, reply_bytes, .. } = batch;
         self.running =
             Some(Running { span, commands, can_be_cut, kind, began_at: now, reply_bytes });
         self.close_run_before(span);
-        Some(batch)
+        batch
     }
 
     /// The places of the requests that the oldest must wait with, and that a doubt holds back. Consecutive reads
@@ -181,6 +190,7 @@ impl Connection {
             _ => Vec::new(),
         };
         batch.commands = entries().count();
+        let units = || if batch.commands > 1 { units(entries(), kind) } else { Vec::new() };
         batch.can_be_cut = span > 1 && !self.queue[span - 1].is_in_run_of(&self.queue[0]);
         batch.work_bytes =
             keys * if kind == Kind::Queries { READ_KEY_BYTES } else { WRITTEN_KEY_BYTES };
@@ -193,7 +203,7 @@ impl Connection {
                         Data::Parts(parts) => parts.clone(),
                         Data::Steps(steps) => steps.iter().cloned().map(Part::Step).collect(),
                     });
-                Work::Program { parts: parts.collect(), expected: expected() }
+                Work::Program { parts: parts.collect(), units: units(), expected: expected() }
             }
             (_, first) => {
                 let (mut commit, reply_bytes_max) = (Commit::default(), batch.reply_bytes);
@@ -201,7 +211,12 @@ impl Connection {
                     Request::Watch(keys) => commit.watched = keys.clone(),
                     _ => entries().for_each(|entry| add_steps(&entry.request, &mut commit.steps)),
                 }
-                Work::Commit(Commit { expected: expected(), reply_bytes_max, ..commit })
+                Work::Commit(Commit {
+                    expected: expected(),
+                    reply_bytes_max,
+                    units: units().into(),
+                    ..commit
+                })
             }
         };
         self.pipeline.has_written |=
@@ -221,6 +236,8 @@ pub(super) fn sharing(request: &Request) -> Sharing {
             match unit.data {
                 Some(Data::Parts(_)) => Sharing::Beside,
                 _ if unit.writes => Sharing::Write,
+                // A query counts a key each time that it comes, and a commit only once.
+                _ if unit.data_len() > COMMAND_KEYS_MAX => Sharing::Alone,
                 _ => Sharing::Read,
             }
         }
@@ -260,6 +277,18 @@ fn queries<'a>(entries: impl Iterator<Item = &'a Entry>, mut all_keys: usize) ->
         }
     }
     queries
+}
+
+/// Numbers each request's steps or parts alike. A read's steps needn't stay together, since it has no effect.
+fn units<'a>(entries: impl Iterator<Item = &'a Entry>, kind: Kind) -> Vec<u32> {
+    let mut units = Vec::new();
+    for Entry { request, .. } in entries {
+        let count =
+            if let Request::Unit(it) = request { it.data_len() } else { request.key_count() };
+        let (first, is_one) = (units.len() as u32, kind == Kind::Program || request.writes());
+        units.extend((first..).take(count).map(|own| if is_one { first } else { own }));
+    }
+    units
 }
 
 fn add_steps(request: &Request, steps: &mut Vec<Step>) {

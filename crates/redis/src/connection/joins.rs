@@ -85,7 +85,10 @@ impl Connection {
         let Request::Unit(unit) = &mut entry.request else { unreachable!("a join was running") };
         let place = unit.next_task().expect("a join was running");
         unit.joined_reply_bytes += encoded_bytes(&reply);
-        if unit.is_transaction && unit.joined_reply_bytes > self.bounds.reply_bytes_max {
+        if unit.is_transaction
+            && !unit.writes
+            && unit.joined_reply_bytes > self.bounds.reply_bytes_max
+        {
             reply = Reply::Error(Limit::Reply { bytes: unit.joined_reply_bytes as u64 }.into());
         }
         match reply {
@@ -121,6 +124,11 @@ impl Connection {
 }
 
 impl Request {
+    /// Its next task, if that is a join whose items its own commit may have deleted.
+    pub(super) fn owed_join(&self) -> Option<Arc<Join>> {
+        self.next_task().filter(|_| self.writes())?.join.clone()
+    }
+
     /// Those that are yet to be worked out.
     pub(crate) fn joins(&self) -> impl Iterator<Item = &Join> {
         let members = if let Self::Unit(unit) = self { &unit.members[..] } else { &[] };
@@ -140,9 +148,7 @@ mod tests {
     use crate::Right;
     use crate::request::Unit;
 
-    /// Bug 304.
     #[test]
-    #[should_panic(expected = "it ran at once, and writes: true")]
     fn a_large_join_becomes_a_task_also_in_a_transaction_that_writes() {
         let contents = Contents::Set((0..100_000).map(|it: u32| it.to_string().into()).collect());
         let item = Reply::bulk(dump::stored_of(&Item { contents, expires_at: None }));

@@ -1,7 +1,7 @@
 //! The work for a transaction that publishes: first its turn, and after its commit its messages, many at a time.
 
 use huddle_base::Time;
-use huddle_wire::channels::{MESSAGE_BYTES_MAX, MESSAGES_MAX, Publication};
+use huddle_wire::channels::{Audience, MESSAGE_BYTES_MAX, MESSAGES_MAX, Publication};
 
 use super::Connection;
 use super::cutting::GRACE_DIVISOR;
@@ -47,7 +47,14 @@ impl Request {
     pub(super) fn wish_for_turn(&self, overtime_ends: Time) -> Option<Box<TurnWish>> {
         self.publishes().then(|| {
             let keys = self.touched_keys().cloned().collect();
-            Box::new(TurnWish { keys, is_on_all_keys: self.may_touch_any_key(), overtime_ends })
+            let audience =
+                Audience::of(self.tasks_of_unit().filter_map(publication).map(|it| it.channel));
+            Box::new(TurnWish {
+                keys,
+                audience,
+                is_on_all_keys: self.may_touch_any_key(),
+                overtime_ends,
+            })
         })
     }
 

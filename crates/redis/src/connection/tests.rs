@@ -123,7 +123,7 @@ impl Bench {
                 }
                 ('C', outcome)
             }
-            Work::Program { parts, expected } => {
+            Work::Program { parts, expected, .. } => {
                 self.note_contacts(parts.iter().flat_map(Part::keys));
                 let run = |keys: &mut Keys, at: usize| match &parts[at] {
                     Part::Command(command) => keys.execute(command),
@@ -155,6 +155,10 @@ impl Bench {
                 let reply =
                     if is_down { Reply::Error("UNKNOWN".into()) } else { Reply::Integer(1) };
                 (if is_last { 'M' } else { 'm' }, Outcome::Published(vec![reply; messages.len()]))
+            }
+            Work::OwedJoin(join) => {
+                self.now = self.now + 2 * DEADLINE;
+                ('J', Outcome::Replied(join.run(usize::MAX), None))
             }
             Work::AwaitDoubt => {
                 self.now = batch.ends_by;
@@ -824,13 +828,26 @@ fn after_a_watched_transaction_of_unknown_outcome_the_next_watch_fails_once() {
     assert_eq!(bench.ask("UNWATCH, WATCH lost"), "+OK +OK");
 }
 
-/// Bug 392. A key of a commit stays locked until that is decided.
 #[test]
-#[should_panic(expected = "the read is part of an undecided commit")]
-fn a_pipelined_read_of_a_sound_key_does_not_wait_for_a_dead_cell() {
+fn a_pipelines_commit_says_which_steps_must_take_effect_together() {
     let mut bench = Bench::new();
-    assert_eq!(bench.ask("SET page tea"), "+OK");
-    let replies = bench.ask("INCR lost, GET page, INCR lost");
-    assert_ne!(bench.batches, ["C3"], "the read is part of an undecided commit: {replies}");
-    assert!(replies.contains("$3 tea"), "{replies}");
+    for command in "INCR a,MGET b c,MSET d 1 e 1,MULTI,GET f,INCR g,EXEC".split(',') {
+        let mut words = split_words(command.as_bytes()).unwrap();
+        bench.connection.push(Spec::find(&words[0]), words.remove(0), words.into(), false);
+    }
+    let work = bench.connection.next_batch(bench.now, &mut bench.outbox).unwrap().work;
+    assert!(matches!(&work, Work::Commit(it) if *it.units == [0, 1, 2, 3, 3, 5, 5]), "{work:?}");
+}
+
+#[test]
+fn a_transaction_that_has_committed_sends_its_messages_first_and_loses_no_join_to_its_deadline() {
+    let (mut bench, long) = (Bench::new(), "x".repeat(300_000));
+    bench.ask(&format!("SADD a {long}"));
+    let replies = bench.ask("MULTI, SINTERCARD 1 a, SINTERCARD 1 a, DEL a, PUBLISH c 1, EXEC");
+    assert!(replies.ends_with("*4 :1 :1 :1 :1"), "{replies}");
+    assert!(
+        bench.batches.ends_with(&["C1", "M1", "J1", "J1"].map(String::from)),
+        "{:?}",
+        bench.batches
+    );
 }

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use huddle_base::SeededSet;
 use huddle_commands::words::is;
 use huddle_commands::{Error, Limit, Reply};
 use huddle_script::{CacheRequest, Part};
@@ -252,7 +253,9 @@ fn assemble(meanings: Vec<(Protocol, Meaning)>) -> Result<Unit, Error> {
         };
         unit.members.push((protocol, member));
     }
-    if unit.data_len() > COMMAND_KEYS_MAX { Err(Limit::KeyCount.into()) } else { Ok(unit) }
+    let has_too_many = unit.data_len() > COMMAND_KEYS_MAX
+        && SeededSet::from_iter(unit.keys()).len() > COMMAND_KEYS_MAX;
+    if has_too_many { Err(Limit::KeyCount.into()) } else { Ok(unit) }
 }
 
 /// A flush deletes each key at an instant of its own, apart from any other command on that key.

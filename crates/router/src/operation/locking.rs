@@ -62,7 +62,8 @@ impl Locking {
                     )
                 };
                 let keys = positions.iter().map(with_proof).collect();
-                let request = CommitRequest::Lock { keys, rank: self.rank, hold: self.lock.hold };
+                let Lock { hold, is_bare, .. } = self.lock;
+                let request = CommitRequest::Lock { keys, rank: self.rank, hold, is_bare };
                 let part = SubRequest { cell, server, positions };
                 self.search.send(
                     now,

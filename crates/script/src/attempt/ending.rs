@@ -24,6 +24,7 @@ use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::step::{Action, Step};
 use indexmap::IndexMap;
 
+use super::units::units_of;
 use super::{Attempt, Next, Sent, ended};
 use crate::work::{Ending, Stop};
 
@@ -47,7 +48,7 @@ impl Attempt {
             Ending::Stopped(stop) => {
                 self.end(Err(stop), self.keys(), Vec::new(), Vec::new(), false)
             }
-            Ending::Done { replies, steps, touched, time_use } => {
+            Ending::Done { replies, steps, touched, ties, time_use } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -65,7 +66,14 @@ impl Attempt {
                     .iter()
                     .map(|step| last_tasks.get(&step.key).copied().unwrap_or(0))
                     .collect();
-                self.end(Ok(replies), keys, steps, writers, has_read_clock)
+                let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
+                if let Next::Commit { commit } = &mut next
+                    && self.given.watched.is_empty()
+                {
+                    commit.units =
+                        units_of(commit, &self.given.units, &last_tasks, &ties).unwrap_or_default();
+                }
+                next
             }
         }
     }

@@ -5,6 +5,8 @@
 
 /// Stand-ins are paying if a trial asks for so many keys at once, and each later run uses so many more. Guessed.
 const GAINED_KEYS_MIN: usize = 8;
+/// After so many runs, guesses have shown to find too little. Guessed: two trials come first.
+const RUNS_BEFORE_SCOUTING: u32 = 6;
 
 #[derive(Debug, Default)]
 pub(super) struct Guessing {
@@ -15,6 +17,10 @@ pub(super) struct Guessing {
 }
 
 impl Guessing {
+    pub fn may_scout(&self) -> bool {
+        self.runs >= RUNS_BEFORE_SCOUTING && !self.uses_stand_ins
+    }
+
     /// A run has used so many keys that it was given, and lacked so many.
     pub fn note_run(&mut self, used_keys: usize, lacked_keys: usize) {
         let was_trial = self.runs.is_power_of_two();

@@ -6,6 +6,7 @@
 
 mod ending;
 mod guessing;
+mod units;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,8 @@ const HOLD_FACTOR: u32 = 4;
 pub struct Circumstances {
     /// Nothing is done unless each of these keys has this version.
     pub watched: Vec<(Bytes, Version)>,
+    /// For each task, as in a [commit](Commit::units).
+    pub units: Vec<u32>,
     /// The most that all replies may take.
     pub reply_bytes_max: usize,
     /// The gateway's time of day, which a run sees if it has no key.
@@ -194,6 +197,18 @@ impl Attempt {
         self.longest_run = self.longest_run.max(took);
     }
 
+    /// What keeps other writers off its keys while a slow run goes on. `rank` counts only if it has none yet.
+    pub(crate) fn bare_lock(&mut self, rank: Rank, hold: Duration) -> Lock {
+        self.locked.extend(self.keys.keys().cloned());
+        Lock { keys: self.keys(), rank: Some(*self.rank.get_or_insert(rank)), hold, is_bare: true }
+    }
+
+    /// Whether that lock has found other versions than the run was given.
+    pub(crate) fn is_outdated(&self, all: &[Seen]) -> bool {
+        let given = self.keys.values().flat_map(|held| &held.seen);
+        given.zip(all).any(|(given, seen)| given.version != seen.version)
+    }
+
     /// The commit has taken effect.
     pub fn committed(&mut self, committed: Committed) -> Next {
         match std::mem::replace(&mut self.sent, Sent::Nothing) {
@@ -231,7 +246,12 @@ impl Attempt {
     /// What frees the keys that it has left locked, however it has ended. Nobody need wait for that.
     pub fn into_unlock(self) -> Option<Lock> {
         let (keys, rank) = (Vec::from_iter(self.locked), self.rank);
-        (rank.is_some() && !keys.is_empty()).then_some(Lock { keys, rank, hold: Duration::ZERO })
+        (rank.is_some() && !keys.is_empty()).then_some(Lock {
+            keys,
+            rank,
+            hold: Duration::ZERO,
+            is_bare: false,
+        })
     }
 
     /// Reads the keys that have no record, or else runs.
@@ -258,6 +278,7 @@ impl Attempt {
                 seed,
                 reply_bytes_max,
                 uses_stand_ins: self.guessing.uses_stand_ins,
+                may_scout: self.guessing.may_scout(),
                 task_bytes_max: None,
             });
         }
@@ -269,6 +290,7 @@ impl Attempt {
             keys,
             rank: self.rank,
             hold: backoff(FIRST_HOLD.max(self.longest_run * HOLD_FACTOR), HOLD_MAX, self.conflicts),
+            is_bare: false,
         })
     }
 

@@ -6,6 +6,7 @@ use huddle_commands::{Command, Keys, Stored, find};
 use huddle_wire::CellId;
 
 use super::*;
+use crate::performing::perform_with;
 use crate::{Script, perform};
 
 /// One cell. An entry without bytes is a watch's placeholder.
@@ -166,7 +167,7 @@ fn only_the_locks_that_its_commit_has_not_ended_are_freed_afterwards() {
         let rank = Some(Rank::default());
         assert_eq!(
             caller.0.into_unlock(),
-            left.map(|keys| Lock { keys, rank, hold: Duration::ZERO })
+            left.map(|keys| Lock { keys, rank, hold: Duration::ZERO, is_bare: false })
         );
     }
 }
@@ -374,19 +375,23 @@ fn a_stand_in_that_names_itself_soon_ends_its_run() {
     assert_eq!(caller.finish(store), Reply::Integer(40));
 }
 
-// Expected to fail: bug 386.
 #[test]
-#[should_panic(expected = "it takes a run for each")]
 fn a_chain_of_undeclared_keys_does_not_take_a_run_for_each() {
     let store = &mut Store::default();
     (1..1000).for_each(|id| store.set(format!("node:{id}"), &(id + 1).to_string()));
-    let text = "local id = 1 while id do id = redis.call('get', 'node:' .. id) end";
-    let runs = std::cell::Cell::new(0);
-    Caller::script(text, &[]).run_until(store, |next| {
-        runs.update(|count| count + usize::from(matches!(next, Next::Run(_))));
-        assert!(runs.get() <= 100, "it takes a run for each");
-        false
-    });
+    let text = "local id, count = 1, 0
+        while id do id, count = redis.call('get', 'node:' .. id), count + 1 end return count";
+    let mut caller = Caller::script(text, &[]);
+    for _ in 0..12 {
+        caller.run_until(store, |next| matches!(next, Next::Run(_)));
+        let Next::Run(work) = &caller.1 else {
+            return assert_eq!(caller.finish(store), Reply::Integer(1000));
+        };
+        let scout = |key: &Bytes| Some(store.items.get(key).and_then(|item| item.0.clone()));
+        let ran = perform_with(work, &drop, work.may_scout.then_some(&scout));
+        caller.1 = caller.0.ran(ran.ending);
+    }
+    panic!("it takes a run for each");
 }
 
 /// Adds to `sum` for each `id` up to 100, and fails unless a dozen runs are enough.
@@ -415,9 +420,7 @@ fn a_loop_with_many_commands_on_each_key_takes_few_runs() {
     }
 }
 
-/// Bug 322.
 #[test]
-#[should_panic(expected = "too many runs")]
 fn a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs() {
     let store = &mut Store::default();
     for id in 1001..=1100 {

@@ -28,8 +28,7 @@ const _: () = assert!(ONE_KEY_BYTES_MAX + (1 << 20) <= FRAME_BYTES_MAX);
 /// The most that the records which one commit writes may take together. They wait in their cells'
 /// memory until it is decided. Guessed: twice the largest commit.
 pub const CHANGED_BYTES_MAX: u64 = 2 * COMMIT_BYTES_MAX as u64;
-/// The longest that a [`Lock`] keeps others waiting. Derived: a run that is longer than half of a deadline
-/// has no time to be repeated.
+/// The longest that a [`Lock`] keeps others waiting, unless it is renewed. Derived: its router may have stalled.
 pub const HOLD_MAX: Duration = shares::SILENCE_MAX;
 /// What an expected version or a watch counts for, beside its key. Derived: more than it encodes to.
 pub const VERSION_BYTES: usize = 16;
@@ -48,6 +47,11 @@ pub struct Commit {
     pub reply_bytes_max: usize,
     /// That of the [`Lock`] which came before, if one did.
     pub rank: Option<Rank>,
+    /// If it only joins commands for the sake of speed: a number for each position, below their count. Those with one
+    /// number are a *unit*. After [`Uncommitted::Unknown`], each unit takes effect whole or not at all, and the commit
+    /// needn't. Cells know nothing of this.
+    #[serde(skip)]
+    pub units: Box<[u32]>,
 }
 
 impl Default for Commit {
@@ -59,8 +63,8 @@ impl Default for Commit {
 impl Commit {
     /// Steps without a condition. Their replies may take as much as a commit may.
     pub fn of(steps: Vec<Step>) -> Self {
-        let (expected, watched) = Default::default();
-        Self { steps, expected, watched, reply_bytes_max: COMMIT_BYTES_MAX, rank: None }
+        let (expected, watched, units) = Default::default();
+        Self { steps, expected, watched, reply_bytes_max: COMMIT_BYTES_MAX, rank: None, units }
     }
 
     /// How many *positions* it has: those of its steps, then of its expected versions, then of its
@@ -188,6 +192,8 @@ pub struct Lock {
     /// It ends after this long, at most [`HOLD_MAX`], or when a commit with its rank comes. With zero
     /// it only reads, and ends the earlier locks of its rank in the cells of its keys.
     pub hold: Duration,
+    /// Whether it wants only the versions, and no records.
+    pub is_bare: bool,
 }
 
 /// What a [`Lock`] yields.

@@ -121,7 +121,7 @@ pub enum CommitRequest {
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
     Cancel(CommitId),
     /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
-    Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration },
+    Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration, is_bare: bool },
     /// Asks for the room of a pooled attempt.
     Reserve(Reservation),
 }

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, panics, probe};
-use huddle_commands::trees::whole_bytes;
+use huddle_commands::trees::{has_pages, whole_bytes};
 use huddle_commands::{
     Keys, Limit, Stored, is_blind, is_placeholder, is_sought_placeholder, needs_value, placeholder,
     sought_placeholder, watched_placeholder,
@@ -26,6 +26,7 @@ use crate::state::lacks::Need;
 use crate::state::layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all,
 };
+use crate::state::pages::{DROP_WORK_BYTES_MAX, drop_work_bytes};
 use crate::state::{Applier, PageReader, State};
 
 /// A share of several keys is heavy if it has handled this much, and has steps left. Derived: replies
@@ -125,6 +126,21 @@ fn first_expiry(commit: &Commit, keys: &[RunKey<'_>], places: &[u32]) -> UnixMil
     first.filter(|_| !planted::is_on(Bug::ExpireInMidCommit)).unwrap_or(UnixMillis::NEVER)
 }
 
+/// No command pays for the pages of an item that it deletes or replaces, so they are weighed here.
+fn check_dropped_pages(keys: &[RunKey<'_>], allowance_bytes: usize) -> Result<(), Outcome> {
+    let mut work_bytes = 0;
+    for (earlier, key) in (0..).zip(keys) {
+        let is_dropped = key.new.as_ref().is_some_and(|it| !it.as_deref().is_some_and(has_pages));
+        let Some(item) = key.old.filter(|it| it.has_pages && is_dropped) else { continue };
+        if work_bytes >= DROP_WORK_BYTES_MAX {
+            return Err(Outcome::Heavy { keys: earlier });
+        }
+        work_bytes += item.drop_work_bytes();
+    }
+    let refusal = || Outcome::Underweighed { work_bytes: work_bytes as u64 };
+    (work_bytes <= allowance_bytes).then_some(()).ok_or_else(refusal)
+}
+
 /// If this is a placeholder, the latest expiry of an item whose place it can have taken.
 pub(crate) fn expiry_behind(stored: &[u8]) -> Option<UnixMillis> {
     let own = is_placeholder(stored).then(|| Stored::parse(stored).expires_at)??;
@@ -165,6 +181,9 @@ impl Applier<'_> {
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
+        if let Some(allowance_bytes) = allowance_bytes {
+            check_dropped_pages(&keys, allowance_bytes)?;
+        }
         let first_expiry = first_expiry(commit, &keys, &places);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
@@ -343,8 +362,14 @@ impl Applier<'_> {
         self.find_for_change(key, None, wall_time)
     }
 
+    /// Once it has dropped many pages, it leaves the rest to the next sweep. Entries of format 8 go on all the same.
     pub(super) fn expire_keys(&mut self, keys: &[(Bytes, Option<MoveId>)], wall_time: UnixMillis) {
+        let earlier_bytes = self.state.work_bytes;
         for (key, proof) in keys {
+            let work_bytes = drop_work_bytes(self.state.work_bytes - earlier_bytes);
+            if work_bytes >= DROP_WORK_BYTES_MAX && self.state.time.is_some() {
+                break;
+            }
             let _it_may_have_moved = self.find_for_change(ItemKey::new(key), *proof, wall_time);
         }
     }

@@ -28,6 +28,7 @@ use super::running::{Run, RunKey};
 use super::timing::delayed;
 use super::{Locks, Setting, Sharing};
 use crate::state::layout::{self, Header, ItemKey, Section, charge_bytes};
+use crate::state::pages::drop_work_bytes;
 use crate::state::{Applier, State, Totals};
 
 /// The most memory that prepared shares take. Derived: two of the largest commits.
@@ -128,6 +129,11 @@ impl PreparedShare {
     pub fn outcome(&self) -> Outcome {
         let &Self { index, changed_bytes, times, .. } = self;
         Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes, times }
+    }
+
+    /// What committing it costs.
+    pub fn work_bytes(&self) -> usize {
+        self.memory_bytes() + drop_work_bytes(self.freeing_bytes() as usize)
     }
 
     pub fn memory_bytes(&self) -> usize {

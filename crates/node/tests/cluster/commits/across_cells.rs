@@ -143,6 +143,41 @@ fn shares_wait_for_their_deciding_cell_and_are_dropped_if_it_is_lost() {
     assert_eq!(shop.values(&keys), ["-"; 3]);
 }
 
+/// A pipeline sets two keys in each of three cells. Gives the first four, once its deciding cell has died.
+fn sound_keys_after_a_pipeline(units: [u32; 6]) -> Vec<String> {
+    let mut shop = Shop::open(9, 9);
+    let keys = Vec::from_iter((0..3).flat_map(|cell| shop.keys_of(cell, 2)));
+    let ticket = shop.begin(Commit { units: units.into(), ..on_all("set", &keys, &["new"]) });
+    let decide = shop.intercept(is_decide);
+    let (now, leader) = (shop.now, shop.leader_of(CellId(2)).unwrap());
+    shop.node(leader).handle_request(now, ConnectionId(0), decide);
+    shop.run(seconds(1) / 10);
+    let servers = shop.kill_cell(2);
+    assert_eq!(shop.end(ticket), Err(Uncommitted::Unknown { keys: keys.clone() }));
+    let meanwhile = shop.values(&keys[..4]);
+
+    servers.into_iter().for_each(|server| shop.start(server));
+    shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
+    shop.run(seconds(5));
+    let ends = std::collections::BTreeSet::from_iter(units.into_iter().zip(shop.values(&keys)));
+    assert!(ends.iter().is_sorted_by(|left, right| left.0 < right.0), "a unit is torn: {ends:?}");
+    assert_eq!(shop.commit_counts().0, 0);
+    meanwhile
+}
+
+#[test]
+fn a_pipeline_leaves_no_key_locked_for_a_command_of_one_sound_cell() {
+    assert_eq!(sound_keys_after_a_pipeline([0, 1, 2, 2, 4, 5]), ["-"; 4]);
+    assert_eq!(sound_keys_after_a_pipeline([0, 1, 2, 3, 1, 5]), ["-", "?", "-", "-"]);
+}
+
+/// Bug 392.
+#[test]
+#[should_panic(expected = "its keys are locked")]
+fn nor_for_a_command_of_several_sound_cells() {
+    assert_eq!(sound_keys_after_a_pipeline([0, 1, 1, 3, 4, 5]), ["-"; 4], "its keys are locked");
+}
+
 /// What the keys hold after their deciding cell has died with the outcome, and has come back.
 fn after_unknown_outcome(bug: Option<Bug>) -> Vec<String> {
     let mut shop = Shop::open(6, 6);

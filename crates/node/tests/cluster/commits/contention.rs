@@ -16,7 +16,7 @@ use crate::seconds;
 use crate::shop::Shop;
 
 fn lock(shop: &mut Shop, keys: &[Bytes], hold: Duration) -> Locked {
-    let (now, lock) = (shop.now, Lock { keys: keys.to_vec(), rank: None, hold });
+    let (now, lock) = (shop.now, Lock { keys: keys.to_vec(), rank: None, hold, is_bare: false });
     let ticket = shop.router().lock(now, lock, Time::NEVER).unwrap();
     let Output::Locked(_, Ok(locked), _) = shop.finish(ticket) else { panic!("it wasn't locked") };
     locked
@@ -161,7 +161,9 @@ fn a_lock_for_no_time_ends_the_earlier_ones_of_its_rank() {
     let keys = shop.spread_keys();
     let rank = Some(lock(&mut shop, &keys, seconds(1)).rank);
     let (began, rival) = (shop.now, shop.begin(on_all("incr", &keys, &[])));
-    shop.router().lock(began, Lock { keys, rank, hold: Duration::ZERO }, Time::NEVER).unwrap();
+    shop.router()
+        .lock(began, Lock { keys, rank, hold: Duration::ZERO, is_bare: false }, Time::NEVER)
+        .unwrap();
     shop.end(rival).unwrap();
     assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
 }
@@ -213,7 +215,7 @@ fn a_plain_write_waits_for_one_turn_however_many_scripts_are_in_line() {
     let mut shop = Shop::open(3, 3);
     let (keys, hold) = (shop.keys_of(0, 1), Duration::from_millis(50));
     for _ in 0..96 {
-        let (now, lock) = (shop.now, Lock { keys: keys.clone(), rank: None, hold });
+        let (now, lock) = (shop.now, Lock { keys: keys.clone(), rank: None, hold, is_bare: false });
         shop.router().lock(now, lock, Time::NEVER).unwrap();
     }
     shop.run(hold / 2);

@@ -87,6 +87,8 @@ pub(super) struct Attempt {
     pub is_far_ahead: bool,
     /// Whether its recorded outcome is large.
     pub is_large: bool,
+    /// Once its commit is given up, [which shares](Cutter::ties) must still wait for its outcome.
+    pub ties: Vec<bool>,
 }
 
 impl Attempt {
@@ -105,6 +107,7 @@ impl Attempt {
             should_yield: false,
             is_far_ahead: false,
             is_large: false,
+            ties: Vec::new(),
         }
     }
 
@@ -243,7 +246,7 @@ impl Attempt {
 
     fn prepared(&self) -> Vec<Prepared> {
         let prepared =
-            |OpenShare { number, cell, index }| Some(Prepared { number, cell, index: index? });
+            |OpenShare { number, cell, index, .. }| Some(Prepared { number, cell, index: index? });
         self.open_shares().filter_map(prepared).collect()
     }
 
@@ -302,7 +305,8 @@ impl Attempt {
                 Progress::Open if share.call.open_copies() > 0 => None,
                 Progress::Open | Progress::Refused => return None,
             };
-            Some(OpenShare { number, cell: share.cut.cell, index })
+            let is_loose = self.ties.get(number as usize) == Some(&false);
+            Some(OpenShare { number, cell: share.cut.cell, index, is_loose })
         })
     }
 

@@ -1,7 +1,8 @@
 //! What is left of attempts once their callers have been answered, or have gone on to the next.
 //!
 //! An attempt whose outcome is unknown is cancelled, for as long as that takes. The answer tells
-//! whether it had taken effect. Then its shares are settled, and only then is its lane free.
+//! whether it had taken effect. Then its shares are settled, and only then is its lane free. But *loose* shares are
+//! dropped at once, so that their keys don't wait for a cell which their commands don't need.
 //!
 //! Cells do all this by themselves if the router dies, only later.
 
@@ -38,6 +39,8 @@ pub(super) struct OpenShare {
     pub cell: CellId,
     /// The entry that prepared it, if that has been heard.
     pub index: Option<u64>,
+    /// Whether it has only whole units, and nobody is told that they took effect. It is dropped in any case.
+    pub is_loose: bool,
 }
 
 struct Closing {
@@ -47,7 +50,7 @@ struct Closing {
     shares: Vec<(OpenShare, Call)>,
     /// Whether the deciding cell keeps an outcome that should soon be replaced.
     is_large: bool,
-    /// Whether the guard withheld its results.
+    /// Whether its outcome is not to be told: the guard withheld its results, or it may have taken effect in part.
     is_withheld: bool,
 }
 
@@ -81,13 +84,11 @@ impl Closings {
         shares: Vec<OpenShare>,
         is_large: bool,
     ) {
+        let is_withheld = shares.iter().any(|share| share.is_loose);
         let with_call = |share: OpenShare| (Call::new(share.cell, LAZY), share);
         let shares = shares.into_iter().map(with_call).map(|(call, share)| (share, call)).collect();
         let cancel = Call::new(id.decider, LAZY);
-        self.all.insert(
-            id.number,
-            Closing { id, ending, cancel, shares, is_large, is_withheld: false },
-        );
+        self.all.insert(id.number, Closing { id, ending, cancel, shares, is_large, is_withheld });
         self.touched.push(id.number);
     }
 
@@ -180,6 +181,7 @@ impl Closing {
         }
         self.shares.retain(|(share, _)| !is_gone(share.cell, cluster));
         let (commit, attempt) = (self.id, self.id.number);
+        let mut is_open = false;
         let decision = match self.ending {
             Ending::Decided(index, time) => Some((index, time)),
             Ending::Aborted => None,
@@ -194,17 +196,20 @@ impl Closing {
                     let request = (server, CommitRequest::Cancel(commit));
                     self.cancel.send(now, purpose, request, (cluster, in_flight));
                 }
-                return;
+                is_open = true;
+                None
             }
         };
-        for &mut (OpenShare { number, index, .. }, ref mut call) in &mut self.shares {
+        let ended = self.shares.iter_mut().filter(|(share, _)| share.is_loose || !is_open);
+        for &mut (OpenShare { number, index, is_loose, .. }, ref mut call) in ended {
             let Some(server) = call.due(now, cluster) else { continue };
             let commit_at = |(prepared_at, (decided_at, time))| Verdict::Commit {
                 prepared_at,
                 decided_at,
                 time,
             };
-            let verdict = index.zip(decision).map_or(Verdict::Abort, commit_at);
+            let verdict =
+                index.zip(decision).filter(|_| !is_loose).map_or(Verdict::Abort, commit_at);
             let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict };
             let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
             call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));

@@ -44,7 +44,11 @@ pub(super) struct Cut {
 
 impl Cutter {
     /// `per_key` has marked the repeated keys.
-    pub fn new(commit: Commit, per_key: &[KeySearch]) -> Result<Self, Rejected> {
+    pub fn new(mut commit: Commit, per_key: &[KeySearch]) -> Result<Self, Rejected> {
+        let count = commit.len();
+        if commit.units.len() != count || commit.units.iter().any(|&it| it as usize >= count) {
+            commit.units = Box::default();
+        }
         let mut loads = vec![Load::default(); commit.len()];
         let (mut key_count, mut bytes) = (0, 0);
         for (position, key_search) in per_key.iter().enumerate() {
@@ -84,12 +88,13 @@ impl Cutter {
     /// on two cells then take their locks in one order, and pipelines can share theirs.
     pub fn cut(&self, keys: &[(CellId, u32)]) -> Vec<Cut> {
         let (mut cuts, mut places) = (Vec::<Cut>::new(), vec![0; self.loads.len()]);
-        let (mut bytes, mut weight) = (0, 0);
-        for &(cell, first) in keys {
+        let (mut bytes, mut weight, mut was_tied) = (0, 0, false);
+        for (cell, is_tied, first) in self.set_tied_keys_apart(keys) {
             let load = self.loads[first as usize];
             (bytes, weight) = (bytes + load.bytes, weight + load.weight);
             let is_full = bytes > SHARE_BYTES_MAX || weight > SHARE_KEYS_MAX;
-            if is_full || cuts.last().is_none_or(|cut| cut.cell != cell) {
+            let is_other_kind = std::mem::replace(&mut was_tied, is_tied) != is_tied;
+            if is_full || is_other_kind || cuts.last().is_none_or(|cut| cut.cell != cell) {
                 cuts.push(Cut { cell, positions: Vec::new(), bytes: 0 });
                 (bytes, weight) = (load.bytes, load.weight);
             }
@@ -103,6 +108,48 @@ impl Cutter {
             cuts.push(Cut { cell, positions: Vec::new(), bytes: 0 });
         }
         cuts
+    }
+
+    /// A unit of several cells keeps its shares locked until it is decided. If there is one, keys that are tied to
+    /// others by any unit are prepared apart from the rest.
+    fn set_tied_keys_apart(&self, keys: &[(CellId, u32)]) -> Vec<(CellId, bool, u32)> {
+        let mut sorted = Vec::from_iter(keys.iter().map(|&(cell, first)| (cell, false, first)));
+        let [(lowest, _), .., (decider, _)] = *keys else { return sorted };
+        if lowest == decider || self.commit.units.is_empty() {
+            return sorted;
+        }
+        let mut cells = vec![decider; self.loads.len()];
+        keys.iter().for_each(|&(cell, first)| cells[first as usize] = cell);
+        if self.in_split_units(|at| cells[self.first(at)]).next().is_some() {
+            let mut are_tied = vec![false; self.loads.len()];
+            self.in_split_units(|at| self.first(at)).for_each(|at| are_tied[self.first(at)] = true);
+            sorted.iter_mut().for_each(|it| it.1 = it.0 != decider && are_tied[it.2 as usize]);
+            sorted.sort_unstable();
+        }
+        sorted
+    }
+
+    /// For each of an attempt's shares, whether it holds a part of some unit that another has the rest of.
+    pub fn ties<'a>(&self, cuts: impl ExactSizeIterator<Item = &'a Cut>) -> Vec<bool> {
+        let is_one_unit = self.commit.units.is_empty() && !self.commit.steps.is_empty();
+        let (mut are_tied, mut shares) = (vec![is_one_unit; cuts.len()], vec![0; self.loads.len()]);
+        for (number, cut) in cuts.enumerate() {
+            cut.positions.iter().for_each(|&at| shares[at as usize] = number);
+        }
+        let share = |at: u32| shares[at as usize];
+        self.in_split_units(share).for_each(|at| are_tied[share(at)] = true);
+        are_tied
+    }
+
+    /// The positions of the units that aren't all in one `place`.
+    fn in_split_units<P: Copy + Eq>(&self, place: impl Fn(u32) -> P) -> impl Iterator<Item = u32> {
+        let units = || (0..).zip(self.commit.units.iter().map(|&it| it as usize));
+        let mut places = vec![(None, false); self.commit.units.len()];
+        for (at, unit) in units() {
+            let (first, is_split) = &mut places[unit];
+            *is_split |= *first.get_or_insert(place(at)) != place(at);
+        }
+        units().filter(move |&(_, unit)| places[unit].1).map(|(at, _)| at)
     }
 
     /// A cell can run only about `keys` of this share's keys in one entry.

@@ -474,7 +474,8 @@ impl Committing {
     /// Its time has run out.
     fn give_up(&mut self, now: Time, shared: &mut Shared) {
         let is_unknown = self.attempt.as_ref().is_some_and(Attempt::is_in_doubt);
-        if let Some(attempt) = self.attempt.take() {
+        if let Some(mut attempt) = self.attempt.take() {
+            attempt.ties = self.cutter.ties(attempt.shares.iter().map(|share| &share.cut));
             let cells = attempt.awaited_cells();
             self.blamed = if cells.is_empty() { std::mem::take(&mut self.blamed) } else { cells };
             let ending =
