@@ -20,7 +20,7 @@ pub(crate) const ROWS: &[Row] = &[
     read(701, "getbit", 3, get),
     read(702, "bitcount", -2, count),
     read(703, "bitpos", -3, position),
-    Row { padding_bytes: |words| parse(words).map_or(0, |all| written_bytes(&all)), ..write(704, "bitfield", -2, |key, words| fields(key, words, true)) },
+    Row { padding_bytes: |words| parse(words).map_or(0, |all| written_bytes(&all)), only_looks: |words| parse(words).is_ok_and(|all| written_bytes(&all) == 0), ..write(704, "bitfield", -2, |key, words| fields(key, words, true)) },
     read(705, "bitfield_ro", -2, |key, words| fields(key, words, false)),
     beside("bitop", -4, Rest, combine),
 ];

@@ -178,7 +178,9 @@ fn positions(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
             _ => return Err(Error::Syntax),
         }
         if first == 0 {
-            return Err("ERR RANK can't be zero: 1 is the first match, and -1 the last".into());
+            return Err("ERR RANK can't be zero: use 1 to start from the first match, 2 from the \
+                second ... or use negative to start from the end of the list"
+                .into());
         }
     }
     let (end, first) = directed(first);

@@ -41,6 +41,8 @@ pub struct Row {
     pub(crate) sets_expiry: fn(&[Bytes]) -> bool,
     /// About the most that it adds to a string beside these words.
     pub(crate) padding_bytes: fn(&[Bytes]) -> usize,
+    /// Whether, with these words, it needs only the right to read, though it counts as a write.
+    pub(crate) only_looks: fn(&[Bytes]) -> bool,
     pub(crate) is_plain_read: bool,
     /// Whether it reads only a few pages for each word, beside those of what it removes.
     pub(crate) is_narrow: bool,
@@ -177,6 +179,7 @@ impl Row {
             check: None,
             sets_expiry: |_| false,
             padding_bytes: |_| 0,
+            only_looks: |_| false,
             is_narrow: false,
         }
     }
@@ -210,6 +213,11 @@ impl Row {
     /// It overwrites its item without a look.
     pub(crate) const fn blind(self) -> Self {
         Self { is_blind: |_| true, ..self.on_head() }
+    }
+
+    /// Whether its user must have the right to write its keys. `words` are those after its name.
+    pub fn needs_right_to_write(&self, words: &[Bytes]) -> bool {
+        self.writes && !words.get(1..).is_some_and(self.only_looks)
     }
 
     /// Whether it may have `count` words, its name included.

@@ -71,6 +71,16 @@ pub fn contents_of(payload: &Bytes) -> Result<Contents, Error> {
     if input.is_empty() { Ok(contents) } else { Err(Malformed.into()) }
 }
 
+fn is_distinct(contents: &Contents) -> bool {
+    let mut seen = huddle_base::SeededSet::default();
+    match contents {
+        Contents::String(_) | Contents::List(_) => true,
+        Contents::Set(members) => members.iter().all(|it| seen.insert(it)),
+        Contents::Hash(pairs) => pairs.iter().all(|it| seen.insert(&it.0)),
+        Contents::SortedSet(members) => members.iter().all(|it| seen.insert(&it.0)),
+    }
+}
+
 /// Takes one value from the front of `input`. `form` is the byte that gives its type and encoding.
 pub fn take_value(form: u8, input: &mut Bytes) -> Result<Contents, Error> {
     let mut reader = Reader { input, strings: Vec::new(), expanded_bytes: 0 };
@@ -92,7 +102,7 @@ pub fn take_value(form: u8, input: &mut Bytes) -> Result<Contents, Error> {
     let scored = |[member, score]: &[Bytes; 2]| {
         Some((member.clone(), Score::new(doubles::rounded(score)?)?))
     };
-    Ok(match (kind, strings.as_chunks()) {
+    let contents = match (kind, strings.as_chunks()) {
         _ if strings.is_empty() => return Err(Malformed.into()),
         (Kind::List, _) => Contents::List(strings),
         (Kind::Set, _) => Contents::Set(strings),
@@ -103,7 +113,8 @@ pub fn take_value(form: u8, input: &mut Bytes) -> Result<Contents, Error> {
             Contents::SortedSet(pairs.iter().map(scored).collect::<Option<_>>().ok_or(Malformed)?)
         }
         _ => return Err(Malformed.into()),
-    })
+    };
+    if is_distinct(&contents) { Ok(contents) } else { Err(Malformed.into()) }
 }
 
 struct Reader<'a> {
@@ -116,7 +127,11 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// Reads an element, a pair, or a run of either that is packed into one string.
     fn part(&mut self, form: u8) -> Result<(), Error> {
-        let is_one_element = form == 18 && self.length()? == 1;
+        let is_one_element = match (form == 18).then(|| self.length()).transpose()? {
+            None | Some(2) => false,
+            Some(1) => true,
+            Some(_) => return Err(Malformed.into()),
+        };
         let first = self.string()?;
         let unpack = match form {
             10 | 12..=14 => packed::ziplist,
@@ -260,5 +275,23 @@ fn has_repeats(contents: &Contents) -> bool {
         Contents::Set(members) => members.iter().any(|it| !names.insert(it)),
         Contents::Hash(pairs) => pairs.iter().any(|it| !names.insert(&it.0)),
         Contents::SortedSet(members) => members.iter().any(|it| !names.insert(&it.0)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payload_with_a_repeated_member_is_refused() {
+        let tea = || Bytes::from("tea");
+        for (contents, is_sound) in [
+            (Contents::List(vec![tea(); 2]), true),
+            (Contents::Set(vec![tea(); 2]), false),
+            (Contents::Hash(vec![(tea(), tea()); 2]), false),
+            (Contents::SortedSet(vec![(tea(), Score::new(1.0).unwrap()); 2]), false),
+        ] {
+            assert_eq!(contents_of(&payload_of(&contents).into()).is_ok(), is_sound);
+        }
     }
 }

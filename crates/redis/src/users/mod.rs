@@ -183,6 +183,8 @@ pub(crate) fn check(access: &Access, spec: &Spec, words: &[Bytes]) -> Result<(),
         Action::Task(TaskKind::Channels(verb)) => {
             ChannelRequest::parse(verb, words).map_or(Ok(()), |it| it.check(access))
         }
+        Action::Data(row) => access
+            .check_keys(spec.keys_in(words).into_iter().flatten(), row.needs_right_to_write(words)),
         _ => access.check_keys(spec.keys_in(words).into_iter().flatten(), spec.writes()),
     }
 }

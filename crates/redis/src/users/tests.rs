@@ -88,6 +88,8 @@ fn a_user_keeps_to_its_commands_keys_and_channels() {
         MGET cart:1 order:1 -> NOPERM
         HUDDLE.FETCH order:1 -> NOPERM
         SET price:1 0 -> NOPERM
+        BITFIELD price:1 GET u4 0 -> ok
+        BITFIELD price:1 GET u4 0 INCRBY u4 0 1 -> NOPERM
         WATCH order:1 -> NOPERM
         UNWATCH -> ok
         RENAME order:1 cart:1 -> NOPERM

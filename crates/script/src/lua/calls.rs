@@ -195,7 +195,10 @@ impl State<'_, '_> {
         let Some(access) = &self.script.access else { return Ok(()) };
         access.check_command(name)?;
         row.map_or(Ok(()), |row| {
-            access.check_keys(row.keys.among(words).map(|it| &words[it]), row.writes)
+            access.check_keys(
+                row.keys.among(words).map(|it| &words[it]),
+                row.needs_right_to_write(words),
+            )
         })
     }
 
