@@ -20,7 +20,7 @@ const SILENCE_DIVISOR: u32 = 2;
 /// A cell that may be down gets one part in this many of a deadline to show that it isn't.
 /// Derived: by default, enough for two hedges.
 const TRIAL_DIVISOR: u32 = 10;
-/// While others wait for memory, a cell counts as down once it has answered no read for one part in this
+/// While others wait for memory, a cell counts as down once it has owed a read, and answered none, for one part in this
 /// many of a deadline. Derived: they wait for half of one.
 const PRESSED_SILENCE_DIVISOR: u32 = 3;
 /// A cell counts as dead until no operation has failed for it for one part in this many of a deadline.
@@ -38,6 +38,8 @@ pub(crate) enum Service {
 #[derive(Clone, Copy, Default)]
 struct Record {
     answered_at: Time,
+    /// When the first query began that has been found waiting since then.
+    awaited_since: Option<Time>,
     /// For hasty operations, and for all.
     down_until: Time,
     dead_until: Time,
@@ -102,16 +104,23 @@ impl Outages {
 
     /// A query that began at `began_at` still waits for `cell`, while others wait for its memory.
     pub fn note_holdup(&mut self, now: Time, began_at: Time, cell: CellId) {
-        if self.is_trial_over(now, began_at)
-            && self.silence(now, cell, Service::Reads) >= self.deadline / PRESSED_SILENCE_DIVISOR
-        {
+        if self.is_trial_over(now, began_at) && !self.may_be_slow(now, began_at, cell, Time::ZERO) {
             self.record_mut(cell, Service::Reads).down_until = now + self.deadline;
         }
     }
 
-    /// Whether less than a trial has passed since it answered a read, or since `progressed_at`.
-    pub fn may_be_slow(&self, now: Time, cell: CellId, progressed_at: Time) -> bool {
-        !self.is_trial_over(now, self.record(cell, Service::Reads).answered_at.max(progressed_at))
+    /// Whether it is too soon to give `cell` up for that. It last sent a part of a reply at `progressed_at`.
+    pub fn may_be_slow(
+        &mut self,
+        now: Time,
+        began_at: Time,
+        cell: CellId,
+        progressed_at: Time,
+    ) -> bool {
+        let record = self.record_mut(cell, Service::Reads);
+        let awaited_since = *record.awaited_since.get_or_insert(began_at);
+        let silent_since = awaited_since.max(record.answered_at).max(progressed_at);
+        now >= record.down_until && now - silent_since < self.deadline / PRESSED_SILENCE_DIVISOR
     }
 
     pub fn silence(&self, now: Time, cell: CellId, service: Service) -> Duration {

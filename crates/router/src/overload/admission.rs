@@ -19,7 +19,6 @@ use huddle_wire::CellId;
 
 use super::limit::Limit;
 use super::{Rule, Shedding, Turn, Turns};
-use crate::in_flight::InFlight;
 use crate::{Options, QueryRequest, Ticket};
 
 /// What a query counts as beside its keys, and each key beside its value. Guessed: the bytes that
@@ -220,11 +219,16 @@ impl Admission {
     }
 
     /// Stops counting late queries, so that they keep no others waiting.
-    pub fn sweep(&mut self, now: Time, in_flight: &InFlight) {
-        let sent = || in_flight.older_than(now, Duration::ZERO).map(|(_, it)| (it.ticket, it.cell));
-        let awaited = LazyCell::new(|| BTreeSet::from_iter(sent()));
+    /// `sent` gives the query and the cell of each request that is out.
+    pub fn sweep(
+        &mut self,
+        now: Time,
+        late_after: Duration,
+        sent: impl Iterator<Item = (Ticket, CellId)>,
+    ) {
+        let awaited = LazyCell::new(|| BTreeSet::from_iter(sent));
         self.turns.sweep(now, |ticket, cell| awaited.contains(&(ticket, cell)));
-        self.release_late(now, in_flight.read_timeout());
+        self.release_late(now, late_after);
     }
 
     /// Stops counting the queries that have run for `age` and been overtaken, or else one.

@@ -28,8 +28,8 @@ const UNLOADED_FIRST: Duration = Duration::from_millis(10);
 /// queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
 /// If the lowest limit hasn't ended a jam in this long, and no server has reported a queue, the fastest query
-/// of that time shows how distant the servers are. Guessed: longer than most surges.
-const DISTANCE_AFTER: Duration = Duration::from_secs(10);
+/// of that time shows how distant the servers are. Guessed: by then all routers have let a network's queue drain.
+const DISTANCE_AFTER: Duration = Duration::from_secs(2);
 /// In a round, it rises by this part of the difference. It is slow, since the queue may be another
 /// router's. Measured (`journal/bugs/77-surge-share.md`), as is the next.
 const UNLOADED_RISE_DIVISOR: u32 = 48;

@@ -167,7 +167,10 @@ impl Router {
             if !self.woke_late {
                 self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
-                self.admission.sweep(now, &self.shared.in_flight);
+                let in_flight = &self.shared.in_flight;
+                let sent =
+                    in_flight.older_than(now, Duration::ZERO).map(|(_, it)| (it.ticket, it.cell));
+                self.admission.sweep(now, in_flight.read_timeout(), sent);
                 self.turns.sweep(now, |ticket, cell| {
  matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(cell))
  });

@@ -165,15 +165,19 @@ fn the_home_of_a_key_is_not_blamed_for_its_owner() {
 
 #[test]
 fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
-    let (mut cluster, well, lost) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
-    let stranded = cluster.begin_read(&[&well[..], &[lost]].concat(), Want::Values);
-    cluster.wait(millis(500));
-    cluster.delays.extend(seats(CellId(2)).map(|server| (server, millis(5))));
-    assert!(!cluster.read(&well).too_large);
-    let stranded = cluster.end_read(stranded);
-    let unreachable = stranded.found.iter().filter(|it| **it == Found::Unreachable);
-    assert!(unreachable.count() == 1 && !stranded.too_large);
-    assert_eq!(cluster.router.value_bytes(), 0);
+    // Until a third of the deadline has passed, the cell may only be slow, so the query is to be asked again.
+    for (silence_millis, is_asked_again) in [(500, true), (1010, false)] {
+        let (mut cluster, well, lost) =
+            with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
+        let stranded = cluster.begin_read(&[&well[..], &[lost]].concat(), Want::Values);
+        cluster.wait(millis(silence_millis));
+        cluster.delays.extend(seats(CellId(2)).map(|server| (server, millis(5))));
+        assert!(!cluster.read(&well).too_large);
+        let stranded = cluster.end_read(stranded);
+        let unreachable = stranded.found.iter().filter(|it| **it == Found::Unreachable);
+        assert!(unreachable.count() == 1 && stranded.too_large == is_asked_again);
+        assert_eq!(cluster.router.value_bytes(), 0);
+    }
 }
 
 #[test]

@@ -122,7 +122,7 @@ fn a_lasting_delay_is_taken_for_distance_unless_servers_are_busy() {
         let set = known_set(&mut cluster, "a", CellId(0));
         delay_cell(&mut cluster, CellId(0), delay_millis);
         cluster.queues.extend(seats(CellId(0)).map(|server| (server, millis(queue_millis))));
-        trickle(&mut cluster, &set, 40_000);
+        trickle(&mut cluster, &set, 10_000);
         cluster.refused.clear();
         trickle(&mut cluster, &set, 30_000);
         assert_eq!(
@@ -165,7 +165,6 @@ fn a_query_that_gives_way_calls_no_cell_unreachable_that_is_sending_its_reply() 
 }
 
 #[test]
-#[should_panic(expected = "a slow cell was called unreachable")]
 fn nor_one_that_is_silent_for_half_a_second() {
     assert!(may_be_asked_again(false), "a slow cell was called unreachable");
 }

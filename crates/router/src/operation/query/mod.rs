@@ -213,7 +213,7 @@ impl Query {
             self.too_large |= waiting.any(|it| {
                 let seats = shared.cluster.seats(it.cell).into_iter().flatten();
                 let sent_at = seats.map(|server| shared.cluster.server(server).progressed_at).max();
-                shared.outages.may_be_slow(now, it.cell, sent_at.unwrap_or_default())
+                shared.outages.may_be_slow(now, began_at, it.cell, sent_at.unwrap_or_default())
             });
         }
         is_stranded
