@@ -27,6 +27,8 @@ The first version counted the refused work as spent. Each stopped entry then end
 
 ## Dropped pages
 
-No command pays for the pages of a collection that it deletes or replaces ([bug 385](bugs/385-deleting-large-collections.md)). One `DEL` of 50 sets of a million members took about 1 s, or 20 ms for each. The log reckons 0.2 s for 8 MiB of work, so a dropped byte counts as a sixteenth.
+No command pays for the pages of a collection that it deletes or replaces ([bug 385](bugs/385-deleting-large-collections.md)). One `DEL` of 50 sets of a million members held a release build for 3 s, or 60 ms for each. The log reckons 0.2 s for 8 MiB of work, so a dropped byte counts as a quarter.
+
+We first took a sixteenth, from the finder's 1 s. The `DEL` then succeeded, but too many of its Settles were in the log at once, and another write waited 2.4 and 2.7 s behind them, with a development build on a crowded machine.
 
 Dropping the pages later, in entries of their own, would spread that time further. It wasn't built: a key that is made again reuses its pages' names, and a backup keeps notes on them.

@@ -10,4 +10,6 @@
 
 **Tests.** `deleting_many_large_collections_takes_several_entries` and `expiring_many_large_collections_takes_several_entries`.
 
-**Cost.** Deleting a collection of over about 20 KB takes a second entry, since the first only shows its weight.
+**Cost.** Deleting a collection of over 256 KiB takes a second entry, since the first only shows its weight.
+
+One command still holds its cell for as long as it runs, within the limit on work. With a release build, a write waited 0.67 s behind an `SPOP` of 100,000 members of a million.

@@ -23,7 +23,7 @@ const ADDED: u8 = 1;
 const DELETED: u8 = 2;
 
 /// Dropping pages costs one part in this many of handling their bytes. Measured: `journal/metered-entries.md`.
-const DROP_DIVISOR: usize = 16;
+const DROP_DIVISOR: usize = 4;
 /// An entry that has dropped pages for so much work goes on to no further item. Derived: one of the largest items.
 pub(crate) const DROP_WORK_BYTES_MAX: usize = VALUE_BYTES_MAX / DROP_DIVISOR;
 

@@ -37,6 +37,8 @@ const WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
 const PLACEHOLDER_MILLIS: i64 = 60_000;
 /// How long one is kept for a key that keeps being read. Guessed: renewing it costs far less than its reads.
 pub(crate) const SOUGHT_MILLIS: i64 = 600_000;
+/// Any entry may drop pages for so much work. Derived: it takes about a millisecond, and a second entry longer.
+const FREE_DROP_WORK_BYTES: usize = 64 << 10;
 /// So few positions are compared with each other, to spare them a hash table. Guessed.
 const FEW_POSITIONS: usize = 8;
 
@@ -138,7 +140,7 @@ fn check_dropped_pages(keys: &[RunKey<'_>], allowance_bytes: usize) -> Result<()
         work_bytes += item.drop_work_bytes();
     }
     let refusal = || Outcome::Underweighed { work_bytes: work_bytes as u64 };
-    (work_bytes <= allowance_bytes).then_some(()).ok_or_else(refusal)
+    (work_bytes <= allowance_bytes.max(FREE_DROP_WORK_BYTES)).then_some(()).ok_or_else(refusal)
 }
 
 /// If this is a placeholder, the latest expiry of an item whose place it can have taken.
