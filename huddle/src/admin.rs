@@ -53,6 +53,8 @@ enum Order {
         #[arg(value_parser = ["on", "off"])]
         state: String,
     },
+    /// After clocks were set back, stop refusing what could contradict earlier answers
+    AcceptClocks,
     /// Begin no more moves or bundles
     Pause,
     /// Let moves begin again
@@ -99,6 +101,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
         Order::Panels { state } => ("PANELS", Some(state), "done"),
+        Order::AcceptClocks => ("ACCEPT-CLOCKS", None, UNDER_WAY),
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell { count } => ("ADD-CELL", Some(count.to_string()), UNDER_WAY),

@@ -242,6 +242,13 @@ fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> 
             writeln!(output, "{group}: {wait}")?;
         }
     }
+    if let Some(millis @ 1..) = status.servers.iter().map(|it| it.set_back_ms).max() {
+        let (seconds, gap) = (millis.div_ceil(1000), std::mem::take(&mut gap));
+        writeln!(
+            output,
+            "{gap}CLOCKS were set back: some commands fail for {seconds} s more, or until `huddle admin accept-clocks`"
+        )?;
+    }
     for Server { id, waits, clock_skew_ms, .. } in &status.servers {
         if clock_skew_ms.abs() >= SHOWN_SKEW_MILLIS_MIN {
             let (seconds, gap) = (clock_skew_ms.abs() as f64 / 1e3, std::mem::take(&mut gap));

@@ -51,8 +51,10 @@ impl Cell {
         let (replica, totals) = (&self.context.replica, &self.context.state.totals);
         let offering = self.leader.as_ref().map(|leader| leader.open_moves(&self.context));
         let open_moves = offering.unwrap_or(self.context.state.outgoing.len());
+        let ahead = self.context.state.time.unwrap_or_default().ahead.latest();
         CellStatus {
             clock_skew_millis: 0,
+            set_back_millis: ahead.since(self.context.clock.at(now).latest).as_millis() as u64,
             id: self.context.state.id,
             ready: totals.phase != Phase::Unfounded
                 && replica.may_read(now)

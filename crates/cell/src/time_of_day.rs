@@ -6,6 +6,7 @@
 
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_replica::ProposeError;
+use huddle_wire::commit::UsedTimes;
 use huddle_wire::snapshot::STEP_BACK_MAX;
 
 use crate::Cell;
@@ -51,12 +52,17 @@ impl Context {
         }
     }
 
-    /// Follows clocks that were set far back, or whose doubt has ended. Only a leader may call it.
+    /// Follows clocks that were set far back, that an operator has accepted, or whose doubt has ended. Only a leader may call it.
     pub fn follow_clocks_back(&mut self, now: Time) {
         let latest = self.clock.at(now).latest;
         if self.time_in_log().is_some_and(|it| it.reached.since(latest) > STEP_BACK_MAX) {
             probe::hit("cell: its time was set back");
             let _it_is_tried_again = self.change_time(TimeCommand::SetBack(latest));
+        }
+        let clocks_accepted = self.map.clocks_accepted;
+        if self.time_in_log().is_some_and(|it| it.ahead.clocks_accepted < clocks_accepted) {
+            let none = UsedTimes { clocks_accepted, ..UsedTimes::default() };
+            let _it_is_tried_again = self.change_time(TimeCommand::Ahead(none));
         }
         // Readers take the log's doubt to hold for the entries to come.
         if self.clock.doubt_millis == 0 && self.time_in_log().is_some_and(|it| it.doubt_millis > 0)
@@ -65,15 +71,24 @@ impl Context {
         }
     }
 
-    /// Slots are about to arrive, whose keys had expiries up to this one. They may be handed on at once.
-    pub fn inherit_expiry(&mut self, now: Time, expiry: UnixMillis) -> Result<(), ProposeError> {
-        let earliest = self.clock.at(now).earliest;
-        // One that is a little ahead puts this cell in doubt, as a step back would.
-        let expiry =
-            if expiry.since(earliest) < STEP_BACK_MAX { expiry } else { earliest.plus(-1) };
-        match earliest.since(expiry) < STEP_BACK_MAX {
-            true => self.change_time(TimeCommand::Expired(expiry)),
+    /// Keys are about to arrive from a cell that has `used` these times. If this cell's clocks are too far behind
+    /// to wait for, that is just as if they had been set back.
+    pub fn inherit_far_times(&mut self, now: Time, used: UsedTimes) -> Result<(), ProposeError> {
+        let (earliest, own) = (self.clock.at(now).earliest, self.time_in_log().unwrap_or_default());
+        let used = used.since(earliest);
+        match used.latest().since(earliest) >= STEP_BACK_MAX && own.ahead.and(used) != own.ahead {
+            true => self.change_time(TimeCommand::Ahead(used)),
             false => Ok(()),
+        }
+    }
+
+    /// The same for slots, which wait for less, and may be handed on at once.
+    pub fn inherit_with_slots(&mut self, now: Time, used: UsedTimes) -> Result<(), ProposeError> {
+        let (earliest, latest) = (self.clock.at(now).earliest, used.latest());
+        // One that is a little ahead puts this cell in doubt, as a step back would.
+        match latest.0 > 0 && latest.since(earliest).max(earliest.since(latest)) < STEP_BACK_MAX {
+            true => self.change_time(TimeCommand::Expired(latest)),
+            false => self.inherit_far_times(now, used),
         }
     }
 

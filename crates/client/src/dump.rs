@@ -198,6 +198,10 @@ impl Client {
             }
             CommitError::Uncommitted(Uncommitted::Conflict) => Loaded::Changed,
             CommitError::Uncommitted(Uncommitted::Full { .. }) => Loaded::Full,
+            CommitError::Uncommitted(Uncommitted::Limit {
+                limit: huddle_wire::step::Limit::ClocksSetBack,
+                ..
+            }) => Loaded::Unavailable,
             CommitError::Uncommitted(Uncommitted::Limit { .. })
             | CommitError::Other(Error::Rejected(Rejected::ValueTooLong)) => Loaded::TooLarge,
             _ => Loaded::Unavailable,

@@ -138,6 +138,7 @@ pub fn written(changes: &[Change], ended: Result<Committed, Uncommitted>) -> Vec
         match refusal {
             Uncommitted::Unknown { .. } => Written::Unknown,
             Uncommitted::Full { step: Some(step) } if steps.contains(&step) => Written::Full,
+            Uncommitted::Limit { limit: Limit::ClocksSetBack, .. } => Written::NotApplied,
             Uncommitted::Limit { step, limit } if steps.contains(&step) => {
                 let is_item = matches!(limit, Limit::String | Limit::Collection);
                 let error =

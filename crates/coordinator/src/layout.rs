@@ -98,6 +98,7 @@ impl Layout {
             seating: Default::default(),
             places_by_tag,
             uses_panels: true,
+            clocks_accepted: 0,
             service: Default::default(),
         };
         Self {

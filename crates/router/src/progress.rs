@@ -36,6 +36,7 @@ pub struct Dating {
     pub(crate) times: Times,
     /// What its replies' [expiries](huddle_wire::snapshot::Dates::expiries) have in common.
     pub(crate) expiries: Times,
+    pub(crate) expired_early: UnixMillis,
     pub(crate) has_copies: bool,
     pub(crate) relied: Option<UnixMillis>,
 }
@@ -74,6 +75,7 @@ impl Dating {
             all.times = all.times.and(query.times);
             all.expiries = all.expiries.and(query.expiries);
             all.relied = all.relied.into_iter().chain(query.relied).min();
+            all.expired_early = all.expired_early.max(query.expired_early);
             all.has_copies |= query.has_copies;
         }
         if queries.clone().count() > 1 && all.relied.is_some_and(|it| it < all.times.from) {
@@ -81,6 +83,7 @@ impl Dating {
         }
         let mut heard = queries.flat_map(|query| &query.heard);
         !all.times.is_empty()
+            && all.expired_early < all.times.until
             && !all.may_lack_commits(all.times.from)
             && heard.all(|heard| all.changes().all(|it| heard.includes(it)))
     }

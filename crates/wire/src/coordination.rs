@@ -193,6 +193,8 @@ pub enum Order {
     Retire(ServerId),
     /// Changes eviction, events or users: all of these, or none.
     Configure(Vec<crate::service::Change>),
+    /// Has every cell give up the [times](crate::commit::UsedTimes) from before its clocks were set back.
+    AcceptClocks,
 }
 
 /// What became of an order that wasn't refused.

@@ -42,6 +42,7 @@ impl From<EarlierMap> for Map {
             seating: Default::default(),
             places_by_tag: false,
             uses_panels: true,
+            clocks_accepted: 0,
             service: Default::default(),
         }
     }

@@ -52,6 +52,8 @@ pub struct Map {
     pub places_by_tag: bool,
     /// A setting: whether holders of copies use [panels](crate::panels), once there are enough cells.
     pub uses_panels: bool,
+    /// How often an operator has [accepted the clocks](crate::coordination::Order::AcceptClocks).
+    pub clocks_accepted: u64,
     /// Eviction, events and users.
     pub service: Arc<Service>,
 }

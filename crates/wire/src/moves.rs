@@ -4,9 +4,9 @@
 //! explains its steps.
 
 use bytes::Bytes;
-use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
+use crate::commit::UsedTimes;
 use crate::commit::shares::ShareMessage;
 use crate::copies::FenceMessage;
 use crate::policy::{PlacementTag, Reason};
@@ -22,21 +22,21 @@ pub enum MoveMessage {
     /// Target to source: offer them now.
     Invite { offer: OfferId },
     /// Source to target: please stage this payload. Until it has moved, queries pay
-    /// `rent_per_second` visits. No script has seen a later time than `shown_time` with its keys.
+    /// `rent_per_second` visits. Its keys take the source's `used` times along.
     Offer {
         offer: OfferId,
         reason: Reason,
         rent_per_second: f32,
         payload: Payload,
-        shown_time: Option<UnixMillis>,
+        used: UsedTimes,
     },
     /// Target to source: nothing is staged.
     Declined { offer: OfferId },
     /// Target to source: `contents` is staged. Please release it, and give the decision.
     Staged { request: Request, contents: StagedContents },
     /// Source to target: the committed decision on the target's move with this number. If it hands over
-    /// slots, none of their keys was deleted for an expiry after `expired_through`, or seen by a script then.
-    Settle { number: u64, decision: Decision, expired_through: Option<UnixMillis> },
+    /// slots, it has the source's `used` times.
+    Settle { number: u64, decision: Decision, used: UsedTimes },
     /// Target to source: the decision is committed here too.
     Settled { number: u64 },
     /// Source to home: these items have new owners.
@@ -55,7 +55,7 @@ pub enum MoveMessage {
         part: u32,
         pointers: Vec<(Bytes, Pointer)>,
         epoch_floor: u64,
-        expired_through: Option<UnixMillis>,
+        used: UsedTimes,
     },
     /// Not a step of a move: it is about a prepared share of a commit.
     Share(ShareMessage),

@@ -249,6 +249,7 @@ impl Map {
                 ancestry,
                 places_by_tag,
                 uses_panels,
+                clocks_accepted,
                 service,
                 // The cells' own logs have the homes, and each server syncs the seats that concern it.
                 version: _,
@@ -259,7 +260,7 @@ impl Map {
             } = map;
             let limits = (settings, capacity_serial, promised, is_budget_ordered);
             let history = (format_version, cells.len(), &losses.cells, ancestry);
-            (limits, history, places_by_tag, uses_panels, service)
+            (limits, history, places_by_tag, uses_panels, clocks_accepted, service)
         }
         essentials(self) == essentials(other)
     }

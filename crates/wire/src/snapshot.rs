@@ -88,6 +88,8 @@ pub struct Dates {
     /// The first is the latest expiry for which one of their keys may be absent. No commit that they lack
     /// relies on an item that expires by the last.
     pub expiries: Times,
+    /// The latest expiry for which one of their keys may have gone before clocks were set back, or zero.
+    pub expired_early: UnixMillis,
     /// The first expiry that an unapplied commit on one of their keys relies on.
     pub relied: Option<UnixMillis>,
     /// The highest clock that the server has seen in a [rank](crate::commit::Rank), or zero. It answers a [`Hold`], or

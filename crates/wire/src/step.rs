@@ -92,6 +92,10 @@ pub enum Limit {
     Bug,
     #[error("ERR the command's items would take more than one reply may: raise --buffer-bytes")]
     JoinedItems,
+    #[error(
+        "UNAVAILABLE clocks were set back, and the command could contradict earlier answers: wait, or run huddle admin accept-clocks"
+    )]
+    ClocksSetBack,
 }
 
 impl Step {

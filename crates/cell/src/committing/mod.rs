@@ -102,6 +102,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         time: context.time_of_day(now),
         time_reached: context.state.time_reached(),
         time_committed: context.state.time.unwrap_or_default().committed,
+        expired_early: context.state.early_expiry_in(context.replica.table(), &outcome),
         is_logged,
         evicts: context.state.logged.rules.policy.is_some(),
         outcome,

@@ -100,7 +100,14 @@ impl Leader {
             if planted::is_on(Bug::DropStagedOnTimeout) {
                 let staged = context.state.incoming.iter().map(|(&number, it)| (it.source, number));
                 for (source, number) in Vec::from_iter(staged) {
-                    self.arrivals.settle(now, context, source, number, Decision::CANCELLED, None);
+                    self.arrivals.settle(
+                        now,
+                        context,
+                        source,
+                        number,
+                        Decision::CANCELLED,
+                        Default::default(),
+                    );
                 }
             }
         }

@@ -142,13 +142,13 @@ impl Leader {
                 self.consider_ask(now, context, (from, offer), reason, size)
             }
             MoveMessage::Invite { offer } => self.offers.invited(context, from, offer),
-            MoveMessage::Offer { offer, reason, rent_per_second, payload, shown_time } => {
+            MoveMessage::Offer { offer, reason, rent_per_second, payload, used } => {
                 self.consider_offer(
                     now,
                     context,
                     (from, offer),
                     (reason, rent_per_second),
-                    (payload, shown_time),
+                    (payload, used),
                 );
             }
             MoveMessage::Declined { offer } => self.declined(now, from, offer),
@@ -156,22 +156,15 @@ impl Leader {
                 self.decide(context, request, contents)
             }
             MoveMessage::Staged { .. } | MoveMessage::Share(_) | MoveMessage::Fence(_) => {}
-            MoveMessage::Settle { number, decision, expired_through } => {
-                self.arrivals.settle(now, context, from, number, decision, expired_through)
+            MoveMessage::Settle { number, decision, used } => {
+                self.arrivals.settle(now, context, from, number, decision, used)
             }
             MoveMessage::WantPart { number, part } => {
                 outgoing::send_part(now, context, MoveId { target: from, number }, part)
             }
-            MoveMessage::Part { number, part, pointers, epoch_floor, expired_through } => {
-                self.arrivals.keep_part(
-                    now,
-                    context,
-                    from,
-                    (number, part),
-                    pointers,
-                    (epoch_floor, expired_through),
-                )
-            }
+            MoveMessage::Part { number, part, pointers, epoch_floor, used } => self
+                .arrivals
+                .keep_part(now, context, from, (number, part), pointers, (epoch_floor, used)),
             MoveMessage::Settled { number } => {
                 self.closing.settled(now, context, MoveId { target: from, number })
             }

@@ -105,6 +105,7 @@ pub(super) fn look_up(
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
     let mut expiries = Times { from: UnixMillis(0), until: time.closed_through() };
+    let mut expired_early = UnixMillis(0);
     let mut note_date = |changed: u64| {
         shows_table |= time.held_for != Some(changed);
         age = age.and(Age { changed });
@@ -173,6 +174,9 @@ pub(super) fn look_up(
             (until, tells_life) = (until.min(expires_at), tells_life || asks_life);
         } else if stored.is_none() {
             expiries.from = expiries.from.max(remembered.expiry_of(key.hash, time.of_cell.expired));
+            if let Some(latest) = time.of_cell.expired_early() {
+                expired_early = expired_early.max(remembered.early_expiry_of(key.hash, latest));
+            }
         }
         let date = date();
         if is_unchanged(Some(date), since) {
@@ -219,7 +223,16 @@ pub(super) fn look_up(
         framed,
         served,
         due,
-        dates: Dates { applied, age, times, behind_millis, expiries, relied, rank_clock: 0 },
+        dates: Dates {
+            applied,
+            age,
+            times,
+            behind_millis,
+            expiries,
+            expired_early,
+            relied,
+            rank_clock: 0,
+        },
         lent: None,
         lent_items: Vec::new(),
         may_await: false,

@@ -26,6 +26,8 @@ pub(crate) struct Kinds {
     pub unrecorded: Remembered,
     /// Expiries. These are dated by their time of day, and not by their entry.
     expired: Remembered,
+    /// Those from before the cell's time was last set back.
+    expired_early: Remembered,
 }
 
 #[derive(Debug, Default)]
@@ -75,11 +77,18 @@ impl Changes {
 
     /// Any key may have expired by then.
     pub(super) fn note_all_expired(&self, at: UnixMillis) {
-        self.write().expired.floor.iter_mut().for_each(|it| *it = date(at).max(*it));
+        self.write().expired.raise_floor(at);
     }
 
-    pub(super) fn forget_expiries(&self) {
-        self.write().expired = Remembered::default();
+    /// The expiries so far may have been early. So may any key's up to `earlier`.
+    pub(super) fn note_set_back(&self, earlier: UnixMillis) {
+        let kinds = &mut *self.write();
+        kinds.expired_early = std::mem::take(&mut kinds.expired);
+        kinds.expired_early.raise_floor(earlier);
+    }
+
+    pub(super) fn note_all_expired_early(&self, at: UnixMillis) {
+        self.write().expired_early.raise_floor(at);
     }
 
     /// Any key may have changed, as when slots arrive whose keys another cell has just deleted.
@@ -95,13 +104,24 @@ fn date(time: UnixMillis) -> u64 {
 impl Kinds {
     /// No earlier than any expiry for which the key is absent. `latest` is its cell's, by the reader's table.
     pub fn expiry_of(&self, item: KeyHash, latest: UnixMillis) -> UnixMillis {
-        self.expired
-            .floor
-            .map_or(latest, |_| UnixMillis(self.expired.date_of(item, u64::MAX) as i64))
+        self.expired.time_of(item).unwrap_or(latest)
+    }
+
+    /// The same for an expiry that was early.
+    pub fn early_expiry_of(&self, item: KeyHash, latest: UnixMillis) -> UnixMillis {
+        self.expired_early.time_of(item).map_or(latest, |it| it.min(latest))
     }
 }
 
 impl Remembered {
+    fn time_of(&self, item: KeyHash) -> Option<UnixMillis> {
+        self.floor.map(|_| UnixMillis(self.date_of(item, u64::MAX) as i64))
+    }
+
+    fn raise_floor(&mut self, time: UnixMillis) {
+        self.floor = self.floor.map(|it| it.max(date(time)));
+    }
+
     fn note(&mut self, index: u64, item: KeyHash) {
         if self.newer.len() >= REMEMBERED_MIN {
             std::mem::swap(&mut self.newer, &mut self.older);

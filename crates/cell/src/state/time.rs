@@ -4,11 +4,13 @@
 //! time is the latest date so far. So it is after every expiry for which an item was deleted, on every
 //! replica and after any restart.
 //!
-//! Invariant: only [`TimeCommand::SetBack`] lowers it.
+//! Invariant: only [`TimeCommand::SetBack`] lowers it. The times that answers have relied on then stay
+//! [ahead](CellTime::ahead), and whatever could contradict those answers is refused.
 
 use huddle_base::{TimeSpan, UnixMillis};
 use huddle_wire::KeyHash;
-use huddle_wire::snapshot::CLOCK_WAIT_MAX;
+use huddle_wire::commit::UsedTimes;
+use huddle_wire::snapshot::{CLOCK_WAIT_MAX, STEP_BACK_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Section};
@@ -26,6 +28,8 @@ pub(crate) struct CellTime {
     pub expired: UnixMillis,
     /// The latest of a commit in which it had a share. Another cell's clock may have given that.
     pub committed: UnixMillis,
+    /// What was used before it was set back, or by a cell far ahead whose keys it has taken.
+    pub ahead: UsedTimes,
 }
 
 /// One log entry about the time.
@@ -37,6 +41,8 @@ pub(crate) enum TimeCommand {
     SetBack(UnixMillis),
     /// A key is absent for this expiry. Slots may arrive with such keys.
     Expired(UnixMillis),
+    /// These times were used too, or an operator has given up the earlier ones.
+    Ahead(UsedTimes),
 }
 
 impl CellTime {
@@ -49,12 +55,23 @@ impl CellTime {
                 shown: self.shown.min(reached),
                 expired: self.expired.min(reached),
                 committed: self.committed.min(reached),
+                ahead: self.used().since(reached),
                 ..self
             },
+            TimeCommand::Ahead(used) => Self { ahead: self.ahead.and(used), ..self },
             TimeCommand::Expired(at) => {
                 Self { expired: self.expired.max(at), ..self.reaching(at.plus(1)) }
             }
         }
+    }
+
+    fn used(self) -> UsedTimes {
+        self.ahead.and(UsedTimes { shown: self.shown, expired: self.expired, ..self.ahead })
+    }
+
+    /// The latest expiry for which a key went early, as long as a twin of that may live.
+    pub fn expired_early(self) -> Option<UnixMillis> {
+        Some(self.ahead.expired).filter(|&it| it.0 > 0 && self.reached.since(it) < STEP_BACK_MAX)
     }
 
     /// No later entry relies on an item that expires by then.
@@ -69,6 +86,10 @@ impl CellTime {
 }
 
 impl State {
+    pub fn used_times(&self) -> UsedTimes {
+        self.time.unwrap_or_default().used()
+    }
+
     /// The cell's time.
     pub fn time_reached(&self) -> UnixMillis {
         self.time.unwrap_or_default().reached
@@ -77,12 +98,14 @@ impl State {
 
 impl Applier<'_> {
     pub(super) fn change_time(&mut self, command: TimeCommand) {
+        let before = self.state.time.unwrap_or_default();
         match command {
             TimeCommand::Doubt { .. } => {}
-            TimeCommand::SetBack(_) => self.state.changes.forget_expiries(),
+            TimeCommand::SetBack(_) => self.state.changes.note_set_back(before.ahead.expired),
+            TimeCommand::Ahead(used) => self.state.changes.note_all_expired_early(used.expired),
             TimeCommand::Expired(at) => self.state.changes.note_all_expired(at),
         }
-        self.set_time(self.state.time.unwrap_or_default().after(command));
+        self.set_time(before.after(command));
     }
 
     /// The entry has this date.

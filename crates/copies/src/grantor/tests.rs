@@ -85,6 +85,7 @@ fn map() -> Map {
         seating: Default::default(),
         places_by_tag: true,
         uses_panels: true,
+        clocks_accepted: 0,
         service: Default::default(),
     }
 }

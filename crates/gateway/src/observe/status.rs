@@ -156,6 +156,9 @@ pub struct Server {
     /// How far its time of day is ahead of the one on which its cell agrees.
     #[serde(default)]
     pub clock_skew_ms: i64,
+    /// How much longer its cell refuses some commands, because clocks were set back.
+    #[serde(default)]
+    pub set_back_ms: u64,
     /// Why its replicas take no part or may not grow, a sentence for each.
     #[serde(default)]
     pub waits: Vec<String>,
@@ -292,6 +295,7 @@ impl Server {
             open_moves: replica.open_moves,
             bundles: replica.bundles,
             clock_skew_ms: replica.clock_skew_millis,
+            set_back_ms: replica.set_back_millis,
             waits: state.waits.iter().map(ToString::to_string).collect(),
         })
     }

@@ -53,6 +53,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         [verb, word] if is(verb, "panels") && (is(word, "on") || is(word, "off")) => {
             Order::UsePanels(is(word, "on"))
         }
+        [verb] if is(verb, "accept-clocks") => Order::AcceptClocks,
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -75,7 +76,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
-                CANCEL-DRAIN cell or REPLACE server [NOW]"
+                CANCEL-DRAIN cell, ACCEPT-CLOCKS or REPLACE server [NOW]"
                     .into(),
             );
         }

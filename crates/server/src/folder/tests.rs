@@ -87,6 +87,7 @@ fn fuzz_identities_and_maps() {
         ancestry: Default::default(),
         seating: Default::default(),
         uses_panels: true,
+        clocks_accepted: 0,
         service: Default::default(),
         places_by_tag: false,
         promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-pub use self::times::Times;
+pub use self::times::{Times, UsedTimes};
 pub use crate::guard::Version;
 use crate::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::step::{Limit, Step};

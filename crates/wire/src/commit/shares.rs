@@ -175,6 +175,8 @@ pub struct CommitReply {
     pub time_reached: UnixMillis,
     /// The latest time of a commit in which its cell had a share.
     pub time_committed: UnixMillis,
+    /// The latest expiry for which a key of the prepared share may have gone before clocks were set back.
+    pub expired_early: Option<UnixMillis>,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
     /// Whether its cell has a policy for eviction.

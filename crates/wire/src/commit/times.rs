@@ -35,6 +35,45 @@ impl Default for Times {
     }
 }
 
+/// The latest times that a cell's answers have relied on. They stand though its clocks are set back, until an
+/// operator accepts that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsedTimes {
+    /// The map's [count](crate::Map::clocks_accepted) since which they were used.
+    pub clocks_accepted: u64,
+    /// A script has seen this with one of its keys.
+    pub shown: UnixMillis,
+    /// One of its keys is absent for this expiry.
+    pub expired: UnixMillis,
+}
+
+impl UsedTimes {
+    /// Those of both, unless an operator has since given up the one's.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        if self.clocks_accepted != other.clocks_accepted {
+            return std::cmp::max_by_key(self, other, |it| it.clocks_accepted);
+        }
+        Self {
+            shown: self.shown.max(other.shown),
+            expired: self.expired.max(other.expired),
+            ..self
+        }
+    }
+
+    /// The later of the two.
+    pub fn latest(self) -> UnixMillis {
+        self.shown.max(self.expired)
+    }
+
+    /// Without those that are earlier than `time`.
+    #[must_use]
+    pub fn since(self, time: UnixMillis) -> Self {
+        let kept = |it| if it < time { UnixMillis(0) } else { it };
+        Self { shown: kept(self.shown), expired: kept(self.expired), ..self }
+    }
+}
+
 impl Times {
     /// The times that both have.
     #[must_use]

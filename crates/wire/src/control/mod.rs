@@ -209,4 +209,6 @@ pub struct CellStatus {
     pub check_messages: u64,
     /// How far this server's time of day is ahead of the one on which its cell agrees.
     pub clock_skew_millis: i64,
+    /// How long it will take that to pass the times from before clocks were set back.
+    pub set_back_millis: u64,
 }

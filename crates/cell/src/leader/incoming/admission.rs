@@ -8,9 +8,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::{Time, TokenBucket, UnixMillis, probe};
+use huddle_base::{Time, TokenBucket, probe};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
+use huddle_wire::commit::UsedTimes;
 use huddle_wire::limits::{COLLECTION_BYTES_MAX, FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Reason;
@@ -115,7 +116,7 @@ impl Leader {
         context: &mut Context,
         (source, offer): (CellId, OfferId),
         (reason, rent_per_second): (Reason, f32),
-        (mut payload, shown_time): (Payload, Option<UnixMillis>),
+        (mut payload, used): (Payload, UsedTimes),
     ) {
         if self.arrivals.has_admitted(source, offer) || !is_well_formed(&payload) {
             return;
@@ -160,12 +161,15 @@ impl Leader {
         if !is_accepted || !has_disk || !has_room(context, reason, size) {
             return decline(context, source, offer);
         }
+        if context.inherit_far_times(now, used).is_err() {
+            return refuse_while_busy(context, source, offer, reason);
+        }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);
         self.admission.inbound.spend(now, self.span_of(now, context, size.bytes));
         self.arrivals.staging.insert(
             (source, offer),
-            (pace, super::clocks::passed_at(now, context, shown_time), sought_bytes),
+            (pace, super::clocks::passed_at(now, context, Some(used.latest())), sought_bytes),
         );
     }
 }

@@ -3,7 +3,7 @@
 //! A key that has expired at the source arrives as absent: as a placeholder, or by being left out of a
 //! directory. If this cell's clock is behind, it would call the key absent at a time when others with the
 //! same expiry still live. So the move waits until this cell's clocks have passed that expiry. So it
-//! does for the last time that a script has seen.
+//! does for the last time that a script has seen. A time that is too far ahead to wait for is inherited (`time_of_day`).
 
 use std::time::Duration;
 
@@ -18,12 +18,8 @@ pub(super) fn passed_at(now: Time, context: &Context, expiry: Option<UnixMillis>
 }
 
 /// The same for slots. Nobody serves them meanwhile, so this cell inherits a time that is further ahead.
-pub(super) fn passed_for_slots_at(
-    now: Time,
-    context: &Context,
-    expiry: Option<UnixMillis>,
-) -> Time {
-    passed_within(now, context, expiry, CLOCK_WAIT_MAX)
+pub(super) fn passed_for_slots_at(now: Time, context: &Context, expiry: UnixMillis) -> Time {
+    passed_within(now, context, Some(expiry), CLOCK_WAIT_MAX)
 }
 
 fn passed_within(

@@ -14,8 +14,9 @@ mod invitations;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use huddle_base::{Time, UnixMillis, probe};
+use huddle_base::{Time, probe};
 use huddle_commands::is_sought_placeholder;
+use huddle_wire::commit::UsedTimes;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, OfferedItem, Pointer};
 use huddle_wire::{CellId, CellStage, KeyHash, SlotRange};
@@ -58,16 +59,16 @@ impl Arrival {
         &mut self,
         now: Time,
         context: &mut Context,
-        expired_through: Option<UnixMillis>,
+        used: UsedTimes,
         timer: &mut RetryTimer,
     ) -> bool {
         let at = *self
             .settles_at
-            .get_or_insert_with(|| clocks::passed_for_slots_at(now, context, expired_through));
+            .get_or_insert_with(|| clocks::passed_for_slots_at(now, context, used.latest()));
         if now < at {
             self.retry.insert(Retry::default()).put_off(at);
             timer.fire_by(at);
-        } else if expired_through.is_none_or(|it| context.inherit_expiry(now, it).is_ok()) {
+        } else if context.inherit_with_slots(now, used).is_ok() {
             (self.retry, self.settles_at) = (None, None);
         }
         self.retry.is_none()
@@ -128,7 +129,7 @@ impl Arrivals {
         source: CellId,
         number: u64,
         decision: Decision,
-        expired_through: Option<UnixMillis>,
+        used: UsedTimes,
     ) {
         let Some(arrival) = self.staged.get_mut(&number) else {
             // A number that this leader has not reached yet is a later leader's to confirm.
@@ -147,7 +148,7 @@ impl Arrivals {
         {
             return ask_for_part(context, source, number);
         }
-        if arrival.takes_keys(now, context, expired_through, &mut self.retry_timer) {
+        if arrival.takes_keys(now, context, used, &mut self.retry_timer) {
             context.add_step(now, Step::Settle { number, decision }, arrival.pace);
         }
     }
@@ -160,7 +161,7 @@ impl Arrivals {
         source: CellId,
         (number, part): (u64, u32),
         pointers: Vec<(Bytes, Pointer)>,
-        (epoch_floor, expired_through): (u64, Option<UnixMillis>),
+        (epoch_floor, used): (u64, UsedTimes),
     ) {
         let staged = context.state.incoming.get(&number).map(|incoming| &incoming.staged);
         if let Some(&Staged::Slots(Handover { slots, .. })) = staged
@@ -170,7 +171,7 @@ impl Arrivals {
             && part == context.state.parts_kept(number)
             && epoch_floor <= EPOCH_MAX
             && arrival.retry.is_some()
-            && arrival.takes_keys(now, context, expired_through, &mut self.retry_timer)
+            && arrival.takes_keys(now, context, used, &mut self.retry_timer)
         {
             context.add_step(
                 now,

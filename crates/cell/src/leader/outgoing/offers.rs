@@ -98,8 +98,8 @@ impl Offer {
             Contents::Items(items) => Payload::Items(offered_items(context, items)),
         };
         let Route { reason, rent_per_second, .. } = self.route;
-        let shown_time = context.state.time.map(|it| it.shown).filter(|it| it.0 > 0);
-        MoveMessage::Offer { offer: id, reason, rent_per_second, payload, shown_time }
+        let used = context.state.used_times();
+        MoveMessage::Offer { offer: id, reason, rent_per_second, payload, used }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededSet, Time, UnixMillis, probe};
+use huddle_base::{SeededSet, Time, probe};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::policy::Reason;
@@ -148,11 +148,10 @@ pub(in crate::leader) fn send_part(now: Time, context: &mut Context, id: MoveId,
     }
     if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
         context.outbox.add_detour(id.target);
-        let (epoch_floor, expired_through) =
-            (context.state.totals.epoch_floor, expired_through(context));
+        let (epoch_floor, used) = (context.state.totals.epoch_floor, context.state.used_times());
         context.outbox.send(
             id.target,
-            MoveMessage::Part { number: id.number, part, pointers, epoch_floor, expired_through },
+            MoveMessage::Part { number: id.number, part, pointers, epoch_floor, used },
         );
     } else if let Some(next) = context.state.next_part(id) {
         if part == next && context.may_add_steps() {
@@ -169,12 +168,6 @@ pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decisio
         return;
     }
     let has_slots = !matches!(decision, Decision::Items(_));
-    let expired_through = expired_through(context).filter(|_| has_slots);
-    context
-        .outbox
-        .send(id.target, MoveMessage::Settle { number: id.number, decision, expired_through });
-}
-
-fn expired_through(context: &Context) -> Option<UnixMillis> {
-    context.state.time.map(|it| it.expired.max(it.shown)).filter(|it| it.0 > 0)
+    let used = if has_slots { context.state.used_times() } else { Default::default() };
+    context.outbox.send(id.target, MoveMessage::Settle { number: id.number, decision, used });
 }

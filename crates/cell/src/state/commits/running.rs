@@ -82,7 +82,7 @@ impl RunKey<'_> {
         self.new.as_ref().map_or(self.old_bytes(), |it| charge_bytes(self.name, it.as_deref()))
     }
 
-    fn exists(&self) -> bool {
+    pub fn exists(&self) -> bool {
         self.old.is_some_and(|item| item.exists)
     }
 }

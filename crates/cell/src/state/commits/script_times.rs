@@ -9,6 +9,7 @@ use huddle_commands::ShownTime;
 use huddle_wire::KeyHash;
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::commit::{Commit, Rank};
+use huddle_wire::step::Limit;
 
 use crate::state::Applier;
 use crate::state::layout::{self, Section};
@@ -19,8 +20,12 @@ const GROUPS: u64 = 4096;
 impl Applier<'_> {
     /// It counts even if the share has no effect, which can only make another script run again.
     pub(super) fn note_script_times(&mut self, commit: &Commit) -> Result<(), Outcome> {
-        for step in &commit.steps {
+        for (position, step) in (0..).zip(&commit.steps) {
             let Some(ShownTime { time, is_key_late }) = ShownTime::of(step) else { continue };
+            if time < self.state.time.unwrap_or_default().ahead.shown {
+                probe::hit("cell: a script was refused, since clocks were set back");
+                return Err(Outcome::Limit { position, limit: Limit::ClocksSetBack });
+            }
             let group = KeyHash::of(&step.key).0 % GROUPS;
             let latest: Option<(UnixMillis, Option<Rank>)> =
                 layout::load(self.table, Section::ScriptTimes, group);

@@ -3,12 +3,27 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
-use huddle_commands::Stored;
+use huddle_commands::{Stored, is_blind};
+use huddle_store::Table;
 use huddle_wire::commit::Times;
-use huddle_wire::commit::shares::Share;
+use huddle_wire::commit::shares::{Outcome, Share};
 
+use super::Sharing;
 use super::running::Run;
-use crate::state::Applier;
+use crate::state::{Applier, ItemKey, State};
+
+impl State {
+    /// If this is a prepared share's outcome, the latest expiry for which one of its keys may have gone early.
+    pub fn early_expiry_in(&self, table: &dyn Table, outcome: &Outcome) -> Option<UnixMillis> {
+        let (latest, &Outcome::Done { index, .. }) = (self.time?.expired_early()?, outcome) else {
+            return None;
+        };
+        let share = self.shares.prepared().values().find(|it| it.index == index)?;
+        let item = |key| Self::header(table, ItemKey::new(key))?.owned();
+        let lacks_key = || share.keys().any(|key| !item(&key[..]).is_some_and(|it| it.exists));
+        (share.sharing.of_keys() == Sharing::Nobody && lacks_key()).then_some(latest)
+    }
+}
 
 impl Applier<'_> {
     /// The time as of which an entry with this date runs a share.
@@ -52,12 +67,20 @@ impl Applier<'_> {
         if let Some(own) = self.state.time.filter(|_| !share.commit.is_empty()) {
             times.from = times.from.max(own.reached);
             let is_overtaken = share.times.is_some_and(|others| others.until < own.committed);
-            if is_overtaken || times.until < self.span_of(date).latest {
+            let first_expiry = run.first_expiry.min(share.times.unwrap_or_default().until);
+            let may_lack_twin = Some(first_expiry) <= own.expired_early() && lacks_key(share, run);
+            if is_overtaken || may_lack_twin || times.until < self.span_of(date).latest {
                 return None;
             }
         }
         (!times.is_empty()).then_some(times)
     }
+}
+
+/// Whether it may rely on a key's absence.
+fn lacks_key(Share { commit, .. }: &Share, run: &Run<'_>) -> bool {
+    (commit.len() > commit.steps.len() || !commit.steps.iter().all(is_blind))
+        && run.keys.iter().any(|key| !key.exists())
 }
 
 /// An item whose time to live is to run from so much later.

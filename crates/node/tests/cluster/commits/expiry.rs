@@ -13,7 +13,7 @@ use huddle_wire::moves::{MoveMessage, StagedContents};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
 use huddle_wire::snapshot::Repeat;
-use huddle_wire::step::Call;
+use huddle_wire::step::{Call, Limit};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, SlotRange};
 
 use super::{is_settle, on_all, replies, step};
@@ -521,21 +521,43 @@ fn keys_without_an_expiry_are_read_beside_one_that_has_expired_in_a_cell_far_ahe
 
 #[test]
 fn no_query_is_torn_after_a_cells_clocks_were_set_far_back() {
-    set_back_after(set_ahead);
+    let (mut shop, keys) = set_back_after(set_ahead, 1);
+    assert_whole(&mut shop, &keys);
 }
 
-/// What is left of bug 211.
 #[test]
-#[should_panic(expected = "it saw one key without the other")]
-fn nor_if_most_clocks_of_the_cluster_were_wrong() {
-    set_back_after(set_far_ahead);
+fn if_most_clocks_were_wrong_a_key_that_went_early_is_never_seen_beside_its_twin() {
+    for (fast, restarts) in [(0, false), (1, false), (1, true)] {
+        let (mut shop, keys) = set_back_after(set_far_ahead, fast);
+        let (gone, twin) = (&keys[usize::from(fast)], &keys[usize::from(1 - fast)]);
+        if restarts {
+            shop.kill_cell(fast).into_iter().for_each(|server| shop.start(server));
+            shop.wait_until_ready();
+        } else {
+            let missing = shop.keys_of(fast, 9).into_iter().find(|it| it != gone).unwrap();
+            assert_eq!(shop.values(&[missing, twin.clone()]), ["-", "1"]);
+        }
+        assert_eq!(shop.values(&[gone.clone(), twin.clone()]), ["?", "1"]);
+        let refusal = Uncommitted::Limit { step: 0, limit: Limit::ClocksSetBack };
+        assert_eq!(shop.commit(on_all("incr", &keys, &[])), Err(refusal));
+
+        let lasting = [gone.clone(), "total".into()];
+        shop.commit(Commit::of(vec![step("get", gone, &[]), step("incr", &lasting[1], &[])]))
+            .unwrap();
+        assert_eq!(shop.values(&lasting), ["-", "1"]);
+
+        shop.order(Order::AcceptClocks).unwrap();
+        shop.run(seconds(1));
+        assert_eq!(shop.values(&[gone.clone(), twin.clone()]), ["-", "1"]);
+        shop.commit(on_all("incr", &keys, &[])).unwrap();
+    }
 }
 
-fn set_back_after(set_wrong: fn(&mut Shop, u16, i64)) {
+fn set_back_after(set_wrong: fn(&mut Shop, u16, i64), cell: u16) -> (Shop, Vec<Bytes>) {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     shop.commit(on_all("set", &keys, &["1", "ex", "600"])).unwrap();
-    set_wrong(&mut shop, 1, 3_600_000);
-    set_ahead(&mut shop, 1, 0);
-    assert_whole(&mut shop, &keys);
+    set_wrong(&mut shop, cell, 3_600_000);
+    set_ahead(&mut shop, cell, 0);
+    (shop, keys)
 }

@@ -7,6 +7,8 @@ use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
 use huddle_wire::CellId;
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::Commit;
+use huddle_wire::coordination::Order;
+use huddle_wire::step::Limit;
 
 use super::Ended;
 use crate::items::set_clocks;
@@ -39,19 +41,8 @@ fn a_script_that_comes_to_a_key_late_conflicts_with_one_that_saw_a_later_time() 
 
 #[test]
 fn the_next_script_sees_a_later_time_though_the_clocks_were_set_back_before_the_commit() {
-    set_all_clocks_back(900);
-}
-
-/// What is left of bug 261.
-#[test]
-#[should_panic(expected = "time < time_of")]
-fn so_it_does_though_all_were_set_back_by_an_hour() {
-    set_all_clocks_back(3_600_000);
-}
-
-fn set_all_clocks_back(millis: i64) {
     let mut shop = Shop::open(3, 3);
-    set_clocks(&mut shop, 0..3, millis);
+    set_clocks(&mut shop, 0..3, 900);
     shop.run(seconds(1));
     let time = time_of(&mut shop, &key(0));
     set_clocks(&mut shop, 0..3, 0);
@@ -59,8 +50,59 @@ fn set_all_clocks_back(millis: i64) {
     assert!(time < time_of(&mut shop, &key(0)));
 }
 
+/// A script on the key saw the time while all clocks were so much ahead.
+fn set_back_by(millis: i64) -> (Shop, u32) {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(1));
+    set_clocks(&mut shop, 0..6, millis);
+    shop.run(seconds(3));
+    read_time(&mut shop, item).unwrap();
+    set_clocks(&mut shop, 0..6, 0);
+    shop.run(seconds(3));
+    (shop, item)
+}
+
+fn read_time(shop: &mut Shop, item: u32) -> Ended {
+    let time = time_of(shop, &key(item));
+    show(shop, &key(item), time, false)
+}
+
+const REFUSED: Ended = Err(Uncommitted::Limit { step: 0, limit: Limit::ClocksSetBack });
+
 #[test]
-fn so_it_does_after_the_key_has_moved_to_a_slower_cell() {
+fn after_a_long_step_back_it_is_refused_until_the_clocks_have_caught_up() {
+    let (mut shop, item) = set_back_by(12_000);
+    assert_eq!(read_time(&mut shop, item), REFUSED);
+    shop.commit(super::on_all("expire", &[key(item)], &["60"])).unwrap();
+    shop.run(seconds(9));
+    read_time(&mut shop, item).unwrap();
+}
+
+#[test]
+fn or_until_an_operator_accepts_them_whatever_becomes_of_its_key() {
+    let changes: [fn(&mut Shop, u32); 3] = [
+        |shop, item| assert_eq!(shop.gather(item..item + 1, CellId(0)), 1),
+        |shop, _| {
+            shop.kill_cell(1).into_iter().for_each(|server| shop.start(server));
+            shop.wait_until_ready();
+        },
+        |shop, _| {
+            shop.order(Order::DrainCell(CellId(1))).unwrap();
+            shop.wait_until("it is drained", |it| it.map().live_cells().count() == 1);
+        },
+    ];
+    for change in changes {
+        let (mut shop, item) = set_back_by(3_600_000);
+        change(&mut shop, item);
+        assert_eq!(read_time(&mut shop, item), REFUSED);
+        shop.order(Order::AcceptClocks).unwrap();
+        shop.run(seconds(1));
+        read_time(&mut shop, item).unwrap();
+    }
+}
+
+#[test]
+fn a_script_sees_a_later_time_after_the_key_has_moved_to_a_slower_cell() {
     move_from_a_cell_that_is_ahead(800);
 }
 

@@ -42,6 +42,7 @@ pub(super) struct Run {
     pub yielded: Committed,
     pub changed_bytes: u64,
     pub times: Times,
+    pub expired_early: Option<UnixMillis>,
     /// Its time of day as it said so, and when that was heard.
     pub clock: (TimeSpan, Time),
 }
@@ -163,6 +164,12 @@ impl Attempt {
                 || self.awaited_calls().next().is_none()
                 || self.awaited_calls().any(Call::is_failing)
                 || self.locked_at.is_some_and(|at| now - at >= self.patience))
+    }
+
+    /// Whether it relies on an item whose twin may have gone early.
+    pub fn may_lack_twin(&self) -> bool {
+        let expired_early = self.runs().filter_map(|run| run.expired_early).max();
+        self.runs().any(|run| Some(run.times.until) <= expired_early)
     }
 
     /// What the replies of its prepared shares take.

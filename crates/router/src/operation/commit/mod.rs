@@ -380,6 +380,7 @@ impl Committing {
                     yielded,
                     changed_bytes,
                     times,
+                    expired_early: reply.expired_early,
                     clock: (reply.time, now),
                 });
                 if is_last {
@@ -387,6 +388,17 @@ impl Committing {
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
                     return;
+                }
+                if attempt.may_lack_twin() {
+                    probe::hit("router: a commit was refused, since clocks were set back");
+                    self.result =
+                        Some(Err(Uncommitted::Limit { step: 0, limit: Limit::ClocksSetBack }));
+                    return self.abort_attempt(shared);
+                }
+                if reply.expired_early.is_some() && !self.cutter.prepares_all {
+                    // The deciding share might rely on a twin too.
+                    self.cutter.prepares_all = true;
+                    return self.abort_attempt(shared);
                 }
                 // In doubt it takes the latest time, but only if that makes a difference.
                 let TimeSpan { earliest, latest } = reply.time;

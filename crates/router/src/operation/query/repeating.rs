@@ -76,7 +76,9 @@ impl Query {
         }
         let patience = (self.search.deadline - self.search.began_at).saturating_sub(ROUND_PATIENCE);
         let is_absent = |at| matches!(self.found[at], Found::Absent(_));
-        for position in self.rounds.drop_far_expiries(patience, is_absent) {
+        let mut dropped = self.rounds.drop_far_expiries(patience, is_absent);
+        dropped.extend(self.rounds.drop_early_expiries(is_absent));
+        for position in dropped {
             probe::hit("router: a query gave up a key for clocks that differ widely");
             (self.unanswered, self.given_up) = (self.unanswered + 1, self.given_up + 1);
             self.drop_answer(position);
@@ -173,7 +175,9 @@ impl Query {
 
     /// Its time is over. A key whose answer may not go with the others has none.
     pub(super) fn drop_doubtful_answers(&mut self) {
-        let mut doubtful = self.rounds.judge();
+        let mut doubtful =
+            self.rounds.drop_early_expiries(|at| matches!(self.found[at], Found::Absent(_)));
+        doubtful.extend(self.rounds.judge());
         self.unanswered += doubtful.len();
         if self.rounds.latest() > 0 {
             doubtful.extend((0..self.keys.len()).filter(|&at| self.rounds.is_withdrawn(at)));

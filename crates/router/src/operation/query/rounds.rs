@@ -33,6 +33,7 @@ struct Part {
     times: Times,
     /// As in its reply's dates.
     expiries: Times,
+    expired_early: UnixMillis,
     relied: Option<UnixMillis>,
     /// Whether it says more than that earlier answers are unchanged.
     has_news: bool,
@@ -161,8 +162,26 @@ impl Rounds {
         dropped
     }
 
+    /// Drops those of absent keys that may have gone early, if another key that lives may be their twin.
+    pub fn drop_early_expiries(&mut self, is_absent: impl Fn(usize) -> bool) -> Vec<usize> {
+        let Some(first_expiry) = self.outlived_expiry() else { return Vec::new() };
+        let is_early =
+            |&at: &usize| self.part_of(at).is_some_and(|it| first_expiry <= it.expired_early);
+        let standing = (0..self.per_key.len()).filter(|&at| self.stands(at) && is_absent(at));
+        let dropped = Vec::from_iter(standing.filter(is_early));
+        dropped.iter().for_each(|&at| self.per_key[at].part = None);
+        dropped
+    }
+
+    /// The first expiry of its items, if an absent key may have gone early for one that is no earlier.
+    fn outlived_expiry(&self) -> Option<UnixMillis> {
+        Some(self.times?.until.min(self.first_copy_expiry))
+            .filter(|&it| it <= self.dating.expired_early)
+    }
+
     fn may_be_mixed(&self) -> bool {
         self.has_young_part
+            || self.outlived_expiry().is_some()
             || self.dating.relied.is_some_and(|it| Some(it) < self.time())
             || self.dating.may_lack_commits(self.time().unwrap_or_default())
             || self.times.is_some_and(|it| it.until.min(self.first_copy_expiry) < it.from)
@@ -246,12 +265,13 @@ impl Rounds {
         asked: Round,
         origin: Origin,
         held_at: Entry,
-        Dates { times, behind_millis, expiries, relied, .. }: Dates,
+        Dates { times, behind_millis, expiries, expired_early, relied, .. }: Dates,
     ) {
         let clock = Some(times.from.plus(behind_millis.saturating_neg()));
         self.dating.relied = self.dating.relied.into_iter().chain(relied).min();
         let has_news = asked == 0 || origin.age.changed > 0;
         self.dating.expiries = self.dating.expiries.and(expiries);
+        self.dating.expired_early = self.dating.expired_early.max(expired_early);
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
         self.begin_part(Part {
@@ -260,6 +280,7 @@ impl Rounds {
             held_at: Some(held_at),
             times,
             expiries,
+            expired_early,
             relied,
             has_news,
             clock,
@@ -303,6 +324,7 @@ impl Rounds {
                 held_at: None,
                 times: Times::default(),
                 expiries: Times::default(),
+                expired_early: UnixMillis(0),
                 relied: None,
                 has_news: true,
                 clock: None,

@@ -139,6 +139,7 @@ impl FakeCluster {
             seating: Default::default(),
             places_by_tag: true,
             uses_panels: true,
+            clocks_accepted: 0,
             service: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };

@@ -74,6 +74,7 @@ impl FakeCluster {
                     time: Default::default(),
                     time_reached: Default::default(),
                     time_committed: Default::default(),
+                    expired_early: None,
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,
