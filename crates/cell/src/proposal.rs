@@ -80,7 +80,7 @@ pub(crate) struct ShareWrite {
 #[derive(Debug)]
 pub(crate) enum Role {
     Prepare { id: ShareId, sharing: Sharing, patience: Duration },
-    Decide { id: CommitId, prepared: Vec<Prepared> },
+    Decide { id: CommitId, prepared: Vec<Prepared>, expiry_seen: huddle_base::UnixMillis },
 }
 
 impl ShareWrite {

@@ -7,7 +7,7 @@
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_replica::ProposeError;
 use huddle_wire::commit::UsedTimes;
-use huddle_wire::snapshot::STEP_BACK_MAX;
+use huddle_wire::snapshot::{CELLS_APART_MAX, STEP_BACK_MAX};
 
 use crate::Cell;
 use crate::context::Context;
@@ -89,6 +89,15 @@ impl Context {
         match latest.0 > 0 && latest.since(earliest).max(earliest.since(latest)) < STEP_BACK_MAX {
             true => self.change_time(TimeCommand::Expired(latest)),
             false => self.inherit_far_times(now, used),
+        }
+    }
+
+    /// Keys may arrive that are notes of this expiry.
+    pub fn inherit_note(&mut self, now: Time, expiry: UnixMillis) -> Result<(), ProposeError> {
+        let earliest = self.clock.at(now).earliest;
+        match expiry.since(earliest).max(earliest.since(expiry)) < CELLS_APART_MAX {
+            true => self.change_time(TimeCommand::Noted(expiry)),
+            false => Ok(()),
         }
     }
 

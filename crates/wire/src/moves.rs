@@ -4,6 +4,7 @@
 //! explains its steps.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::UsedTimes;
@@ -22,13 +23,15 @@ pub enum MoveMessage {
     /// Target to source: offer them now.
     Invite { offer: OfferId },
     /// Source to target: please stage this payload. Until it has moved, queries pay
-    /// `rent_per_second` visits. Its keys take the source's `used` times along.
+    /// `rent_per_second` visits. Its keys take the source's `used` times along, and the latest expiry that
+    /// their writers have `noted`.
     Offer {
         offer: OfferId,
         reason: Reason,
         rent_per_second: f32,
         payload: Payload,
         used: UsedTimes,
+        noted: Option<UnixMillis>,
     },
     /// Target to source: nothing is staged.
     Declined { offer: OfferId },

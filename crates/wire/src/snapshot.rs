@@ -25,6 +25,10 @@ pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
 /// third of a deadline.
 pub const CLOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// No two cells' times differ by more, unless one is in doubt or no two clocks agree. Derived: each may be that
+/// far from most clocks.
+pub const CELLS_APART_MAX: Duration = CLOCK_WAIT_MAX.saturating_mul(2);
+
 /// A cell waits for clocks that were set back by no more than this. Guessed: above what a time service
 /// steps on a running machine, and an outage that expiring keys can bear.
 pub const STEP_BACK_MAX: Duration = Duration::from_secs(5);
@@ -85,8 +89,8 @@ pub struct Dates {
     pub times: Times,
     /// How far the cell's clock may still be from the first of them.
     pub behind_millis: i64,
-    /// The first is the latest expiry for which one of their keys may be absent. No commit that they lack
-    /// relies on an item that expires by the last.
+    /// The first is the latest expiry for which one of their keys may be absent, or that its writer had seen. No
+    /// commit that they lack relies on an item that expires by the last.
     pub expiries: Times,
     /// The latest expiry for which one of their keys may have gone before clocks were set back, or zero.
     pub expired_early: UnixMillis,

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{SeededMap, Time, backoff, probe};
-use huddle_wire::ConnectionId;
 use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::{SILENCE_MAX, ShareId};
+use huddle_wire::{ConnectionId, KeyHash};
 
 use crate::state::{Locks, Sharing, State};
 
@@ -254,6 +254,19 @@ impl Holders {
             wounded.push(rank);
         }
         wounded
+    }
+
+    /// Makes those give way who only wait out a doubt of the time, and hold a key that a reader wants.
+    pub fn wound_yielders(&mut self, wanted: &[KeyHash]) {
+        for holder in
+            self.shares.values_mut().filter(|it| it.asks == 0 && it.rank == it.rank.yielding())
+        {
+            let own = BTreeSet::from_iter(holder.keys.iter().map(|key| KeyHash::of(key)));
+            if wanted.iter().any(|item| own.contains(item)) {
+                holder.ask_at = holder.ask_at.min(holder.since + GRACE);
+                self.due = self.due.min(holder.ask_at);
+            }
+        }
     }
 
     /// The keys that may stay locked for long, since their share's deciding cell is silent.

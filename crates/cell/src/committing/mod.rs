@@ -103,6 +103,10 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         time_reached: context.state.time_reached(),
         time_committed: context.state.time.unwrap_or_default().committed,
         expired_early: context.state.early_expiry_in(context.replica.table(), &outcome),
+        expiry_seen: match outcome {
+            Outcome::Done { index, .. } => context.state.expiry_seen_at(index),
+            _ => Default::default(),
+        },
         is_logged,
         evicts: context.state.logged.rules.policy.is_some(),
         outcome,

@@ -137,7 +137,13 @@ impl Committing {
         }
     }
 
-    pub fn send(&mut self, context: &mut Context, to: CellId, message: ShareMessage) {
+    pub fn send(&mut self, context: &mut Context, to: CellId, mut message: ShareMessage) {
+        // The stored outcome gives only a bound.
+        if let ShareMessage::Settle(_, Verdict::Commit { decided_at, expiry_seen, .. }) =
+            &mut message
+        {
+            *expiry_seen = context.state.expiry_seen_at(*decided_at).min(*expiry_seen);
+        }
         match to == context.state.id {
             true => self.handle_message(context, to, message),
             false => context.outbox.send(to, MoveMessage::Share(message)),

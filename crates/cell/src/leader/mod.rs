@@ -142,7 +142,11 @@ impl Leader {
                 self.consider_ask(now, context, (from, offer), reason, size)
             }
             MoveMessage::Invite { offer } => self.offers.invited(context, from, offer),
-            MoveMessage::Offer { offer, reason, rent_per_second, payload, used } => {
+            MoveMessage::Offer { offer, reason, rent_per_second, payload, used, noted } => {
+                // The source will repeat it.
+                if noted.is_some_and(|it| context.inherit_note(now, it).is_err()) {
+                    return;
+                }
                 self.consider_offer(
                     now,
                     context,

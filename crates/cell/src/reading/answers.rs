@@ -210,7 +210,14 @@ pub(super) fn look_up(
     let answers = answers.collect();
     let first_expiry =
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
-    let times = time.times(Reliance { shows_table, tells_life, first_expiry });
+    let mut times = time.times(Reliance { shows_table, tells_life, first_expiry });
+    if let Some(noted) =
+        remembered.expiry_noted_by(keys.iter().map(|it| it.hash), time.span.earliest)
+    {
+        (times.from, expiries.from) = (times.from.max(noted.plus(1)), expiries.from.max(noted));
+        // The note's own commit has put off this cell's later ones.
+        expiries.until = expiries.until.max(noted.min(time.of_cell.committed.plus(-1)));
+    }
     expiries.from = expiries.from.min(times.from.plus(-1)).max(UnixMillis(0));
     let relied = keys
         .iter()

@@ -80,6 +80,7 @@ impl Reading<'_> {
             let own_clock = read.repeat.as_ref().map_or(u64::MAX, |it| it.rank_clock);
             let rank = Rank::of_query(own_clock.min(self.context.rank_clock));
             committing.gate.want(&items, rank);
+            committing.holders.wound_yielders(&items);
             (committing.term, items, rank)
         });
         let until = now + if wanted.is_some() { LEADER_WAIT } else { FOLLOWER_WAIT };

@@ -67,11 +67,16 @@ impl Reading<'_> {
         let (table, time) = (self.context.replica.table(), self.read_time(now));
         let header = State::header(table, ItemKey::new(key))?.owned()?;
         let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
-        if !Grantor::may_copy(
-            header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
-            expires_at,
-            time.span.latest,
-        ) {
+        // A copy would not show the expiry.
+        let noted =
+            self.context.state.expiry_noted_by([ItemKey::new(key).hash], time.span.earliest);
+        if noted.is_some()
+            || !Grantor::may_copy(
+                header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
+                expires_at,
+                time.span.latest,
+            )
+        {
             return None;
         }
         let keys = [key].into_iter().collect();

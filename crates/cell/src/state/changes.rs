@@ -1,4 +1,4 @@
-//! Dates two kinds of change that a record's version doesn't show, for queries' snapshots.
+//! Dates the kinds of change that a record's version doesn't show, for queries' snapshots.
 //!
 //! It is kept in memory only, so replicas may differ. It remembers the latest of each kind, and one
 //! *floor* stands for all the rest.
@@ -6,11 +6,15 @@
 //! Invariant: the date that it gives for a key is never before that key's last such change. A later
 //! one only makes a query ask again.
 
+use std::hash::Hash;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis};
 use huddle_wire::KeyHash;
+use huddle_wire::snapshot::CELLS_APART_MAX;
+
+use super::CellTime;
 
 /// It remembers at least so many, and at most twice that. Guessed: a third of a second of a full
 /// cell's deletes, in about 1 MB.
@@ -28,14 +32,18 @@ pub(crate) struct Kinds {
     expired: Remembered,
     /// Those from before the cell's time was last set back.
     expired_early: Remembered,
+    /// Writes by commits that had seen an expiry, dated by that.
+    noted: Remembered,
+    /// The same for those commits' shares, by their entries.
+    seen: Remembered<u64>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Remembered {
+pub(crate) struct Remembered<K = KeyHash> {
     /// None until the first entry is applied.
     floor: Option<u64>,
-    newer: SeededMap<KeyHash, u64>,
-    older: SeededMap<KeyHash, u64>,
+    newer: SeededMap<K, u64>,
+    older: SeededMap<K, u64>,
     /// No change in `older` is later than this.
     older_through: u64,
     /// Nor any at all than this.
@@ -43,6 +51,13 @@ pub(crate) struct Remembered {
 }
 
 impl Changes {
+    /// For a table that has reached this time.
+    pub(super) fn after(time: CellTime) -> Self {
+        let changes = Self::default();
+        changes.write().forget_notes(time);
+        changes
+    }
+
     pub fn read(&self) -> RwLockReadGuard<'_, Kinds> {
         self.0.read().expect("nothing panics under it")
     }
@@ -80,9 +95,25 @@ impl Changes {
         self.write().expired.raise_floor(at);
     }
 
+    pub(super) fn note_seen(&self, index: u64, expiry: UnixMillis) {
+        self.write().seen.note(date(expiry), index);
+    }
+
+    pub(super) fn note_noted(&self, expiry: UnixMillis, item: KeyHash) {
+        let noted = &mut self.write().noted;
+        if noted.time_of(item) < Some(expiry) {
+            noted.note(date(expiry), item);
+        }
+    }
+
+    pub(super) fn note_all_noted(&self, expiry: UnixMillis) {
+        self.write().noted.raise_floor(expiry);
+    }
+
     /// The expiries so far may have been early. So may any key's up to `earlier`.
-    pub(super) fn note_set_back(&self, earlier: UnixMillis) {
+    pub(super) fn note_set_back(&self, earlier: UnixMillis, time: CellTime) {
         let kinds = &mut *self.write();
+        kinds.forget_notes(time);
         kinds.expired_early = std::mem::take(&mut kinds.expired);
         kinds.expired_early.raise_floor(earlier);
     }
@@ -102,6 +133,25 @@ fn date(time: UnixMillis) -> u64 {
 }
 
 impl Kinds {
+    fn forget_notes(&mut self, time: CellTime) {
+        let floor = Some(date(time.expired.max(time.noted)));
+        self.noted = Remembered { floor, ..Default::default() };
+        self.seen = Remembered { floor, ..Default::default() };
+    }
+
+    /// The latest expiry that the items' writers had seen, if a cell's clocks may not have passed it by `now`.
+    pub fn expiry_noted_by(
+        &self,
+        items: impl IntoIterator<Item = KeyHash>,
+        now: UnixMillis,
+    ) -> Option<UnixMillis> {
+        self.noted.recent_time_of(items, now)
+    }
+
+    pub(super) fn expiry_seen_at(&self, index: u64, now: UnixMillis) -> Option<UnixMillis> {
+        self.seen.recent_time_of([index], now)
+    }
+
     /// No earlier than any expiry for which the key is absent. `latest` is its cell's, by the reader's table.
     pub fn expiry_of(&self, item: KeyHash, latest: UnixMillis) -> UnixMillis {
         self.expired.time_of(item).unwrap_or(latest)
@@ -113,16 +163,26 @@ impl Kinds {
     }
 }
 
-impl Remembered {
-    fn time_of(&self, item: KeyHash) -> Option<UnixMillis> {
+impl<K: Eq + Hash> Remembered<K> {
+    fn time_of(&self, item: K) -> Option<UnixMillis> {
         self.floor.map(|_| UnixMillis(self.date_of(item, u64::MAX) as i64))
+    }
+
+    fn recent_time_of(
+        &self,
+        items: impl IntoIterator<Item = K>,
+        now: UnixMillis,
+    ) -> Option<UnixMillis> {
+        let is_recent = |it: &UnixMillis| it.0 > 0 && now.since(*it) < CELLS_APART_MAX;
+        Some(UnixMillis(self.through.max(self.floor?) as i64)).filter(is_recent)?;
+        items.into_iter().filter_map(|it| self.time_of(it)).max().filter(is_recent)
     }
 
     fn raise_floor(&mut self, time: UnixMillis) {
         self.floor = self.floor.map(|it| it.max(date(time)));
     }
 
-    fn note(&mut self, index: u64, item: KeyHash) {
+    fn note(&mut self, index: u64, item: K) {
         if self.newer.len() >= REMEMBERED_MIN {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
@@ -134,7 +194,7 @@ impl Remembered {
     }
 
     /// For a key that the reader's table shows to have had no change after the entry `latest`.
-    pub fn date_of(&self, item: KeyHash, latest: u64) -> u64 {
+    pub fn date_of(&self, item: K, latest: u64) -> u64 {
         let own = self.newer.get(&item).or_else(|| self.older.get(&item)).copied();
         self.floor.map_or(latest, |floor| floor.max(own.unwrap_or(0)).min(latest))
     }

@@ -200,7 +200,9 @@ impl State {
             work_bytes: 0,
             removals: Default::default(),
             arrivals: Default::default(),
-            changes: Arc::default(),
+            changes: Arc::new(Changes::after(
+                layout::load(table, Section::Time, ()).unwrap_or_default(),
+            )),
         }
     }
 

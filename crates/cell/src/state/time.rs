@@ -10,7 +10,7 @@
 use huddle_base::{TimeSpan, UnixMillis};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::UsedTimes;
-use huddle_wire::snapshot::{CLOCK_WAIT_MAX, STEP_BACK_MAX};
+use huddle_wire::snapshot::{CELLS_APART_MAX, CLOCK_WAIT_MAX, STEP_BACK_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Section};
@@ -28,6 +28,8 @@ pub(crate) struct CellTime {
     pub expired: UnixMillis,
     /// The latest of a commit in which it had a share. Another cell's clock may have given that.
     pub committed: UnixMillis,
+    /// The latest expiry in another cell of which one of its keys is a note (`commits::seen_expiries`).
+    pub noted: UnixMillis,
     /// What was used before it was set back, or by a cell far ahead whose keys it has taken.
     pub ahead: UsedTimes,
 }
@@ -43,6 +45,8 @@ pub(crate) enum TimeCommand {
     Expired(UnixMillis),
     /// These times were used too, or an operator has given up the earlier ones.
     Ahead(UsedTimes),
+    /// Notes of this expiry are about to arrive.
+    Noted(UnixMillis),
 }
 
 impl CellTime {
@@ -55,9 +59,11 @@ impl CellTime {
                 shown: self.shown.min(reached),
                 expired: self.expired.min(reached),
                 committed: self.committed.min(reached),
+                noted: self.noted.min(reached),
                 ahead: self.used().since(reached),
                 ..self
             },
+            TimeCommand::Noted(at) => Self { noted: self.noted.max(at), ..self },
             TimeCommand::Ahead(used) => Self { ahead: self.ahead.and(used), ..self },
             TimeCommand::Expired(at) => {
                 Self { expired: self.expired.max(at), ..self.reaching(at.plus(1)) }
@@ -101,7 +107,10 @@ impl Applier<'_> {
         let before = self.state.time.unwrap_or_default();
         match command {
             TimeCommand::Doubt { .. } => {}
-            TimeCommand::SetBack(_) => self.state.changes.note_set_back(before.ahead.expired),
+            TimeCommand::SetBack(_) => {
+                self.state.changes.note_set_back(before.ahead.expired, before.after(command))
+            }
+            TimeCommand::Noted(at) => self.state.changes.note_all_noted(at),
             TimeCommand::Ahead(used) => self.state.changes.note_all_expired_early(used.expired),
             TimeCommand::Expired(at) => self.state.changes.note_all_expired(at),
         }
@@ -124,10 +133,12 @@ impl Applier<'_> {
     }
 
     /// A commit with this time has taken effect. A cell that is far ahead gets no further say here.
-    pub(super) fn note_commit_time(&mut self, at: UnixMillis) {
+    pub(super) fn note_commit_time(&mut self, at: UnixMillis, expiry_seen: UnixMillis) {
         if let Some(time) = self.state.time {
             let near = at.min(time.reached.plus(CLOCK_WAIT_MAX.as_millis() as i64));
-            self.set_time(CellTime { committed: time.committed.max(near), ..time });
+            let is_near = expiry_seen.since(time.reached) < CELLS_APART_MAX;
+            let noted = if is_near { time.noted.max(expiry_seen) } else { time.noted };
+            self.set_time(CellTime { committed: time.committed.max(near), noted, ..time });
         }
     }
 

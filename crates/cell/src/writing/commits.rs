@@ -55,13 +55,17 @@ impl Writing<'_> {
         };
         match (known, request) {
             (Some(outcome), _) => reply(now, context, requester, outcome),
-            (_, CommitRequest::Decide { id, share, prepared })
+            (_, CommitRequest::Decide { id, share, prepared, expiry_seen })
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
                 self.admit_share(
                     now,
                     requester,
-                    ShareWrite { role: Role::Decide { id, prepared }, share, metered_bytes: 0 },
+                    ShareWrite {
+                        role: Role::Decide { id, prepared, expiry_seen },
+                        share,
+                        metered_bytes: 0,
+                    },
                 )?;
             }
             (_, CommitRequest::Prepare { id, share, patience, is_pooled }) => {
@@ -170,6 +174,7 @@ impl Writing<'_> {
             allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
             wall_time: self.context.clock.at(now).earliest,
+            ..Setting::default()
         };
         let rank = write.rank();
         let Some(committing) = self.committing.as_deref_mut() else {
@@ -205,8 +210,13 @@ impl Writing<'_> {
         // A script that only watches a key goes on afterwards.
         let ends_turn = share.commit.len() > share.commit.watched.len();
         let (command, asker, holding) = match role {
-            Role::Decide { id, prepared } => (
-                CommitCommand::Decide { id, share, prepared, setting },
+            Role::Decide { id, prepared, expiry_seen } => (
+                CommitCommand::Decide {
+                    id,
+                    share,
+                    prepared,
+                    setting: Setting { expiry_seen, ..setting },
+                },
                 Asker::Router(requester),
                 None,
             ),
@@ -286,8 +296,8 @@ impl Writing<'_> {
     ) {
         probe::hit("cell: a share was weighed again");
         let (requester, role, share) = match (asker, command) {
-            (Asker::Router(requester), CommitCommand::Decide { id, share, prepared, .. }) => {
-                (requester, Role::Decide { id, prepared }, share)
+            (Asker::Router(requester), CommitCommand::Decide { id, share, prepared, setting }) => {
+                (requester, Role::Decide { id, prepared, expiry_seen: setting.expiry_seen }, share)
             }
             (
                 Asker::Preparer(requester, id, patience),

@@ -309,9 +309,7 @@ fn a_cell_in_a_long_doubt_lends_its_plain_keys_to_a_commit_that_sets_a_life_else
     assert_eq!(replies(shop.commit(on_all("ttl", &keys[1..], &[]))), [Reply::Integer(60)]);
 }
 
-/// What is left of bug 356.
 #[test]
-#[should_panic(expected = "a key without an expiry waited")]
 fn so_they_do_to_readers() {
     let (mut shop, keys) = (in_doubt(600), ["throttle", "total"].map(Into::into));
     shop.commit(on_all("set", &keys[..1], &["1", "px", "500"])).unwrap();

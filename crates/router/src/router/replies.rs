@@ -173,7 +173,7 @@ impl Router {
                 lanes.hear(&sent, body);
                 match *purpose {
                     Purpose::Closing { attempt, part } => {
-                        closings.handle_reply(attempt, part, &body.outcome, cluster)
+                        closings.handle_reply(attempt, part, body, cluster)
                     }
                     // Commits wait for it.
                     Purpose::Mark => self.sweep_at = now,

@@ -5,6 +5,7 @@
 
 pub mod shares;
 mod times;
+mod verdict;
 
 use std::time::Duration;
 

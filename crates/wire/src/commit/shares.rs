@@ -16,6 +16,7 @@ use bytes::Bytes;
 use huddle_base::{TimeSpan, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+pub use super::verdict::Verdict;
 use super::{Commit, Committed, Rank, Seen, Times};
 use crate::step::Limit;
 use crate::{CellId, MoveId, Redirect, RouterId};
@@ -89,22 +90,6 @@ pub struct Share {
     pub times: Option<Times>,
 }
 
-/// What becomes of a prepared share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// Its changes are made.
-    Commit {
-        /// As in its [`Prepared`].
-        prepared_at: u64,
-        /// The entry of the deciding cell's log.
-        decided_at: u64,
-        /// The commit's time of day.
-        time: UnixMillis,
-    },
-    /// They are dropped.
-    Abort,
-}
-
 /// What a router asks of a cell's leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
@@ -114,8 +99,9 @@ pub enum CommitRequest {
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
     /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
     Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool },
-    /// Runs the last share, all the others being `prepared`, and records the outcome.
-    Decide { id: CommitId, share: Share, prepared: Vec<Prepared> },
+    /// Runs the last share, and records the outcome. The others are `prepared`, and have seen no expiry after
+    /// `expiry_seen`.
+    Decide { id: CommitId, share: Share, prepared: Vec<Prepared>, expiry_seen: UnixMillis },
     /// Ends a prepared share.
     Settle { id: ShareId, verdict: Verdict },
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
@@ -177,6 +163,8 @@ pub struct CommitReply {
     pub time_committed: UnixMillis,
     /// The latest expiry for which a key of the prepared share may have gone before clocks were set back.
     pub expired_early: Option<UnixMillis>,
+    /// The latest expiry that the share has seen, if that was recent, or else zero.
+    pub expiry_seen: UnixMillis,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
     /// Whether its cell has a policy for eviction.

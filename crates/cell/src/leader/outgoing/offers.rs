@@ -98,8 +98,17 @@ impl Offer {
             Contents::Items(items) => Payload::Items(offered_items(context, items)),
         };
         let Route { reason, rent_per_second, .. } = self.route;
-        let used = context.state.used_times();
-        MoveMessage::Offer { offer: id, reason, rent_per_second, payload, used }
+        let (state, used) = (&context.state, context.state.used_times());
+        let noted = match &self.contents {
+            Contents::Slots(_) => {
+                state.time.map(|it| it.noted.max(it.expired)).filter(|it| it.0 > 0)
+            }
+            Contents::Items(items) => state.expiry_noted_by(
+                items.iter().map(|it| huddle_wire::KeyHash::of(&it.0)),
+                state.time_reached(),
+            ),
+        };
+        MoveMessage::Offer { offer: id, reason, rent_per_second, payload, used, noted }
     }
 }
 

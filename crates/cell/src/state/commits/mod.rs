@@ -7,6 +7,7 @@
 //! | `shares` | prepares and settles the shares that another entry decides |
 //! | `timing` | says at which times of day a run may take effect |
 //! | `script_times` | keeps the times that scripts see in order |
+//! | `seen_expiries` | makes what a commit writes show the expiries that it has seen |
 //! | `locks` | the keys of those shares |
 //! | `claims` | the room of those that hold keys together |
 //! | `pools` | the room of those that didn't find their own |
@@ -17,6 +18,7 @@ mod outcomes;
 mod pools;
 mod running;
 mod script_times;
+mod seen_expiries;
 mod shares;
 mod timing;
 
@@ -102,13 +104,14 @@ pub(crate) struct Setting {
     pub wall_time: UnixMillis,
     /// The most work that the log has room for. None only in an entry of format 8.
     pub allowance_bytes: Option<usize>,
+    /// The latest expiry that the commit's prepared shares have seen.
+    pub expiry_seen: UnixMillis,
 }
 
 impl CommitCommand {
     /// What an entry of any format means.
     pub fn upgraded(self) -> Self {
-        let old =
-            |(room_bytes, wall_time)| Setting { room_bytes, wall_time, allowance_bytes: None };
+        let old = |(room_bytes, wall_time)| Setting { room_bytes, wall_time, ..Setting::default() };
         match self {
             Self::OldDecide { id, share, prepared, setting } => {
                 Self::Decide { id, share, prepared, setting: old(setting) }

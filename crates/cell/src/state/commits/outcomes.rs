@@ -122,7 +122,7 @@ impl Latest {
     fn verdicts(&self) -> impl Iterator<Item = (Prepared, ShareId, Verdict)> {
         self.unsettled.iter().map(|&share| {
             let (prepared_at, decided_at, time) = (share.index, self.index, self.time);
-            let verdict = Verdict::Commit { prepared_at, decided_at, time };
+            let verdict = Verdict::Commit { prepared_at, decided_at, time, expiry_seen: time };
             (share, ShareId { commit: self.id, number: share.number }, verdict)
         })
     }
@@ -207,8 +207,11 @@ impl Applier<'_> {
             probe::hit("cell: an outcome was too large to record");
             return Err(Outcome::Busy);
         }
-        self.note_commit_time(times.from);
+        self.note_commit_time(times.from, setting.expiry_seen);
         for mut key in run.keys {
+            if key.new.is_some() {
+                self.make_note(key.key.hash, run.expiry_seen);
+            }
             if key.is_expiry_relative {
                 key.new =
                     key.new.map(|it| delayed(it, times.from.0.saturating_sub(run.times.from.0)));

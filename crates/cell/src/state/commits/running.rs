@@ -50,6 +50,8 @@ pub(super) struct Run<'s> {
     pub times: Times,
     /// Of the items that it relies on.
     pub first_expiry: UnixMillis,
+    /// What it writes is a note of this.
+    pub expiry_seen: UnixMillis,
 }
 
 pub(super) struct RunKey<'s> {
@@ -162,7 +164,7 @@ impl Applier<'_> {
         id: CommitId,
         share: &'s Share,
         sharing: Sharing,
-        Setting { wall_time, allowance_bytes, .. }: Setting,
+        Setting { wall_time, allowance_bytes, expiry_seen, .. }: Setting,
     ) -> Result<Run<'s>, Outcome> {
         self.spoil_unconfirmed_cut();
         let commit = &share.commit;
@@ -190,7 +192,14 @@ impl Applier<'_> {
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        let mut run = Run { keys, yielded: Committed { replies, versions }, times, first_expiry };
+        let expiry_seen = self.see_expiries(commit, &keys, expiry_seen);
+        let mut run = Run {
+            keys,
+            yielded: Committed { replies, versions },
+            times,
+            first_expiry,
+            expiry_seen,
+        };
         self.limit_by_doubt(share, &mut run, wall_time);
         Ok(run)
     }

@@ -339,11 +339,14 @@ impl Applier<'_> {
         layout::remove(self.table, Section::Shares, id);
         layout::remove(self.table, Section::Yields, id);
         self.unreserve(share.reserved_bytes);
-        if let Verdict::Commit { prepared_at, decided_at, time } = verdict
+        if let Verdict::Commit { prepared_at, decided_at, time, expiry_seen } = verdict
             && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))
         {
             let decider = id.commit.decider;
-            self.note_commit_time(time);
+            self.note_commit_time(time, expiry_seen);
+            for (key, _) in share.keys.iter().filter(|it| expiry_seen.0 > 0 && it.1.is_some()) {
+                self.make_note(ItemKey::new(key).hash, expiry_seen);
+            }
             self.make_changes(share, time, Overwrite { decider, decided_at, keys });
         }
         self.forget_overwrites();

@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
-use huddle_commands::{Stored, is_blind};
+use huddle_commands::Stored;
 use huddle_store::Table;
 use huddle_wire::commit::Times;
 use huddle_wire::commit::shares::{Outcome, Share};
 
 use super::Sharing;
 use super::running::Run;
+use super::seen_expiries::reads_keys;
 use crate::state::{Applier, ItemKey, State};
 
 impl State {
@@ -79,8 +80,7 @@ impl Applier<'_> {
 
 /// Whether it may rely on a key's absence.
 fn lacks_key(Share { commit, .. }: &Share, run: &Run<'_>) -> bool {
-    (commit.len() > commit.steps.len() || !commit.steps.iter().all(is_blind))
-        && run.keys.iter().any(|key| !key.exists())
+    reads_keys(commit) && run.keys.iter().any(|key| !key.exists())
 }
 
 /// An item whose time to live is to run from so much later.

@@ -102,7 +102,12 @@ impl Cluster {
         self.is_created_by_share = is_committed && self.latest.is_none();
         self.latest = if is_committed { Some(SHARED_VALUE) } else { self.latest };
         let verdict = if is_committed {
-            Verdict::Commit { prepared_at, decided_at: 1, time: SETTING.wall_time }
+            Verdict::Commit {
+                prepared_at,
+                decided_at: 1,
+                time: SETTING.wall_time,
+                expiry_seen: Default::default(),
+            }
         } else {
             Verdict::Abort
         };

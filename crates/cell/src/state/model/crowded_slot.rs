@@ -243,7 +243,12 @@ fn new_keys_that_are_locked_while_their_part_leaves_are_known_to_their_new_home(
         setting,
     }));
     assert!(pass_parts(&mut source, &mut target));
-    let verdict = Verdict::Commit { prepared_at: 1, decided_at: 1, time: setting.wall_time };
+    let verdict = Verdict::Commit {
+        prepared_at: 1,
+        decided_at: 1,
+        time: setting.wall_time,
+        expiry_seen: Default::default(),
+    };
     source.apply(Command::Commit(CommitCommand::Settle { id, verdict }));
     assert_eq!([source.count(Section::Homing), target.count(Section::Records)], [KEYS + 100; 2]);
 }

@@ -37,8 +37,12 @@ const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 30;
-const SETTING: Setting =
-    Setting { room_bytes: ROOM_BYTES, wall_time: UnixMillis(0), allowance_bytes: Some(usize::MAX) };
+const SETTING: Setting = Setting {
+    room_bytes: ROOM_BYTES,
+    wall_time: UnixMillis(0),
+    expiry_seen: UnixMillis(0),
+    allowance_bytes: Some(usize::MAX),
+};
 /// What the share writes.
 const SHARED_VALUE: u8 = 9;
 const EXPIRES_AT: UnixMillis = UnixMillis(1);

@@ -72,7 +72,7 @@ impl Cell {
         let (prepared_at, decided_at, time) = (self.index, number.into(), setting.wall_time);
         let verdict = match holder {
             Holder::IsAborted => Verdict::Abort,
-            _ => Verdict::Commit { prepared_at, decided_at, time },
+            _ => Verdict::Commit { prepared_at, decided_at, time, expiry_seen: Default::default() },
         };
         Command::Commit(CommitCommand::Settle { id, verdict })
     }

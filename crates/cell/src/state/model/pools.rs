@@ -44,8 +44,12 @@ impl Cell {
     }
 
     fn settle(&mut self, share: Prepared, commits: bool) {
-        let commit =
-            Verdict::Commit { prepared_at: share.index, decided_at: 1, time: SETTING.wall_time };
+        let commit = Verdict::Commit {
+            prepared_at: share.index,
+            decided_at: 1,
+            time: SETTING.wall_time,
+            expiry_seen: Default::default(),
+        };
         let (verdict, before) =
             (if commits { commit } else { Verdict::Abort }, self.state.totals.bytes);
         self.apply(Command::Commit(CommitCommand::Settle { id: id(share.number), verdict }));

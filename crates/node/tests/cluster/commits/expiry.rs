@@ -475,18 +475,46 @@ fn nor_in_a_third_cell_that_the_snapshot_didnt_ask() {
     }
 }
 
-/// What is left of bug 260.
 #[test]
-#[should_panic(expected = "it paid after the offer had lapsed unpaid")]
 fn nor_after_a_query_has_seen_a_note_of_the_expiry() {
+    for cells in [[0, 1], [1, 0], [0, 0]] {
+        pay_after_a_note(cells, 700, |_, item| key(item));
+    }
+}
+
+#[test]
+fn or_a_note_of_that_note_or_one_that_has_moved() {
+    pay_after_a_note([0, 1], 700, |shop, item| {
+        let second = shop.keys_of(1, 2).remove(1);
+        let steps = vec![step("get", &key(item), &[]), step("set", &second, &["lapsed"])];
+        shop.commit(Commit::of(steps)).unwrap();
+        second
+    });
+    pay_after_a_note([0, 1], 900, |shop, item| {
+        assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+        key(item)
+    });
+}
+
+fn pay_after_a_note(
+    [offered, noted]: [u16; 2],
+    ahead_millis: i64,
+    pass_on: fn(&mut Shop, u32) -> Bytes,
+) {
     let mut shop = Shop::open(9, 9);
-    set_ahead(&mut shop, 0, 200);
-    let [offer, note] = [0, 1].map(|cell| shop.keys_of(cell, 1).remove(0));
+    set_ahead(&mut shop, offered, ahead_millis);
+    let (offer, item) = (shop.keys_of(offered, 1).remove(0), shop.native_of(CellId(noted)));
     let [hold, paid] = <[_; 2]>::try_from(shop.keys_of(2, 2)).unwrap();
     shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
     shop.run(seconds(1) / 8);
-    let noting = Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]);
+    let noting =
+        Commit::of(vec![step("exists", &offer, &[]), step("set", &key(item), &["lapsed"])]);
     assert_eq!(replies(shop.commit(noting))[0], Reply::Integer(0));
+    let (start, other) = (shop.now, shop.keys_of(noted, 3).remove(2));
+    assert_eq!(shop.values(&[other, paid.clone()]), ["-", "-"]);
+    assert_eq!(shop.values(&[key(item)]), ["lapsed"]);
+    assert!(shop.now - start < seconds(1) / 10, "a query waited that needn't");
+    let note = pass_on(&mut shop, item);
     assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
     let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
     let found = replies(shop.commit(buying)).remove(0);

@@ -43,6 +43,7 @@ pub(super) struct Run {
     pub changed_bytes: u64,
     pub times: Times,
     pub expired_early: Option<UnixMillis>,
+    pub expiry_seen: UnixMillis,
     /// Its time of day as it said so, and when that was heard.
     pub clock: (TimeSpan, Time),
 }
@@ -248,6 +249,7 @@ impl Attempt {
             id: self.id,
             share: share(cutter.commit.reply_bytes_max.saturating_sub(self.reply_bytes())),
             prepared: self.prepared(),
+            expiry_seen: self.runs().map(|run| run.expiry_seen).max().unwrap_or_default(),
         }
     }
 

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::commit::shares::{CommitId, CommitRequest, Outcome, ShareId, Verdict};
+use huddle_wire::commit::shares::{
+    CommitId, CommitReply, CommitRequest, Outcome, ShareId, Verdict,
+};
 use huddle_wire::{CellId, CellStage, RequestId};
 
 use super::Lanes;
@@ -26,8 +28,8 @@ const CLOSINGS_MAX: usize = 1 << 16;
 /// How an attempt has ended.
 #[derive(Clone, Copy)]
 pub(super) enum Ending {
-    /// It took effect, by this entry of its deciding cell, and at this time of day.
-    Decided(u64, UnixMillis),
+    /// It took effect, by this entry of its deciding cell, at this time of day, and having seen this expiry.
+    Decided(u64, UnixMillis, UnixMillis),
     Aborted,
     /// The caller with this ticket is owed a [`Resolution`].
     Unknown(Ticket),
@@ -145,15 +147,19 @@ impl Closings {
         &mut self,
         number: u64,
         part: Part,
-        outcome: &Outcome,
+        reply: &CommitReply,
         cluster: &mut Cluster,
     ) {
         let Some(closing) = self.all.get_mut(&number) else { return };
         self.touched.push(number);
-        match (part, outcome) {
+        match (part, &reply.outcome) {
             (Part::Share(number), _) => closing.shares.retain(|(share, _)| share.number != number),
             (_, &Outcome::Done { index, times, .. }) => {
-                closing.resolve(Resolution::Committed, Ending::Decided(index, times.from), cluster);
+                closing.resolve(
+                    Resolution::Committed,
+                    Ending::Decided(index, times.from, reply.expiry_seen),
+                    cluster,
+                );
             }
             // If it took effect, its shares were settled before that was forgotten.
             (_, Outcome::TooOld) => {
@@ -183,7 +189,7 @@ impl Closing {
         let (commit, attempt) = (self.id, self.id.number);
         let mut is_open = false;
         let decision = match self.ending {
-            Ending::Decided(index, time) => Some((index, time)),
+            Ending::Decided(index, time, expiry_seen) => Some((index, time, expiry_seen)),
             Ending::Aborted => None,
             Ending::Unknown(_)
                 if planted::is_on(Bug::AbortUnknownCommit) && !self.shares.is_empty() =>
@@ -203,10 +209,11 @@ impl Closing {
         let ended = self.shares.iter_mut().filter(|(share, _)| share.is_loose || !is_open);
         for &mut (OpenShare { number, index, is_loose, .. }, ref mut call) in ended {
             let Some(server) = call.due(now, cluster) else { continue };
-            let commit_at = |(prepared_at, (decided_at, time))| Verdict::Commit {
+            let commit_at = |(prepared_at, (decided_at, time, expiry_seen))| Verdict::Commit {
                 prepared_at,
                 decided_at,
                 time,
+                expiry_seen,
             };
             let verdict =
                 index.zip(decision).filter(|_| !is_loose).map_or(Verdict::Abort, commit_at);

@@ -381,10 +381,11 @@ impl Committing {
                     changed_bytes,
                     times,
                     expired_early: reply.expired_early,
+                    expiry_seen: reply.expiry_seen,
                     clock: (reply.time, now),
                 });
                 if is_last {
-                    let ending = Ending::Decided(index, times.from);
+                    let ending = Ending::Decided(index, times.from, reply.expiry_seen);
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
                     return;

@@ -75,6 +75,7 @@ impl FakeCluster {
                     time_reached: Default::default(),
                     time_committed: Default::default(),
                     expired_early: None,
+                    expiry_seen: Default::default(),
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,
