@@ -1,9 +1,9 @@
 //! The keys of deciding entries that aren't applied yet, and that rely on an item which will expire.
 //!
 //! Such an entry takes effect as of its date, but readers see nothing of it until it is applied. Once that item
-//! has expired, others may act on that in another cell, and a snapshot must not show what they did without it. So
-//! a query asks again if another cell has answered it later. A prepared share needs no such rule, since its keys
-//! are locked.
+//! has expired, others may act on that in another cell, and nobody may see what they did without it. So a
+//! reader who comes after the expiry waits for the entry, and a query asks again if another cell has answered it
+//! later. A prepared share needs no such rule, since its keys are locked.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -58,6 +58,20 @@ impl Reliances {
                 self.in_order.push_back(reliance);
             }
         }
+    }
+
+    /// The last entry with one of the keys that relies on an expiry before `time`.
+    pub fn overdue<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        time: UnixMillis,
+    ) -> Option<u64> {
+        let all = &self.expiries.0;
+        let items = keys.take_while(|_| !all.is_empty()).map(KeyHash::of);
+        items
+            .flat_map(|it| all.range((it, UnixMillis(i64::MIN), 0)..(it, time, 0)))
+            .map(|it| it.2)
+            .max()
     }
 
     pub fn applied(&mut self, index: u64) {

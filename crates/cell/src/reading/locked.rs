@@ -36,7 +36,7 @@ pub(crate) struct LockedOut {
 struct Waiting {
     question: Question,
     bytes: usize,
-    /// What had been applied when it came.
+    /// For a read, the entry that must be applied first. Otherwise, what had been applied when it came.
     index: u64,
     until: Time,
     /// The term in which the gate keeps these items for it, and its rank there.
@@ -66,9 +66,16 @@ pub(super) fn meets_lock(locks: &Locks, read: &Read) -> bool {
 }
 
 impl Reading<'_> {
-    /// Takes the read, to be served later, if it has a locked key and there is room.
-    pub(super) fn hold_if_locked(&mut self, now: Time, requester: Requester, read: &Read) -> bool {
-        if !meets_lock(self.context.state.shares.locks(), read) || !self.locked_out.has_room() {
+    /// Takes the read, to be served later, if there is room, and it has a locked key or an `overdue` entry (`reliances`).
+    pub(super) fn hold_if_locked(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: &Read,
+        overdue: Option<u64>,
+    ) -> bool {
+        let must_wait = overdue.is_some() || meets_lock(self.context.state.shares.locks(), read);
+        if !must_wait || !self.locked_out.has_room() {
             return false;
         }
         if !self.positions_in_doubt(read).is_empty() {
@@ -86,7 +93,13 @@ impl Reading<'_> {
         let until = now + if wanted.is_some() { LEADER_WAIT } else { FOLLOWER_WAIT };
         let (question, bytes) = (Question::Read(requester, read.clone()), read_bytes(read));
         self.locked_out.bytes += bytes;
-        self.locked_out.waiting.push(Waiting { question, bytes, index: 0, until, wanted });
+        self.locked_out.waiting.push(Waiting {
+            question,
+            bytes,
+            index: overdue.unwrap_or(0),
+            until,
+            wanted,
+        });
         true
     }
 
@@ -126,7 +139,9 @@ impl Reading<'_> {
             let (is_late, is_due) = (waiting.until <= now, has_news || waiting.until <= now);
             let is_free = is_due
                 && match &waiting.question {
-                    Question::Read(_, read) => !meets_lock(shares.locks(), read),
+                    Question::Read(_, read) => {
+                        waiting.index <= applied && !meets_lock(shares.locks(), read)
+                    }
                     _ => !shares.has_any_through(waiting.index),
                 };
             if !is_free && !is_late {
@@ -142,7 +157,7 @@ impl Reading<'_> {
     fn let_in(
         &mut self,
         now: Time,
-        Waiting { question, bytes, wanted, .. }: Waiting,
+        Waiting { question, bytes, index, wanted, .. }: Waiting,
         is_free: bool,
     ) {
         self.locked_out.bytes -= bytes;
@@ -153,7 +168,10 @@ impl Reading<'_> {
         }
         match question {
             Question::Read(requester, read) => {
-                self.serve_unlocked(now, requester, &read, PendingKeys::Answer)
+                let is_overdue = self.context.replica.applied() < index;
+                let pending_keys =
+                    if is_overdue { PendingKeys::AskLeader } else { PendingKeys::Answer };
+                self.serve_unlocked(now, requester, &read, pending_keys)
             }
             question if is_free => self.answer_about_all(question),
             question => self.give_up(question, Refusal::Blocked),

@@ -29,7 +29,7 @@ use huddle_store::Fetch;
 use huddle_wire::commit::Rank;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
-use huddle_wire::snapshot::Repeat;
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Repeat};
 use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, Placement};
 
@@ -262,7 +262,13 @@ impl Reading<'_> {
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
-        if pending_keys == PendingKeys::AskLeader || !self.hold_if_locked(now, requester, read) {
+        // Another cell's clock may be a little ahead.
+        let time = self.context.time_of_day(now).latest.plus(CLOCK_TOLERANCE_MILLIS);
+        let overdue = self.pending.reliances.overdue(read.keys.iter(), time);
+        if pending_keys == PendingKeys::AskLeader
+            || !self.hold_if_locked(now, requester, read, overdue)
+        {
+            let pending_keys = overdue.map_or(pending_keys, |_| PendingKeys::AskLeader);
             self.serve_unlocked(now, requester, read, pending_keys);
         }
     }
@@ -291,6 +297,11 @@ impl Reading<'_> {
                 let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
+                        && !self.context.read_holds.keeps_from_query(
+                            key,
+                            requester.connection,
+                            read.repeat.as_deref(),
+                        )
                         && self.copies.clear_for_expiry(now, self.context, key)
                 };
                 keys.filter(|key| !may_delete(key)).count() == 0

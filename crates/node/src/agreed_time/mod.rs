@@ -28,6 +28,9 @@ const ASK_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while nobody is served, or the time is in doubt. Guessed: under a router's wait before it
 /// asks again.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
+/// It is also urgent once its own two clocks have drifted this far apart, or the next agreement would leap by all
+/// their drift. Derived: the unit of expiries.
+const OWN_DRIFT_MICROS_MAX: u64 = 1000;
 /// An answer counts for this long after its question. Guessed.
 const ANSWER_DELAY_MAX: Duration = Duration::from_secs(7);
 /// One that was asked for so long before another may be from before a freeze. Derived: that of the
@@ -77,6 +80,8 @@ pub(crate) struct AgreedTime {
     is_settled: bool,
     /// When the first and the last question since that step were asked. Answers to earlier ones don't count.
     asked_at: Option<(Time, Time)>,
+    /// What `own` was at the last question.
+    own_when_asked: i64,
     readings: BTreeMap<ServerId, Reading>,
     peers: Vec<ServerId>,
     outsiders: Vec<ServerId>,
@@ -144,9 +149,13 @@ impl AgreedTime {
     }
 
     pub fn poll_timeout(&self) -> Time {
+        let has_drifted = self.own.abs_diff(self.own_when_asked) > OWN_DRIFT_MICROS_MAX;
         let is_sure = self.is_settled && self.agreed.is_some_and(|span| span.width() == 0);
-        let interval =
-            if is_sure && !self.awaits_prompt_answer { ASK_INTERVAL } else { URGENT_INTERVAL };
+        let interval = if is_sure && !has_drifted && !self.awaits_prompt_answer {
+            ASK_INTERVAL
+        } else {
+            URGENT_INTERVAL
+        };
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
@@ -158,6 +167,7 @@ impl AgreedTime {
         outsiders: Vec<ServerId>,
     ) -> Vec<ServerId> {
         self.asked_at.get_or_insert((now, now)).1 = now;
+        self.own_when_asked = self.own;
         if now - self.agreed_at > AGREEMENT_SPAN {
             self.agreed = self.agreed.map(|span| span.aged(now - self.agreed_at));
             self.agreed_at = now;

@@ -214,6 +214,22 @@ fn beside_a_dead_server_a_drifting_clock_ends_no_life_early() {
 }
 
 #[test]
+fn nor_does_a_monotonic_clock_that_runs_slow() {
+    let mut shop = Shop::open(3, 3);
+    let (slow, start) = (leader(&shop), shop.now);
+    for _ in 0..20 {
+        let end = true_millis(&shop) + 300;
+        shop.commit(on_all("set", &["lock".into()], &["theirs", "px", "300"])).unwrap();
+        while !take_lock(&mut shop) {
+            let lag = (shop.now - start) / 52;
+            shop.servers[slow as usize].clock_lag = lag;
+            shop.node(slow).set_wall_clock(WallClock { offset_micros: lag.as_micros() as i64 });
+        }
+        assert!(true_millis(&shop) >= end, "it was free early");
+    }
+}
+
+#[test]
 fn two_clocks_that_leap_dont_overrule_the_third() {
     for (right_seat, error, gap) in [(0, 2, 0), (0, 2, 5), (1, 2, 0), (0, -2, 0)] {
         let mut shop = Shop::open(3, 3);

@@ -522,10 +522,42 @@ fn pay_after_a_note(
 }
 
 #[test]
-fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry() {
+fn a_read_that_follows_one_of_the_expiry_has_the_commit_too() {
+    read_in_turn(|it| !matches!(it, RaftMessage::Append { .. }));
+}
+
+/// What is left of bug 426.
+#[test]
+#[should_panic(expected = "it missed the payment")]
+fn so_it_has_if_neither_follower_has_the_entry_yet() {
+    read_in_turn(|it| matches!(it, RaftMessage::Append { .. }));
+}
+
+fn read_in_turn(is_lost: fn(&RaftMessage) -> bool) {
+    let mut shop = Shop::open(6, 6);
+    let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
+    for paid in &keys[1..] {
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "60"])).unwrap();
+        shop.run(seconds(1) / 50);
+        let buying =
+            shop.begin(Commit::of(vec![step("exists", &keys[0], &[]), step("set", paid, &["1"])]));
+        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
+        while shop.values(&offer) != ["-"] {}
+        let (now, request) = (shop.now, QueryRequest::new(vec![paid.clone()], Want::Values));
+        let reading = shop.router().query(now, request).unwrap();
+        shop.run(seconds(1) / 10);
+        shop.loses = Box::new(|_| false);
+        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+        assert_eq!(replies(shop.end(buying))[0], Reply::Integer(1));
+        assert!(matches!(answered.found[0], Found::Value(_)), "it missed the payment");
+    }
+}
+
+#[test]
+fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry_still_ahead() {
     let mut shop = Shop::open(3, 3);
     let [throttle, total] = ["throttle", "total"].map(Bytes::from);
-    shop.commit(Commit::of(vec![step("set", &throttle, &["1", "px", "40"])])).unwrap();
+    shop.commit(Commit::of(vec![step("set", &throttle, &["1", "px", "400"])])).unwrap();
     shop.loses = Box::new(|packet| {
         is_raft(packet, CellId(0), |it| !matches!(it, RaftMessage::Append { .. }))
     });
