@@ -305,6 +305,7 @@ impl World {
                 _,
                 Err(
                     Uncommitted::Full { .. }
+                    | Uncommitted::Limit { limit: huddle_wire::step::Limit::ClocksSetBack, .. }
                     | Uncommitted::Unreachable { .. }
                     | Uncommitted::Unknown { .. },
                 ),

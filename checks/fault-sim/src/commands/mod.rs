@@ -368,15 +368,16 @@ impl World {
         let all = Vec::from_iter(0..self.clients.keys.len());
         if !self.can_read(&all)? && self.commands().wall_clocks.may_be_far_apart() {
             probe::hit("sim: the last reads failed for clocks that were far apart");
-            let lasting = Vec::from_iter(all.iter().copied().filter(|&it| !self.has_expiry(it)));
-            for key in lasting {
-                ensure(self.can_read(&[key])?, Promise::Rest, || {
-                    format!("key {key} has no expiry, and can't be read with everything up")
-                })?;
-            }
+            let lasting =
+                Vec::from_iter(all.iter().copied().filter(|&it| !self.expires_between_clocks(it)));
+            self.read_each(&lasting)?;
             self.commands
                 .iter_mut()
                 .for_each(|it| it.wall_clocks.leave_one_far_off(&mut self.random));
+            self.run_for(STEP_BACK_DOUBT)?;
+            self.read_each(&all)?;
+            // A key that went early is read beside one that may be its twin only after this.
+            self.give(huddle_wire::coordination::Order::AcceptClocks)?;
             self.run_for(STEP_BACK_DOUBT)?;
             self.can_read(&all)?;
         }
@@ -384,6 +385,16 @@ impl World {
             "some keys can't be read with everything up".into()
         })?;
         self.check_command_histories()
+    }
+
+    fn read_each(&mut self, keys: &[usize]) -> Checked {
+        keys.iter().try_for_each(|&key| {
+            ensure(self.can_read(&[key])?, Promise::Rest, || {
+                format!(
+                    "no wrong clock concerns key {key}, and it can't be read with everything up"
+                )
+            })
+        })
     }
 
     /// Has every router read the keys, and says whether all were answered.
@@ -400,11 +411,14 @@ impl World {
         Ok(self.commands().has_read_all())
     }
 
-    fn has_expiry(&self, key: usize) -> bool {
+    fn expires_between_clocks(&mut self, key: usize) -> bool {
+        let read_by = self.now + STEP_BACK_DOUBT;
+        let latest = self.commands().wall_clocks.between(read_by, read_by).1;
         let cells = self.nodes().filter_map(|(_, node)| node.cell());
         cells.map(|cell| cell.inspect(&self.clients.keys[key])).any(|it| {
             let value = it.owned.and_then(|(_, value)| value);
-            it.expires_at.is_some() && value.is_some_and(|it| !huddle_commands::is_placeholder(&it))
+            it.expires_at.is_some_and(|at| at.0 <= latest)
+                && value.is_some_and(|it| !huddle_commands::is_placeholder(&it))
         })
     }
 

@@ -168,6 +168,11 @@ fn set_back_and_kill_the_leader(is_heard: bool) {
 
     // The hour that never was hasn't spoilt later expiries, once the third clock bears the other two out.
     if !is_heard {
+        // All is just as if two clocks had gone wrong, so a time to live is refused, and nothing else.
+        shop.write(0..10);
+        let ended =
+            shop.commit(crate::commits::on_all("set", &["session".into()], &["1", "ex", "60"]));
+        assert!(matches!(ended, Err(huddle_router::Uncommitted::Unreachable { .. })), "{ended:?}");
         shop.start(leader);
     }
     shop.wait_until("there is a leader", |cluster| {

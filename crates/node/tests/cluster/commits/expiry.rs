@@ -261,6 +261,16 @@ fn a_query_counts_all_times_to_live_from_the_latest_time_of_its_cells() {
 fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
+    set_ahead(&mut shop, 1, 3_600_000);
+    shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
+    let ticket = ask_lives(&mut shop, "ttl", &keys);
+    assert_eq!(lives(&mut shop, ticket), [60, -2].map(Reply::Integer));
+}
+
+#[test]
+fn nor_does_it_shorten_one_if_nobody_can_tell_whose_clocks_are_wrong() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
     set_far_ahead(&mut shop, 1, 3_600_000);
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
     let ticket = ask_lives(&mut shop, "ttl", &keys);
@@ -272,7 +282,33 @@ fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
 }
 
 #[test]
+fn a_locked_key_that_a_handover_leaves_behind_doesnt_pass_for_expired() {
+    for fast in [0, 1] {
+        let mut shop = Shop::open(6, 6);
+        let keys = [shop.keys_of(0, 300), shop.keys_of(1, 300)].concat();
+        set_far_ahead(&mut shop, fast, 30_000);
+        shop.loses = Box::new(super::is_decide);
+        let ticket = shop.begin(on_all("incr", &keys, &[]));
+        shop.order(Order::DrainCell(CellId(fast))).unwrap();
+        shop.end(ticket).unwrap_err();
+        shop.loses = Box::new(|_| false);
+        assert!(shop.values(&keys).iter().all(|it| it == "-"));
+    }
+}
+
+#[test]
 fn a_cell_whose_clocks_are_far_ahead_ends_no_life_in_another() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    set_ahead(&mut shop, 1, 3_600_000);
+    shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
+    let ended = shop.commit(on_all("incr", &keys, &[]));
+    assert!(matches!(ended, Err(Uncommitted::Unreachable { .. })), "{ended:?}");
+    assert_eq!(shop.values(&keys), ["1", "-"]);
+}
+
+#[test]
+fn nor_does_it_end_one_if_nobody_can_tell_whose_clocks_are_wrong() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     set_far_ahead(&mut shop, 1, 3_600_000);
