@@ -62,21 +62,36 @@ Their last readings first counted for ever. Three stopped spares then kept a cel
 2. It was decided at once, from the late end, and only confirmed later. That passed the case. But others could see a life that hadn't begun, and the simulation's new plots failed in 22 of 60 seeds.
 3. **It waits first, holding nothing, and brings that time along.**
 
+## After a long step back
+
+Setting the cell's time back let `TIME` go back, and showed a twin beside one that had gone early (bugs [261](bugs/261-script-time-goes-back.md) and [211](bugs/211-entry-dated-before-an-expiry.md)). These were weighed by argument.
+
+| option | verdict |
+|---|---|
+| Let the time stand still until the clocks catch up | `TIME` would be wrong for an hour, and nothing would expire. |
+| Stay in doubt until an operator sets the time back | It needs the least code. But no time to live could be set, though no answer had relied on the wrong hour. |
+| Delete the surviving twins | It would mend a wrong answer with a loss. |
+| **Set the time back, keep the two times that answers relied on, and refuse what could contradict them** | Chosen. |
+
+The two are the latest that a script saw, and the latest expiry for which a key was deleted. They are stored, and go along with keys that move. `huddle admin accept-clocks` raises a count in the map, and times with an older count are dropped.
+
+The refusal is wider than it need be. A query knows the last 32,768 expired keys, until a restart, but a commit suspects every absent key. And a key that was set after the step back is no twin, which nothing records.
+
 ## Checks
 
 The simulation's `--workload clocks` makes one server's clock a day off, step or drift, under all other faults. It judges every life by the true time, within 100 ms.
 At first it found none of 0.6's three losses. A transaction takes the latest time of its cells, so a sound cell hid a slow one, and chance seldom lined the faults up.
 Every other hundred seeds now run on one cell, with one of three plots (`transactions/clock_plots.rs`). A test plants each of 0.6's three rules, and requires that it is caught.
 
-The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key without an expiry be read alone. All but one clock are then set right, and everything is read.
+The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key be read alone that no clock has shown as expired. All but one clock are then set right, and every key is read alone. Once the clocks are accepted, all are read together.
 
 The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic clock. A server takes that for a step of its time of day and serves nobody, so no planted bug showed. They now also stop both clocks.
 `frozen_leases` then caught `ReadWithoutCheck`, and `frozen_holders` caught `DismissWithoutFence`. It still passes with `UseUnconfirmedBundle`, probably since its gateways hear of the fence with other replies.
 
 ## What is left
 
-- The rest of bugs [211](bugs/211-entry-dated-before-an-expiry.md), [258](bugs/258-two-fast-clocks.md) and [261](bugs/261-script-time-goes-back.md). Each takes most of a cluster's clocks to be wrong, and has a test that is expected to fail.
-- The rest of [bug 260](bugs/260-snapshot-misses-a-commit-before-expiry.md), which takes three cells whose clocks differ.
-- Three waits: bugs [356](bugs/356-doubt-locks-plain-keys.md), [390](bugs/390-expired-key-waits-for-an-election.md) and [393](bugs/393-wide-reads-chase-expiries.md).
+- The rest of bugs [258](bugs/258-two-fast-clocks.md) and [260](bugs/260-snapshot-misses-a-commit-before-expiry.md). Each takes most clocks to be wrong, and has a test that is expected to fail.
+- The rest of [bug 426](bugs/426-reads-in-turn-miss-a-commit.md).
+- Two waits: bugs [390](bugs/390-expired-key-waits-for-an-election.md) and [393](bugs/393-wide-reads-chase-expiries.md).
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

@@ -1,6 +1,6 @@
 # 211. A cell's time steps back across an expiry, and a transaction sees half of its twins
 
-**Partly fixed.** No release made this promise. The simulation found it at `3369d9ad`, in seed 62001418 of `--workload expiries --wide`.
+**Fixed.** No release made this promise. The simulation found it at `3369d9ad`, in seed 62001418 of `--workload expiries --wide`.
 
 **How it showed.** Four keys in two cells had one expiry. A transaction found three of them alive, and the fourth gone.
 
@@ -25,5 +25,11 @@ The tests are `a_query_waits_for_a_cell_that_is_seconds_behind_or_fails` and `a_
 A cell whose clocks leapt far ahead still deleted a key, whose twin outlived it once they were set back. [Other cells' clocks](../a-cells-time.md#clocks-outside-the-cell) now prevent the delete, as `no_query_is_torn_after_a_cells_clocks_were_set_far_back` shows.
 A move now carries an expiry that is up to 5 s ahead of its target.
 
-**What is left** follows from the rest of [bug 258](258-two-fast-clocks.md). If most of the cluster's clocks were wrong, one twin may be deleted early. It never comes back, and the other's time is ahead again once the clocks are set back.
-The query could only fail, and for that each cell would have to remember every key that has ever expired. `nor_if_most_clocks_of_the_cluster_were_wrong` is expected to fail.
+## After most clocks were wrong
+
+One twin may then have been [deleted early](258-two-fast-clocks.md), and the other's time is ahead again once the clocks are set back. We had thought that a refusal would need every key that has ever expired. It needs only the latest expiry.
+A cell now [keeps that](../a-cells-time.md#after-a-long-step-back). A query or a commit fails if it finds a key absent there, and relies on another that expires no later.
+
+The test is `if_most_clocks_were_wrong_a_key_that_went_early_is_never_seen_beside_its_twin`.
+
+**Cost.** Such commands fail until the clocks pass that expiry, or an operator runs `huddle admin accept-clocks`. That includes a cache's `MGET` of hits and misses, and the same `GET`s in a pipeline.

@@ -1,6 +1,6 @@
 # 258. Two fast clocks delete keys early, under a leader whose clock is right
 
-**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. What is left can't be fixed.
+**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. Most of what is left can't be fixed.
 
 **Cause.** The median of a cell's three clocks won, whatever had happened before, and whatever other clocks showed.
 
@@ -27,5 +27,7 @@ Take a cluster of three servers, which are switched off at noon with a key that 
 
 Every disk, clock reading and message is the same in both runs, so any program does the same in both. It could refuse in both, but one wrong clock would then stop all expiring keys, which the promises rule out.
 The same holds for a drift, since the monotonic clock drifts with the time of day. And if all clocks leap together, nothing tells that from a wrong time being set right.
+
+The argument doesn't cover a large cluster in which only three neighbouring cells are wrong together. Each could hear more clocks than nine, at a cost in messages, and we haven't tried that.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

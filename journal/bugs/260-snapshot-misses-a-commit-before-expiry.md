@@ -28,6 +28,15 @@ The cases are `mixes/snapshot_misses_a_commit_before_expiry` and `record/snapsho
 **Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has a write under way and none since the expiry. It also needs that cell's leader, if the key expired after that one's last heartbeat. For a second after the expiry it uses no copies.
 Each replica remembers the last 32,768 to 65,536 expired keys, in about 2 MB.
 
-**What is left.** With one cell 0.15 s ahead, a transaction can find a key expired there, and note that in a second cell. A query then shows the note, and lacks a later commit that finds the twin alive in a third.
-A model testing the fix showed that in 12 of 12 tries. Reads ignore the latest time of their cell's commits. We would have a reply name that as an expiry, while it is ahead of the clock, but haven't tried it.
-`nor_after_a_query_has_seen_a_note_of_the_expiry` is expected to fail.
+## Notes of an expiry
+
+With one cell 0.15 s ahead, a transaction could find a key expired there, and note that in a second cell. A query then showed the note, and lacked a later commit that found the twin alive in a third. A model testing the fix showed that in 12 of 12 tries.
+
+A commit now carries the latest expiry that it has seen to all its cells. For 2 s, each key that it writes counts as that expired key does, for queries, further commits and moves, and gets no copies (`cell/src/state/commits/seen_expiries.rs`).
+We had planned to let every reply name its cell's latest commit time. That would have made all queries wait for the slowest clock, even in a cluster without expiries.
+
+The tests are `nor_after_a_query_has_seen_a_note_of_the_expiry` and the next, and the case is `record/note_in_a_third_cell_misses_a_commit`.
+It costs up to 4 MB for each replica. For 2 s after an expiry, commits look each key up in memory, and so do reads after a note.
+
+**What is left.** The note is ignored if the cells are over 2 s apart. One of them is then in doubt, unless most of the cluster's clocks are wrong, as in [bug 258](258-two-fast-clocks.md).
+Heeding it for longer would keep keys without an expiry from being read together, for as long as the clocks differ. `or_one_from_a_cell_that_is_far_ahead_unnoticed` is expected to fail.

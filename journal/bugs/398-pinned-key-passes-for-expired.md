@@ -8,6 +8,6 @@
 
 **Fix.** It is now of the kind that a watch leaves. Entries of format 8 leave what they did.
 
-**Test.** So far only that seed, in `machines_that_are_paused_with_their_clocks_give_no_old_value`. It has no scripted test yet.
+**Test.** `a_locked_key_that_a_handover_leaves_behind_doesnt_pass_for_expired`, in `crates/node/tests/cluster/commits/expiry.rs`.
 
 **Cost.** None.

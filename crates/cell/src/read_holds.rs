@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use huddle_base::{SeededMap, Time, probe};
 use huddle_wire::commit::Rank;
-use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold, Repeat};
+use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold};
 use huddle_wire::{ConnectionId, KeyHash};
 
 /// No further items are held. Derived: four of the largest queries.
@@ -53,24 +53,6 @@ impl ReadHolds {
     /// The same, counting only strict holds.
     pub fn keeps_strictly_from(&self, key: &[u8], rank: Rank) -> bool {
         self.has_before(key, &[true], rank)
-    }
-
-    /// Whether a query must not have the key deleted, though it is due, since an older one holds it.
-    pub fn keeps_from_query(
-        &self,
-        key: &[u8],
-        connection: ConnectionId,
-        repeat: Option<&Repeat>,
-    ) -> bool {
-        let own = repeat.and_then(|it| Some((Rank::of_query(it.rank_clock), it.hold?.query)));
-        let ((rank, query), item) =
-            (own.unwrap_or((Rank::of_query(u64::MAX), 0)), KeyHash::of(key));
-        let first = (ConnectionId(0), 0);
-        let older = |it| {
-            self.by_item
-                .range((item, it, Rank::default(), first)..(item, it, rank, (connection, query)))
-        };
-        [false, true].into_iter().flat_map(older).next().is_some()
     }
 
     fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Rank) -> bool {

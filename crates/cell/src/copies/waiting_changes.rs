@@ -25,6 +25,7 @@ const BYTES_MAX: usize = 16 << 20;
 
 /// Something that is to enter the log, and that ends copies.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are writes")]
 pub(crate) enum Change {
     Writes(Requester, ShareWrite),
     /// Open offers bound these.

@@ -297,11 +297,6 @@ impl Reading<'_> {
                 let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
-                        && !self.context.read_holds.keeps_from_query(
-                            key,
-                            requester.connection,
-                            read.repeat.as_deref(),
-                        )
                         && self.copies.clear_for_expiry(now, self.context, key)
                 };
                 keys.filter(|key| !may_delete(key)).count() == 0

@@ -289,7 +289,7 @@ fn a_locked_key_that_a_handover_leaves_behind_doesnt_pass_for_expired() {
         set_far_ahead(&mut shop, fast, 30_000);
         shop.loses = Box::new(super::is_decide);
         let ticket = shop.begin(on_all("incr", &keys, &[]));
-        shop.order(Order::DrainCell(CellId(fast))).unwrap();
+        crate::recovery::order(&mut shop, Order::DrainCell(CellId(fast))).unwrap();
         shop.end(ticket).unwrap_err();
         shop.loses = Box::new(|_| false);
         assert!(shop.values(&keys).iter().all(|it| it == "-"));
@@ -302,9 +302,9 @@ fn a_cell_whose_clocks_are_far_ahead_ends_no_life_in_another() {
     let keys = shop.spread_keys();
     set_ahead(&mut shop, 1, 3_600_000);
     shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
-    let ended = shop.commit(on_all("incr", &keys, &[]));
-    assert!(matches!(ended, Err(Uncommitted::Unreachable { .. })), "{ended:?}");
     assert_eq!(shop.values(&keys), ["1", "-"]);
+    shop.commit(on_all("incr", &keys, &[])).unwrap();
+    assert_eq!(shop.values(&keys), ["2", "1"]);
 }
 
 #[test]
@@ -530,6 +530,23 @@ fn or_a_note_of_that_note_or_one_that_has_moved() {
         assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
         key(item)
     });
+}
+
+/// What is left of bug 260.
+#[test]
+#[should_panic(expected = "it paid after the offer had lapsed unpaid")]
+fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
+    let mut shop = Shop::open(6, 6);
+    let [[offer, note], [hold, paid]] =
+        [0, 1].map(|cell| <[_; 2]>::try_from(shop.keys_of(cell, 2)).unwrap());
+    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "ex", "600"])).unwrap();
+    set_far_ahead(&mut shop, 0, 3_600_000);
+    shop.commit(Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]))
+        .unwrap();
+    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
+    let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
+    let found = replies(shop.commit(buying)).remove(0);
+    assert_eq!(found, Reply::Integer(0), "it paid after the offer had lapsed unpaid");
 }
 
 fn pay_after_a_note(
