@@ -61,6 +61,25 @@ We tried the second above, and it was worse: the cell looked whole, but its lead
 | The leader's peak memory | 665 and 666 MiB | 330 to 358 MiB | |
 
 So fewer writes fail, but the leader takes twice the memory, and a long outage after its stop seems likelier. That outage isn't new: in 0.6 it lasted 6.5 s and over 42 s.
-The likely cause is that openings push the follower off the log, which is why `64d5df5` was undone. No cure has been tried.
+The likely cause is that openings push the follower off the log, which is why `64d5df5` was undone.
 
 `nor_does_one_under_half_the_load_that_the_others_can_take`, in `heavy_loads.rs`, is expected to fail. It shows the starved writers, but not the outage or the memory.
+
+### The stop
+
+**Cause.** `SIGTERM` ended a server within 5 s, whatever its cell needed. With the leader or the sound follower gone, nothing commits until the slow follower has the whole log.
+
+**Fix.** Either server now serves on while the third is far behind and moving, for at most two minutes (`replica/src/catch_up/relief.rs`, `node/src/stopping.rs`).
+Until it has gone the throttle is shut, with no openings, so the follower catches up. The lead then goes to the sound follower.
+
+**What failed.** At first the lead went to the follower with the longest log. That was often the slow one, which had just acknowledged, and writes then stopped for 8.4 s.
+Preferring the sound one only in a tie left 6.7 and 7.5 s in two of six runs.
+
+**Test.** `relief.rs` in `replica`, and the cases `stop_beside_a_slow_follower` and `sound_follower_stops_beside_a_slow_one`. Before the fix, neither case saw a write in the 8 s that it watches after the stop.
+
+**Cost.** Two new messages. In those cases a stop took 18 to 84 s. We suspect a copy of the table in the long ones, and didn't trace them. Meanwhile large writes get 1 MiB a second, as do small ones, and the rest are refused.
+A process that is started in the same folder waits only 7 s for the old one.
+
+**What is left.** A crash can't wait, so it still stops such a cell until the follower has caught up. So does a stop after two minutes, or after 5 s in which the follower showed no progress.
+After the stop the slow link sets the cell's pace, and small writes waited for up to 2.9 s behind large ones. The starved writers are unchanged.
+In one of eight runs that stopped the sound follower, on a very busy machine, writes stopped for 5.6 s. We didn't trace that, so that case is listed as rare.

@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed, but for a limit.** Found by the reviews and tests of 0.4.
+**Partly fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 
@@ -77,3 +77,6 @@ Throttling for 3 s beside a follower's crowded table let a hung disk slow a floo
 ## In 0.7
 
 With [bug 161's](161-slow-follower-starves-writers.md#in-07) fix, `huge_writes` and `huge_writes_and_faults` passed once each, on five cores and a shared disk. Nothing was changed for syncs that take many seconds, so both stay excused.
+
+`an_emptied_replica_returns_within_a_minute_though_each_sync_takes_13_s`, in `slow_disks.rs` in `replica`, is expected to fail. It has ten small writes a second.
+Without them the replica was back within the minute, so the 65 s above are too high: that test counts a sync that has only begun. No cure was tried.

@@ -1,6 +1,6 @@
 # 74. A leader that loses large packets stops writes for up to 3.5 s
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Partly fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `leader_that_gets_no_large_packets`: writes of 2 KB stopped for 2.5 s through every gateway, against a promise of 2 s.
 
@@ -46,3 +46,11 @@ A follower compares each ping with the quickest of its term. If it is over a lea
 We rejected counting a promise from when its ping was sent: if the leader's clock had stood still, the promise would end before the lease.
 
 `late_pings_of_a_leader_that_has_stepped_down_delay_no_election` passes unchanged, and so does the case. **The trials with 35% of packets lost weren't repeated,** and the lone reader's wait is still untraced.
+
+**What is left, in virtual time.** `lossy_links.rs` in `replica` repeats lost messages as TCP does, and delivers them in order. With 35% lost, 5 of 1,500 trials had no commit for over 2 s, and the worst for 2.11 s.
+It has no routers and no count of losses. `nor_does_one_that_loses_a_third_of_them` is expected to fail. Three traces showed two causes:
+
+- Late entries and pings trickle in after the leader has stepped down, and each puts a campaign off.
+- Late pongs renew a lease for a moment, so a leader that commits nothing stays for 1.4 s.
+
+We let entries put a campaign off by two pings, and not by a lease. That left 2 of 1,500, with the same worst case, so we didn't keep it. We didn't try stepping down sooner, since a starved leader looks the same.

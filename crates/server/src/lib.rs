@@ -50,7 +50,7 @@ use crate::readers::{Published, Readers};
 use crate::upgrading::{Ports, wait_for_earlier_release};
 
 /// How long a process that is stopping may still hold its ports and its folder. Derived: a graceful
-/// stop takes at most five seconds and [`FLUSH_WAIT`].
+/// stop takes at most five seconds and [`FLUSH_WAIT`], unless it waits for a follower.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(7);
 /// How long a server that is stopping waits for its last messages to be written. Guessed.
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
@@ -163,6 +163,9 @@ fn stop_signals() -> io::Result<(Signal, Signal)> {
 async fn hand_over(server: &Shared) {
     tracing::info!("handing over");
     server.borrow_mut().node.resign(clock::now());
+    if server.borrow().node.waits_for_relief() {
+        tracing::warn!("waiting for a follower of this cell to catch up; SIGINT stops at once");
+    }
     server.borrow().wake.notify_one();
     // The node gives up by itself if its peers don't respond.
     while !server.borrow().node.may_exit(clock::now()) {

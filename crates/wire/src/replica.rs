@@ -269,6 +269,10 @@ pub enum Body {
     SlowCheckpoint { delay: Duration, is_crowded: bool },
     /// With a pong, from a follower that a peer is rebuilt from. Only the leader can slow writes.
     Rebuilding(RebuildNeeds),
+    /// With a ping: the third replica is far behind and catching up, so the group needs the receiver.
+    Needed,
+    /// With a pong, from a follower that has put off its stop for that.
+    WaitsToStop,
 }
 
 /// What the peers that are rebuilt from one replica ask of the group's writes.

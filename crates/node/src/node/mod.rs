@@ -199,6 +199,7 @@ impl Node {
         if let Some(map) = self.membership.map() {
             self.admission.advance(now, map);
         }
+        self.resign_unless_needed(now);
         if self.replicas.are_stopped() {
             self.stopping.iter_mut().for_each(|it| it.note_resigned(now));
             return self.search_for_charter(now);
@@ -271,7 +272,21 @@ impl Node {
     /// Starts stopping gracefully: it hands over leadership, and then refuses new work.
     pub fn resign(&mut self, now: Time) {
         self.stopping.get_or_insert(Stopping::new(now));
-        self.replicas.resign(now);
+        self.resign_unless_needed(now);
+    }
+
+    /// Whether it has put off its stop until a follower of its cell has caught up.
+    pub fn waits_for_relief(&self) -> bool {
+        self.stopping.as_ref().is_some_and(Stopping::is_waiting)
+    }
+
+    fn resign_unless_needed(&mut self, now: Time) {
+        let Some(stopping) = &mut self.stopping else { return };
+        let seat = self.replicas.seat.as_mut();
+        let is_needed = || seat.is_some_and(|it| it.cell.replica_mut().wait_for_relief(now));
+        if stopping.end_wait_unless(now, is_needed) {
+            self.replicas.resign(now);
+        }
     }
 
     /// Whether it has resigned and routers have had time to notice. Flush its output, then exit.
@@ -346,7 +361,7 @@ impl Node {
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();
         self.replicas.follow_map(now, &self.membership);
-        if self.stopping.is_some() {
+        if self.stopping.is_some() && !self.waits_for_relief() {
             self.replicas.resign(now);
         }
     }

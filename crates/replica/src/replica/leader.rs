@@ -70,6 +70,7 @@ impl Replica {
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
             self.laggards = [None; 3];
+            self.relief.backlogs = Default::default();
             self.openings = Openings::default();
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
@@ -233,6 +234,9 @@ impl Replica {
             };
             self.watch_lag(peer, ping.grant.is_some());
             self.send(peer, Body::Ping(ping));
+            if self.relief.is_catching_up(now, third_seat(self.seat, peer)) {
+                self.send(peer, Body::Needed);
+            }
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
     }
@@ -262,7 +266,8 @@ impl Replica {
 
     fn hand_over(&mut self) {
         probe::hit("replica: a leader hands over");
-        let successor = self.leader_leases.as_ref().and_then(|it| it.best_successor(self.peers()));
+        let longest = self.leader_leases.as_ref().and_then(|it| it.best_successor(self.peers()));
+        let successor = self.relief.sound_follower.or(longest);
         self.step_down(0);
         self.follower_leases.release();
         for peer in self.peers() {

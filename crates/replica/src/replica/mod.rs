@@ -40,6 +40,7 @@ use crate::catch_up::lag::{Laggard, Leaseless, OwnLag};
 use crate::catch_up::openings::Openings;
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
+use crate::catch_up::relief::Relief;
 use crate::catch_up::sender::Sender;
 use crate::catch_up::slow_tables::SlowTables;
 use crate::catch_up::throttle::Throttle;
@@ -123,6 +124,7 @@ pub struct Replica {
     lead_proofs: [Option<LeadProof>; 3],
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
+    relief: Relief,
     resignation: Resignation,
 
     receiver: Receiver,
@@ -182,6 +184,7 @@ impl Replica {
             backed_up_links: [false; 3],
             leader_progress: LeaderProgress::default(),
             election_timer: ElectionTimer::new(config.timing),
+            relief: Relief::default(),
             resignation: Resignation::default(),
             sender: Sender::default(),
             guest: None,
@@ -257,6 +260,10 @@ impl Replica {
                 self.handle_slow_checkpoint(peer, term, delay, is_crowded)
             }
             Body::Rebuilding(needs) => self.handle_rebuilding(peer, needs),
+            Body::Needed => self.relief.needed_until = self.now + self.config.timing.lease,
+            Body::WaitsToStop => {
+                self.relief.follower_waits_until = self.now + self.config.timing.lease
+            }
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),

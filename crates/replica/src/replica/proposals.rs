@@ -10,6 +10,7 @@ use rand::Rng;
 
 use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::lag::{Laggard, patience};
+use crate::catch_up::relief::Backlog;
 use crate::catch_up::throttle::is_large;
 use crate::{ProposeError, Seat};
 
@@ -88,7 +89,9 @@ impl Replica {
             probe::hit("replica: a proposal is refused as the leader's disk is far behind");
             return true;
         }
-        let is_open = self.openings.is_open(self.now) && !self.table_is_crowded();
+        let is_open = self.openings.is_open(self.now)
+            && !self.table_is_crowded()
+            && !self.relief.shuts_throttle(self.now);
         if !is_open
             && self.needs_throttle(work_bytes)
             && !self.throttle.allows(self.now, work_bytes, config.log_bytes_max)
@@ -181,10 +184,16 @@ impl Replica {
         let Some(leases) = &self.leader_leases else { return };
         let (log, held_index) = (self.consensus.log(), leases.held_index(peer));
         let uncommitted_bytes = log.bytes_after(self.consensus.committed_index());
-        let lags = !is_granted
-            && leases.wants_lease(peer)
-            && log.bytes_after(held_index) > uncommitted_bytes + self.config.unheld_bytes_max();
+        let lacks_much =
+            log.bytes_after(held_index) > uncommitted_bytes + self.config.unheld_bytes_max();
+        let lags = !is_granted && leases.wants_lease(peer) && lacks_much;
         self.leaseless[peer].note_ping(self.now, self.config.timing, lags, held_index);
+        if lacks_much || held_index < log.trimmed().index {
+            let is_copying = self.rebuild_needs(self.now).any(|it| it.breaks);
+            self.relief.backlogs[peer].note(self.now, self.config.timing, held_index, is_copying);
+        } else {
+            self.relief.backlogs[peer] = Backlog::default();
+        }
     }
 
     fn takes_proposals(&self) -> bool {
@@ -197,6 +206,7 @@ impl Replica {
             || self.table_is_crowded()
             || self.slow_tables.is_any_crowded(now);
         (slows_large && is_large(work_bytes, config.log_bytes_max))
+            || self.relief.shuts_throttle(now)
             || self.rebuild_needs(now).any(|it| it.throttle)
             || self.leaseless.iter().any(|it| it.needs_throttle(now))
             || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))

@@ -132,3 +132,19 @@ fn catching_up_takes_five_syncs_in_turn_however_slow_they_are() {
         assert_eq!(syncs, Some(5));
     }
 }
+
+/// What is left of bug 62. A flood on a shared disk made every sync take this long.
+#[test]
+#[should_panic(expected = "it isn't back after a minute")]
+fn an_emptied_replica_returns_within_a_minute_though_each_sync_takes_13_s() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(2);
+    group.servers.iter_mut().for_each(|it| it.sync_millis = 13_000);
+    group.start(2);
+    for _ in 0..600 {
+        let _ = group.leader().map(|leader| group.propose(leader));
+        group.run(100);
+    }
+    assert!(group.joined(2), "it isn't back after a minute");
+}
