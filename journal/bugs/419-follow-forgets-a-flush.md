@@ -8,6 +8,8 @@
 
 **Fix.** What any listener has heard calls for a survey too. And no change is made until the listener has caught up with the read behind it, since the news of a flush comes after its effect.
 
-**Test.** `tools/follow_forgets_a_flush_that_it_heard` in `checks/finds`, which fails without the fix. No test shows the wait for the listener.
+A model testing that fix lost the keys again, when the connections broke just before the reload, or a read got `LOADING` before the listener woke. So every break now calls for a survey, which stops if over a fifth of the keys are gone.
 
-**Cost.** Each batch of up to 500 changes waits up to 20 ms more.
+**Tests.** `tools/follow_forgets_a_flush_that_it_heard` and `tools/follow_misses_a_reload` in `checks/finds`, which fail without the fix. No test shows the wait for the listener.
+
+**Cost.** Each batch of up to 500 changes waits up to 20 ms more. After a break there is one more pass, and the import stops if clients have really deleted that many keys meanwhile.

@@ -307,8 +307,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [300](300-broken-link-keeps-keys-locked.md) | One broken link keeps a dead gateway's keys locked | fixed |
 | [301](301-unknown-write-stalls-shared-connection.md) | After one `UNKNOWN`, a shared connection falls behind without bound | fixed |
 | [302](302-failed-scan-never-ends.md) | Outside database 0, a scan that needs a dead cell loops for ever | fixed |
-| [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **open** |
-| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | **fixed in part** |
+| [303](303-cluster-client-stays-with-dead-gateway.md) | Several cluster clients never turn to their second gateway | **fixed in part** |
+| [304](304-union-stalls-gateway.md) | One `ZUNION` freezes a gateway's thread, and a few pass its bound on memory | fixed |
 | [305](305-slow-command-never-commits.md) | A slow script always fails on a key that is being written | fixed |
 | [306](306-panels-off-too-early.md) | `panels off` says `OK` while writes still depend on other cells | fixed |
 | [307](307-idle-sibling-blocks-writes.md) | One cancelled write blocks the other siblings' larger writes | fixed |
@@ -325,8 +325,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [318](318-publish-stalls-a-connection.md) | Without the coordinator's leader, a connection that publishes falls behind without bound | fixed |
 | [319](319-init-beside-a-running-cluster.md) | `init` founds a second cluster beside a running one, and emptied members join it | fixed |
 | [320](320-messages-out-of-order.md) | Transactions' messages arrive in another order than their commits | fixed |
-| [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | **open** |
-| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | **fixed in part** |
+| [321](321-glide-cannot-connect-to-three-gateways.md) | GLIDE's cluster client often can't connect to three gateways | fixed |
+| [322](322-script-of-undeclared-keys.md) | A script that adds up 1,000 or more undeclared keys always gets `UNAVAILABLE` | fixed |
 | [323](323-rolling-restart-fails-publishing-writes.md) | A rolling restart fails the `PUBLISH` of a transaction | fixed |
 | [324](324-script-fails-for-an-unused-key.md) | A script fails for a dead cell's key that it never uses | fixed |
 | [325](325-login-is-forgotten.md) | A starting gateway confirms a login, and then forgets it | fixed |
@@ -364,7 +364,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | fixed |
 | [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | fixed |
 | [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | fixed |
-| [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | **fixed in part** |
+| [361](361-flush-fails-in-plain-use.md) | A slow flush ends with `UNKNOWN`, and leaves old keys | fixed |
 | [362](362-transaction-drops-its-messages.md) | A large transaction commits, and then drops most of its messages | fixed |
 | [363](363-recover-succeeds-too-early.md) | `huddle recover` exits with 0 before every cell serves | fixed |
 | [364](364-handler-that-throws.md) | An `xpcall` handler that throws is taken for a limit | fixed |
@@ -387,14 +387,14 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [382](382-failed-scan-ends-fred.md) | One failed scan ends a default `fred` client for good | fixed |
 | [383](383-reset-drops-messages.md) | `RESET` drops the messages that are on their way | fixed |
 | [384](384-transaction-overtakes-its-settings.md) | A transaction's commands overtake its `CONFIG SET` or `ACL SETUSER` | fixed |
-| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **open** |
-| [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | **open** |
-| [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | **open** |
+| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | fixed |
+| [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | fixed |
+| [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | fixed |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
 | [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | fixed |
-| [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **open** |
+| [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **fixed in part** |
 | [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | **open** |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
 | [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | fixed |
@@ -411,6 +411,9 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [406](406-aborted-eval-is-not-cached.md) | After one aborted transaction, ioredis's later ones commit without their script | fixed |
 | [407](407-new-certificates-repeat-messages.md) | Once certificates have been replaced, messages arrive many times | fixed |
 | [408](408-import-makes-a-full-redis-evict.md) | An import makes a nearly full Redis evict keys, and succeeds without them | fixed |
+| [409](409-closed-subscriber-repeats-its-writes.md) | A rolling restart makes ioredis 6 apply writes twice, if it has also subscribed | fixed |
+| [410](410-late-commit-drops-its-message.md) | After a fault, a transaction commits without its `PUBLISH`, and its subscribers stay open | fixed |
+| [411](411-reelected-hub-publishes-twice.md) | One `PUBLISH` arrives twice if the hub is elected again while it is delayed | fixed |
 | [412](412-backup-and-bundles-pass-the-capacity.md) | A backup's old values and a server's bundles take the same free capacity | fixed |
 | [413](413-recovery-gives-up-the-old-release.md) | A recovery gives up servers that still run the earlier release | fixed |
 | [414](414-refused-capacity-evicts.md) | A lower capacity that is refused still evicts | fixed |
@@ -421,3 +424,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [419](419-follow-forgets-a-flush.md) | `import --follow` hears of a flush, and deletes the keys all the same | fixed |
 | [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **open** |
 | [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | **open** |
+| [422](422-dropped-script-halves-transactions.md) | Another client's scripts make ioredis's transactions commit without their own | fixed |
+| [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **open** |
+| [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
+| [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
+| [428](428-three-small-differences-from-redis.md) | `BITFIELD`, `LPOS` and `RESTORE` differ from Redis | fixed |

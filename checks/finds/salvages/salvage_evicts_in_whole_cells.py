@@ -35,7 +35,7 @@ def case(cluster):
     case_rig.wait_for_mend(client)
     time.sleep(2)
     lost = len(safe) - case_rig.existing(client, safe)
-    return lost, f"{lost} of the {len(safe)} keys of whole cells are gone, and {case_rig.existing(client, keys)} of all are left"
+    return lost, f"{lost} of the {len(safe)} keys of whole cells are gone"
 
 
 case_rig.main(case)

@@ -51,6 +51,8 @@ pub struct Record {
     pub extra: Named,
     pub written: u64,
     pub deleted: u64,
+    /// By Redis, perhaps to make room for this import's own connections.
+    pub evicted: u64,
     /// Whether a pass has come to all of the cluster's keys.
     pub has_compared_all: bool,
     /// The worst that may have happened to Redis since the last survey.

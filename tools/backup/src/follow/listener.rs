@@ -77,8 +77,9 @@ impl Listener {
         Ok(())
     }
 
-    /// What has ended it, if Redis announced that. `INFO` doesn't show every flush.
+    /// The flush that Redis has announced up to now, if any.
     pub fn upheaval(&self) -> Option<Upheaval> {
+        self.confirm().err()?;
         self.0.lock().expect("no thread panics").failure.as_ref()?.downcast_ref().copied()
     }
 }

@@ -106,6 +106,7 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
     let (Status { written, deleted, extra, passes, .. }, mut skipped) =
         (follower.status(), Skipped::default());
     follower.copier.record().skipped.iter().for_each(|((_, key), why)| skipped.count(key, why));
+    skipped.count_evicted(follower.copier.record().evicted);
     let seconds = started.elapsed().as_secs_f64();
     let report = Report { written, deleted, extra, passes, skipped, nodes, seconds };
     progress::print(&report, as_json)?;

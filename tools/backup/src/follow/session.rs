@@ -16,7 +16,7 @@ use super::listener::Listener;
 use super::reading::{Node, Task};
 use crate::items::Dump;
 use crate::link::{Cluster, Link};
-use crate::redis_side::{History, Layout, Listing, Source, Sources};
+use crate::redis_side::{History, Layout, Listing, Memory, Source, Sources, Upheaval};
 
 /// The keys that a connection copies at once. Guessed: about one write request.
 const CHUNK_KEYS: usize = 500;
@@ -31,6 +31,8 @@ pub struct Session<'a> {
     connections: Vec<(Link<'a>, Sources)>,
     /// Each node's latest.
     histories: Vec<Mutex<History>>,
+    /// The keys that each node had ever evicted, at the last count.
+    evicted: BTreeMap<usize, u64>,
     pass: Pass,
     /// The keys that the pass has come to.
     pub passed: u64,
@@ -68,6 +70,7 @@ impl<'a> Session<'a> {
             layout,
             connections: (0..cluster.connections).map(connect).collect(),
             histories: Vec::new(),
+            evicted: BTreeMap::new(),
             pass: Pass::Huddle(whole_cluster()),
             passed: 0,
             deferred: BTreeMap::new(),
@@ -79,6 +82,7 @@ impl<'a> Session<'a> {
             this.histories.push(History::demand(source.connection())?.into());
         }
         this.layout.refresh(&mut this.connections[0].1)?;
+        this.count_evictions()?;
         let record = &mut *copier.record();
         (record.extra, record.skipped, record.survey) = Default::default();
         record.upheaval = record.upheaval.max(History::all_since(&this.histories(), earlier));
@@ -94,12 +98,12 @@ impl<'a> Session<'a> {
 
     /// Returns what it last heard from each node.
     pub fn end(self) -> Vec<History> {
+        let heard = self.listeners.iter().filter_map(Listener::upheaval).max();
         let mut record = self.copier.record();
         if record.upheaval.is_none() {
             record.former_owners = self.layout.owners().into();
         }
-        let heard = self.listeners.iter().filter_map(Listener::upheaval).max();
-        record.upheaval = record.upheaval.max(heard);
+        record.upheaval = record.upheaval.max(heard).max(Some(Upheaval::Unheard));
         self.histories()
     }
 
@@ -126,6 +130,16 @@ impl<'a> Session<'a> {
             }
         }
         Ok(counts)
+    }
+
+    fn count_evictions(&mut self) -> anyhow::Result<()> {
+        for node in self.layout.nodes() {
+            let source = self.connections[0].1.of(&self.layout, node)?;
+            let now = Memory::ask(source.connection())?.map_or(0, |it| it.evicted);
+            let before = self.evicted.insert(node, now).unwrap_or(now);
+            self.copier.record().evicted += now.saturating_sub(before);
+        }
+        Ok(())
     }
 
     /// Says whether the pass has more to do at once.
@@ -158,6 +172,7 @@ impl<'a> Session<'a> {
 
         let before = self.copied_through();
         let (left, earlier) = (self.copy(tasks)?, std::mem::take(&mut self.deferred));
+        self.count_evictions()?;
         let since = |task: &Task| earlier.get(task).copied().unwrap_or(self.through);
         self.deferred = left.into_iter().map(|task| (task.clone(), since(&task))).collect();
         if !matches!(self.pass, Pass::Huddle(_)) && !self.deferred.keys().any(|it| it.is_in_huddle)

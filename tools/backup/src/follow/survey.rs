@@ -39,7 +39,7 @@ impl Survey {
         for ((database, _), &Tally { copied, changed, missing, rewritten, .. }) in &self.0 {
             let is_explained = match upheaval {
                 // It had every write, but a flush may have come unheard.
-                Upheaval::Succeeded => !is_much(missing, copied),
+                Upheaval::Unheard | Upheaval::Succeeded => !is_much(missing, copied),
                 // These take all of a node's keys in a database, so their fate shows even if most are back.
                 Upheaval::Shrunk | Upheaval::Flushed | Upheaval::Swapped => {
                     !is_much(missing, copied)
@@ -71,7 +71,7 @@ impl Survey {
     /// the one that the user meant.
     pub fn check_replacing(&self, upheaval: Upheaval) -> anyhow::Result<()> {
         ensure!(
-            upheaval == Upheaval::Succeeded || self.0.values().all(|it| it.others == 0),
+            upheaval <= Upheaval::Succeeded || self.0.values().all(|it| it.others == 0),
             "{upheaval}, before all keys were compared. {STOPPED}"
         );
         Ok(())

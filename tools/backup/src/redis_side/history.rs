@@ -12,6 +12,9 @@ use super::kept_alive::KeptAlive;
 /// What may have happened to a Redis's keys, from the least to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Upheaval {
+    /// `INFO` doesn't show every flush, so one may have come while nobody listened.
+    #[error("the import lost track of Redis for a while")]
+    Unheard,
     /// Another process has taken over, with every write that was seen.
     #[error("Redis has failed over")]
     Succeeded,
