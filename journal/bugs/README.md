@@ -265,7 +265,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
 | [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
 | [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
-| [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | **fixed in part** |
+| [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | fixed |
 | [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
 | [264](264-follow-undoes-deletes.md) | `import --follow` brings back keys that clients deleted in Huddle | fixed |
@@ -360,7 +360,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [353](353-follow-revives-earlier-deletes.md) | A restart of Redis from an old file makes a new `--follow` revive deleted keys | fixed |
 | [354](354-witnesses-starve-checks.md) | On a full network, a router that uses witnesses starves one that asks for checks | fixed |
 | [355](355-reservations-evict-sessions.md) | Concurrent large transactions that add nothing evict other keys | fixed |
-| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | **fixed in part** |
+| [356](356-doubt-locks-plain-keys.md) | A doubt of the time fails commands on a busy key without an expiry | fixed |
 | [357](357-plain-keys-fail-in-doubt.md) | In a doubt of the time, a pipelined read of a key without an expiry fails | fixed |
 | [358](358-new-lock-runs-from-the-read.md) | A script's new lock runs from its read, if the script renews another for just as long | fixed |
 | [359](359-busy-connection-is-never-gathered.md) | The reads of a connection with a deep backlog aren't gathered | fixed |
@@ -428,4 +428,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **open** |
 | [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
 | [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
+| [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | **fixed in part** |
+| [427](427-slow-monotonic-clock-ends-lives-early.md) | A monotonic clock that runs slow ends lives up to 40 ms early | fixed |
 | [428](428-three-small-differences-from-redis.md) | `BITFIELD`, `LPOS` and `RESTORE` differ from Redis | fixed |
+| [429](429-large-runner-has-no-cap.md) | A large runner has no cap on its memory outside Lua | fixed |
