@@ -187,7 +187,7 @@ impl Connection {
         }
         let requests = || writes.iter().map(|&place| &self.queue[place].request);
         if keys.is_empty() && requests().any(Request::may_touch_any_key) {
-            self.doubts.add_for_all_keys(id);
+            self.doubts.add_wide(id, super::doubts::Reach::All);
         }
         let declared = SeededSet::from_iter(
             self.queue.range(..running.span).flat_map(|it| it.request.touched_keys()),

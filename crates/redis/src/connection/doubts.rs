@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use huddle_base::SeededMap;
 use huddle_wire::KeyHash;
+use huddle_wire::keyspace::Database;
 
 use crate::batch::DoubtId;
 use crate::request::Request;
@@ -14,12 +15,19 @@ use crate::request::Request;
 /// Beyond this many keys, all are in doubt. Derived: those of the largest command.
 const KEYS_MAX: usize = huddle_wire::limits::COMMAND_KEYS_MAX;
 
+/// The keys that a doubt concerns.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reach {
+    Named,
+    Database(Database),
+    All,
+}
+
 #[derive(Default)]
 pub(super) struct Doubts {
     /// By the key's hash. A collision only holds one command too many back.
     keys: SeededMap<u64, DoubtId>,
-    /// Each, and whether it concerns every key.
-    all: Vec<(DoubtId, bool)>,
+    all: Vec<(DoubtId, Reach)>,
     /// The one that the client may not have heard of.
     unheard: Option<DoubtId>,
     /// Whether a command has waited for them in vain. No other then does, or all behind it would fall ever further back.
@@ -32,12 +40,12 @@ impl Doubts {
         while let Some(hash) = keys.next().filter(|_| !is_wide) {
             is_wide = *self.keys.entry(hash).or_insert(id) != id || self.keys.len() > KEYS_MAX;
         }
-        self.all.push((id, is_wide));
+        self.all.push((id, if is_wide { Reach::All } else { Reach::Named }));
         (self.unheard, self.are_overdue) = (Some(id), false);
     }
 
-    pub fn add_for_all_keys(&mut self, id: DoubtId) {
-        self.all.push((id, true));
+    pub fn add_wide(&mut self, id: DoubtId, reach: Reach) {
+        self.all.push((id, reach));
         self.are_overdue = false;
     }
 
@@ -60,7 +68,9 @@ impl Doubts {
     #[inline]
     pub fn hold_back(&self, request: &Request) -> bool {
         let is_doubted = |key: &Bytes| {
-            self.keys.contains_key(&KeyHash::of(key).0) || self.all.iter().any(|doubt| doubt.1)
+            let wide = [Reach::All, Reach::Database(Database::of(key))];
+            self.keys.contains_key(&KeyHash::of(key).0)
+                || self.all.iter().any(|doubt| wide.contains(&doubt.1))
         };
         !self.is_empty()
             && (request.may_touch_any_key()

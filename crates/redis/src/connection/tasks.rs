@@ -8,6 +8,7 @@ use huddle_base::Time;
 use huddle_commands::{Error, Reply};
 
 use super::Connection;
+use super::doubts::Reach;
 use crate::batch::{Batch, DoubtId, Work};
 use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
 use crate::request::{Member, Request, Task};
@@ -35,7 +36,10 @@ impl Connection {
         mut replies: Vec<Reply>,
         doubt: Option<DoubtId>,
     ) -> bool {
-        doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
+        if let Some(id) = doubt {
+            let flush = self.queue[0].request.next_task().filter(|it| it.kind == TaskKind::FlushDb);
+            self.doubts.add_wide(id, flush.map_or(Reach::All, |it| Reach::Database(it.database())));
+        }
         if self.may_stay_silent() {
             self.waiting_since = None;
         }

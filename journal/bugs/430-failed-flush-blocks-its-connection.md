@@ -1,0 +1,14 @@
+# 430. After a cell dies during a `FLUSHDB`, that connection can use no database
+
+**Fixed.** A model testing [bug 361's second fix](361-flush-fails-in-plain-use.md) found it. That fix made it likely.
+
+**How it showed.** The flush gave `UNKNOWN`. The same connection was then refused a key of another database in a sound cell, for as long as the other cell stayed down.
+
+**Cause.** The dead cell goes on deleting when it returns, so the connection holds back commands that the flush could overtake. It counted every key among those.
+
+**Fix.** It counts only the keys of that database (`crates/redis/src/connection/doubts.rs`).
+
+**Test.** `transactions/failed_flush_blocks_its_connection` in `checks/finds`.
+
+**Cost.** As after any `UNKNOWN`, that connection still can't use the command's own keys until the cell is back, and here those are a whole database. A new connection can.
+Letting them through would have a read see a key that the flush then deletes. Locating each key first would spare those of sound cells, and wasn't built.
