@@ -30,6 +30,7 @@ We had rejected an atomic flush for the second row's reason. But the promise is 
 ## What it costs
 
 Each cell logs three more entries for a flush, even of an empty database. A failed flush stops that database's moves for 8 s. Every written key costs one test of an empty map.
+With syncs of 300 ms, a tester timed a flush of 20 keys at 2.4 s, against 1.2 s before, and behind a pipelined write it ran out of time. The reply has since stopped waiting for the last of its four entries, which we didn't time.
 A flush that has been marked can no longer be stopped by hanging up, as in Redis.
 
 `checks/faults/known_bugs.py PROGRAM 361` flushes 400,000 keys on six servers, beside increments of old counters. We ran each debug program once, on a busy machine.

@@ -8,7 +8,9 @@
 
 **Fix.** It counts only the keys of that database (`crates/redis/src/connection/doubts.rs`).
 
-**Test.** `transactions/failed_flush_blocks_its_connection` in `checks/finds`.
+The same tester showed that the wait outlasted a salvage of that cell. Its leader lacked the flush's first entry, and waited for it as a deposed one must. After a recovery, a leader with a lease now says that it doesn't have the flush.
+
+**Tests.** `transactions/failed_flush_outlasts_a_salvage` and `transactions/failed_flush_blocks_its_connection` in `checks/finds`.
 
 **Cost.** As after any `UNKNOWN`, that connection still can't use the command's own keys until the cell is back, and here those are a whole database. A new connection can.
 Letting them through would have a read see a key that the flush then deletes. Locating each key first would spare those of sound cells, and wasn't built.

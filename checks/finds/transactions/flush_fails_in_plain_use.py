@@ -55,6 +55,7 @@ def case(cluster):
     done.set()
     thread.join()
     left = case_rig.existing(client, keys)
+    assert MODE == "counter" or reply != "OK" or took > 2.5, f"the flush took only {took:.1f} s"
     judged = [it for it in counters if isinstance(sums.get(it, 0), int)]
     expected = [b"1" if sums.get(it) == 1 else None for it in judged]
     left += sum(found != wanted for found, wanted in zip(client("MGET", *judged), expected, strict=True))

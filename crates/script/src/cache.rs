@@ -16,7 +16,8 @@ const SCRIPT_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
     Evaluated,
-    /// Or called by its digest.
+    /// Evaluated, and then called by its digest.
+    Called,
     Loaded,
 }
 
@@ -55,10 +56,10 @@ impl Cache {
     pub fn get_to_run(&mut self, digest: &[u8]) -> Option<(String, Bytes)> {
         let found = self.get(digest)?;
         self.added += 1;
-        let rank = (Origin::Loaded, self.added);
-        let old_rank = std::mem::replace(&mut self.scripts.get_mut(&found.0)?.1, rank);
-        let digest = self.digests.remove(&old_rank)?;
-        self.digests.insert(rank, digest);
+        let rank = &mut self.scripts.get_mut(&found.0)?.1;
+        let digest = self.digests.remove(rank)?;
+        *rank = (rank.0.max(Origin::Called), self.added);
+        self.digests.insert(*rank, digest);
         Some(found)
     }
 

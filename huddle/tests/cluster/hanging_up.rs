@@ -273,7 +273,10 @@ fn nor_does_one_that_arrives_after_the_write_was_answered() {
     let cluster = TestCluster::start(3);
     let mut talk = open_as_redis_py(&cluster);
     talk.ask("HELLO 3");
+    talk.send("INCR n\r\n");
+    talk.0.get_ref().peek(&mut [0]).unwrap();
     talk.send("HUDDLE.HOTKEYS 20 1\r\n");
+    talk.reply();
     for _ in 0..2 {
         let notices = Vec::from_iter((0..7).map(|_| talk.reply())).join(" ");
         assert_eq!(notices, ">3 $9 MIGRATING :0 :0 >2 $8 MIGRATED :0");

@@ -76,7 +76,7 @@ impl Flushing {
         self.give_up_old_holds(now, context);
         for waiting @ Waiting { requester, id, request, until } in std::mem::take(&mut self.waiting)
         {
-            match self.answer(context, id, request) {
+            match self.answer(now, context, id, request) {
                 Some(answer) => reply(context, requester, answer),
                 None if now < until => self.waiting.push(waiting),
                 None if context.replica.may_read(now) => {
@@ -109,12 +109,15 @@ impl Flushing {
     /// None if the request must wait. What has been applied is true for good, whoever leads.
     fn answer(
         &mut self,
+        now: Time,
         context: &mut Context,
         id: FlushId,
         request: FlushRequest,
     ) -> Option<FlushReply> {
         use FlushRequest::{End, Hold, Mark};
         let state = &context.state;
+        // A leader that lacks a hold's entry has been deposed, unless a salvage has lost that entry.
+        let may_have_forgotten = state.totals.recovery.serial > 0 && context.replica.may_read(now);
         let command = match (request, state.flushes.open.get(&id)) {
             (Hold(_), _) if state.totals.recovery.is_under_way() || context.is_reconciling() => {
                 return None;
@@ -128,13 +131,18 @@ impl Flushing {
                 let held = || FlushReply::Held { held_at: flush.held_at, targets: state.targets() };
                 return (!staged.any(|it| flush.covers(Database::of(&it.key)))).then(held);
             }
-            (Mark { held_at } | End { held_at }, _) if context.replica.applied() < held_at => {
+            (Mark { held_at } | End { held_at }, _)
+                if context.replica.applied() < held_at && !may_have_forgotten =>
+            {
                 return None;
             }
             (Mark { .. }, Some(flush)) if flush.marked_at.is_some() => {
                 return Some(FlushReply::Marked);
             }
-            (End { .. }, Some(flush)) if flush.marked_at.is_some() => return None,
+            (End { .. }, Some(flush)) if flush.marked_at.is_some() => {
+                let swept_through = self.sweep.as_ref().and_then(|it| it.swept_through(state));
+                return (flush.marked_at <= swept_through).then_some(FlushReply::Swept);
+            }
             (Mark { held_at }, Some(flush)) if flush.held_at == held_at => {
                 FlushCommand::Mark { id, held_at }
             }

@@ -52,6 +52,12 @@ impl Sweep {
         self.databases(state).next().is_none()
     }
 
+    /// Once it has seen all their items gone, the mark of the last of its flushes.
+    pub fn swept_through(&self, state: &State) -> Option<u64> {
+        let are_gone = self.has_passed_all && self.found.is_empty() && self.proposed.1.is_empty();
+        (are_gone && !state.shares.has_any_through(self.through)).then_some(self.through)
+    }
+
     /// Those that its flushes cover.
     fn databases(&self, state: &State) -> impl Iterator<Item = Database> {
         let flushes = state.flushes.open.values();
@@ -110,9 +116,7 @@ impl Sweep {
         copies: &mut Copies,
     ) -> Option<FlushCommand> {
         if self.found.is_empty() {
-            let has_shares = context.state.shares.has_any_through(self.through);
-            let swept = FlushCommand::Swept { through: self.through };
-            return (self.has_passed_all && !has_shares).then_some(swept);
+            return Some(FlushCommand::Swept { through: self.swept_through(&context.state)? });
         }
         let (chosen, mut bytes) = (&mut self.proposed.1, 0);
         for _ in 0..self.found.len().min(RECORDS_AT_ONCE) {

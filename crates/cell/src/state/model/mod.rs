@@ -11,6 +11,7 @@
 mod cluster;
 mod commits;
 mod crowded_slot;
+mod flushes;
 mod overwriters;
 mod pairs;
 mod pools;
