@@ -1,6 +1,6 @@
 # 385. Deleting many large collections at once holds up their cell
 
-**Fixed.** A model trying the leads of bug 298 found it.
+**Partly fixed.** A model trying the leads of bug 298 found it.
 
 **How it shows.** One `DEL` of 50 sets of a million members took 1 s, and another client's writes failed for 3.4 s. When 50 such sets expired together, a write waited 2.7 s. That was one run, on a busy machine.
 
@@ -13,3 +13,5 @@
 **Cost.** Deleting a collection of over 256 KiB takes a second entry, since the first only shows its weight.
 
 One command still holds its cell for as long as it runs, within the limit on work. With a release build, a write waited 0.67 s behind an `SPOP` of 100,000 members of a million.
+
+By the code, a commit that meets many large collections which have already expired still deletes them in one entry. No test shows that yet, nor the wait behind `SPOP`.

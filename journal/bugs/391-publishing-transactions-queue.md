@@ -1,6 +1,6 @@
 # 391. Many transactions that publish on one key get `UNAVAILABLE`
 
-**Fixed.** The model that fixed bug 320 found it. That fix caused it.
+**Partly fixed.** The model that fixed bug 320 found it. That fix caused it.
 
 **How it shows.** On a busy machine, 400 clients repeated `MULTI`, `INCR`, `PUBLISH` and `EXEC` on one key. Of 1,319 transactions, 857 waited out their deadlines and did nothing.
 
@@ -11,3 +11,5 @@
 **Tests.** `four_hundred_transactions_on_one_key_all_get_their_turns_in_time` and the two after it, in `crates/gateway/src/turns/tests.rs`, and the case `record/publishing_transactions_queue`.
 
 **Cost.** Transactions that share a commit also share its `UNKNOWN`. One that needs a cell which has just died still holds up those behind it once, for up to a deadline.
+
+**What is left.** If a script needs a dead cell for a key that it doesn't declare, the transactions that were joined with it fail at first: 8 of 144 in 15 s. No test shows that yet.
