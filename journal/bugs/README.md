@@ -387,13 +387,13 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [382](382-failed-scan-ends-fred.md) | One failed scan ends a default `fred` client for good | fixed |
 | [383](383-reset-drops-messages.md) | `RESET` drops the messages that are on their way | fixed |
 | [384](384-transaction-overtakes-its-settings.md) | A transaction's commands overtake its `CONFIG SET` or `ACL SETUSER` | fixed |
-| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | fixed |
+| [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **fixed in part** |
 | [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | fixed |
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | fixed |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
 | [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
-| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | fixed |
+| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **fixed in part** |
 | [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **fixed in part** |
 | [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | **open** |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
@@ -432,3 +432,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [427](427-slow-monotonic-clock-ends-lives-early.md) | A monotonic clock that runs slow ends lives up to 40 ms early | fixed |
 | [428](428-three-small-differences-from-redis.md) | `BITFIELD`, `LPOS` and `RESTORE` differ from Redis | fixed |
 | [429](429-large-runner-has-no-cap.md) | A large runner has no cap on its memory outside Lua | fixed |
+| [430](430-failed-flush-blocks-its-connection.md) | After a cell dies during a `FLUSHDB`, that connection can use no database | fixed |
