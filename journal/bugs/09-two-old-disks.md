@@ -1,6 +1,6 @@
 # 9. Two old disks overrule a sound one, and reads alternate for good
 
-**Fixed.** Found by the reviews and tests of 0.4. Two servers that have both restarted now [wait for the third](../rolled-back-disks.md), and no old program runs beside them.
+**Partly fixed.** Found by the reviews and tests of 0.4. Two servers that have both restarted now [wait for the third](../rolled-back-disks.md), and no old program runs beside them.
 `forks::two_old_disks_serve_no_old_value_while_the_third_is_away` passes. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** `two_old_disks_split_a_cell_for_good`, and the check's `two_old_disks`. Both pass now.

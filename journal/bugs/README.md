@@ -163,7 +163,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed |
-| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
+| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | fixed |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **fixed in part** |
@@ -172,7 +172,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
 | [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
-| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
+| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | fixed |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
 | [169](169-import-from-a-gateway.md) | An import from another Huddle cluster copies only database 0, and reports success | fixed |
 | [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | fixed |
@@ -215,7 +215,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [208](208-huge-tag-fills-its-cell.md) | A huge tag gets `FULL` though the cluster has room | **fixed in part** |
 | [209](209-seed-forgets-lives.md) | A disk from an unfinished founding stops a seat's successor for good | fixed |
 | [210](210-router-spins-for-a-held-write.md) | A gateway's thread spins for ever, and takes all memory | fixed |
-| [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | **fixed in part** |
+| [211](211-entry-dated-before-an-expiry.md) | A cell's time steps back across an expiry, and a transaction sees half of its twins | fixed |
 | [212](212-reading-thread-keeps-an-old-time.md) | After a freeze, a reading thread returns a key that has expired | fixed |
 | [213](213-large-cluster-collapses.md) | A cluster of 399 servers collapses far below its target | **fixed in part** |
 | [214](214-query-torn-beside-two-wrong-clocks.md) | A query finds only some of the keys that expire together | fixed |
