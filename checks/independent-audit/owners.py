@@ -88,8 +88,9 @@ def answers_in(frame):
     _load, _waited = take_varint(file), take_varint(file)
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
-    _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(7))
+    _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(8))
     _relied = take_varint(file) and take_varint(file)
+    _rank = take_varint(file)
     skip_word(file)
     _nothing_lent = take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
