@@ -5,6 +5,7 @@
 //! to an open connection, so none can leave after its query has ended.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,16 +20,12 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
-use crate::overload::UsualWait;
+use crate::overload::{MANY_CELLS, Starvation, UsualWait};
 use crate::server::{InCell, Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
 use crate::{Output, Port};
 
-/// With no more routers than this, the floors of their windows are low enough. Measured: 24 recovered, and 240 didn't.
-pub(crate) const MANY_ROUTERS: u32 = 32;
-/// A cluster is large if it has so many cells. Guessed: a few faults are then far from most of them.
-const MANY_CELLS: usize = 12;
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache. Guessed.
 const SLOTS_PER_RUN: u16 = 16;
 /// A process draws new favourites this often, so no replica is the busier for long. Guessed: dozens of visits.
@@ -136,22 +133,39 @@ impl Cluster {
         self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
     }
 
-    /// Whether most servers of that cluster have lately been jammed.
+    /// Whether most of that cluster has lately been too slow for it.
     pub fn is_starved(&self, now: Time) -> bool {
-        self.is_in_crowd() && now.micros < self.common.starved_until.load(Relaxed)
+        self.is_in_crowd() && self.common.starvation.read().is_starved(now)
+    }
+
+    fn starvation(&self) -> Option<impl DerefMut<Target = Starvation>> {
+        self.is_in_crowd().then(|| self.common.starvation.write())
+    }
+
+    /// False if a query must be refused, for the sake of starved servers.
+    pub fn admits_query(&mut self, now: Time) -> bool {
+        !self.is_in_crowd() || self.common.starvation.write().admits(now, self.random.random())
+    }
+
+    pub fn note_answer(&self, now: Time, asked_at: Time, server: ServerId) {
+        self.starvation().iter_mut().for_each(|it| it.note_answer(now, asked_at, server));
+    }
+
+    pub fn note_refusal(&self, server: ServerId) {
+        self.starvation().iter_mut().for_each(|it| it.note_refusal(server));
     }
 
     /// The reply to a request of `sent_at` has reported a wait.
     pub fn note_wait(&mut self, now: Time, server: ServerId, sent_at: Time, waited: Duration) {
         self.usual_wait.observe(now, (server, sent_at), waited, 3 * self.live_cells);
-        if let Some(until) = self.usual_wait.starved_until(now) {
-            self.common.starved_until.fetch_max(until.micros, Relaxed);
-        }
     }
 
-    /// As [`UsualWait::patience`].
+    /// No request is late before this.
     pub fn patience(&self, now: Time) -> Duration {
-        self.usual_wait.patience(now)
+        match self.is_in_crowd() {
+            true => self.common.starvation.read().patience(now),
+            false => self.usual_wait.patience(now),
+        }
     }
 
     /// How busy the cluster is, by what its servers' replies have said.
@@ -252,6 +266,7 @@ impl Cluster {
         if let RequestBody::Read(read) = &mut body {
             read.fences_after = self.common.fences.through(cell);
         }
+        self.starvation().iter_mut().for_each(|it| it.note_request());
         let history = match self.behind_on_users.contains_key(&server) {
             true => self.map.history_and(true),
             false => self.common.user_news.history(&self.map),

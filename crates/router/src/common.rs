@@ -26,6 +26,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Leadership;
 use crate::contacts::Contacts;
 use crate::hints::doubts::Doubts;
+use crate::overload::Starvation;
 use crate::progress::Progress;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
@@ -58,8 +59,7 @@ pub struct Common {
     pub(crate) cluster_routers: AtomicU32,
     /// Whether that has ever been many. New leaders count few, just when it matters.
     pub(crate) is_one_of_many: AtomicBool,
-    /// Until when most servers count as jammed, in microseconds of [`Time`].
-    pub(crate) starved_until: AtomicU64,
+    pub(crate) starvation: Lock<Starvation>,
     /// The part of `copies` that answers queries.
     pub(crate) held: Arc<Lock<Held>>,
     /// What takes its place in the next generation.
@@ -107,7 +107,7 @@ impl Common {
             routers: AtomicU64::new(0),
             cluster_routers: AtomicU32::new(0),
             is_one_of_many: AtomicBool::new(false),
-            starved_until: AtomicU64::new(0),
+            starvation: Lock::default(),
             held: copies.held(),
             copies: Mutex::new(copies),
             liveness: Mutex::default(),

@@ -258,7 +258,7 @@ impl Admission {
         self.note_running();
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
-        self.turns.finish(now, ticket, sample.is_some());
+        self.turns.finish(ticket, sample.is_some());
         if let Some(Sample { latency, waited, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;

@@ -9,6 +9,7 @@
 //! - `admission` keeps the other queries waiting, in order, at almost no cost;
 //! - `shedding` says when a backlog should be refused rather than worked off;
 //! - `usual_wait` says how patient to be while most servers have a queue;
+//! - `starvation` spaces out queries while most of a large cluster is too slow for a crowd of routers;
 //! - `budget` keeps hedges and look-ups at homes to a small share of all requests.
 //!
 //! None of this can change an answer. `journal/overload.md` and `journal/measured-waits.md` have the measurements.
@@ -17,6 +18,7 @@ mod admission;
 mod budget;
 mod limit;
 mod shedding;
+mod starvation;
 mod turns;
 mod usual_wait;
 mod window;
@@ -24,6 +26,7 @@ mod window;
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;
+pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, Starvation};
 pub(crate) use turns::{Turn, Turns};
 pub(crate) use usual_wait::UsualWait;
 pub(crate) use window::{Rule, WAIT_JAM};

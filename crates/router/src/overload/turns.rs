@@ -192,11 +192,11 @@ impl<T> Turns<T> {
         self.lines.values().map(BTreeMap::len).sum()
     }
 
-    pub fn finish(&mut self, now: Time, ticket: Ticket, has_succeeded: bool) {
+    pub fn finish(&mut self, ticket: Ticket, has_succeeded: bool) {
         let own = (ticket, CellId(0))..=(ticket, CellId(u16::MAX));
         for ((_, cell), (began_at, weight)) in self.counted.extract_if(own, |_, _| true) {
             let load = self.loads.entry(cell).or_default();
-            load.leave(now, weight);
+            load.running -= weight;
             if has_succeeded {
                 load.answered_through = load.answered_through.max(began_at);
             }
@@ -225,7 +225,7 @@ impl<T> Turns<T> {
                     || load.is_full(now, self.running_max)
                     || !awaits(ticket, cell));
             if is_released {
-                load.leave(now, weight);
+                load.running -= weight;
             }
             !is_released
         });
@@ -235,10 +235,5 @@ impl<T> Turns<T> {
 impl Load {
     fn is_full(&self, now: Time, running_max: usize) -> bool {
         self.running >= running_max || !self.window.has_room(now, self.running)
-    }
-
-    fn leave(&mut self, now: Time, weight: usize) {
-        self.running -= weight;
-        self.window.note_left(now);
     }
 }

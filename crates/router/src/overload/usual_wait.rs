@@ -1,14 +1,14 @@
 //! The wait that most servers report.
 //!
 //! While it is long, a hedge, a detour or a new connection would only join another queue, and lengthen it. So no
-//! server is then taken for late, and a router in a crowd also reconnects and searches more slowly.
+//! server is then taken for late.
 
 use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_wire::ServerId;
 
-use super::window::{WAIT_JAM, WAIT_NONE};
+use super::window::WAIT_NONE;
 
 /// A sample has so many replies, or one for each server. Derived: one of the widest queries gives them.
 const SAMPLE_REPLIES: usize = 12;
@@ -51,7 +51,7 @@ impl UsualWait {
     }
 
     /// One stall of all servers is no queue, so two samples must agree.
-    pub fn get(&self, now: Time) -> Duration {
+    fn get(&self, now: Time) -> Duration {
         let is_remembered = now < self.sampled_at + REMEMBERED_FOR;
         if is_remembered { self.medians[0].min(self.medians[1]) } else { Duration::ZERO }
     }
@@ -59,10 +59,5 @@ impl UsualWait {
     /// No request is late before this.
     pub fn patience(&self, now: Time) -> Duration {
         (self.get(now) * PATIENCE_MULTIPLE).min(PATIENCE_MAX)
-    }
-
-    /// If most servers are jammed, until when the cluster counts as starved.
-    pub fn starved_until(&self, now: Time) -> Option<Time> {
-        (self.get(now) >= WAIT_JAM).then(|| self.sampled_at + REMEMBERED_FOR)
     }
 }

@@ -290,7 +290,7 @@ impl Router {
         }
         let output = operation.end(now, &mut self.shared);
         if let Output::Committed(_, result, _) = &output {
-            self.turns.finish(now, ticket, result.is_ok());
+            self.turns.finish(ticket, result.is_ok());
         }
         self.shared.cluster.outputs.push_back(output);
     }

@@ -17,6 +17,7 @@ use super::sweep::SIGN_OF_LIFE;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Failure, Operation};
 use crate::overload::{Rule, WAIT_JAM};
+use crate::server::Link;
 use crate::shared::Shared;
 use crate::user_news::HUMOURED_FOR;
 use crate::{Port, Ticket};
@@ -26,6 +27,9 @@ impl Router {
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
         let cluster = &mut self.shared.cluster;
         if port == Port::Data {
+            if let Link::Opening { since } = cluster.server(server).link {
+                cluster.note_answer(now, since, server);
+            }
             cluster.server(server).opened();
             self.sweep_at = now;
         } else if let Some(background) = &mut self.background {
@@ -92,15 +96,18 @@ impl Router {
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };
+        if sent.is_read() {
+            cluster.note_answer(now, sent.sent_at, server);
+        }
         let mut waited = reply.waited().min(now - sent.sent_at);
         cluster.note_wait(now, server, sent.sent_at, waited);
         if matches!(reply.body, ReplyBody::Refused(Refusal::Overloaded)) {
             waited = waited.max(WAIT_JAM);
         }
-        let (request, is_in_crowd) = ((sent.cell, sent.sent_at), cluster.is_in_crowd());
+        let request = (sent.cell, sent.sent_at);
         match sent.is_read() {
-            true => self.admission.note_wait(now, request, waited, Rule::for_queries(is_in_crowd)),
-            false => self.turns.observe(now, request, waited, 0, Rule::for_commits(is_in_crowd)),
+            true => self.admission.note_wait(now, request, waited, Rule::QUERIES),
+            false => self.turns.observe(now, request, waited, 0, Rule::COMMITS),
         }
         if let ReplyBody::Refused(Refusal::HasUsers { map_version }) = reply.body {
             common.user_news.hear(map_version);
@@ -133,6 +140,7 @@ impl Router {
                 cluster.server(server).note_refused_read();
             }
             if sent.is_read() && refusal == Refusal::Overloaded {
+                cluster.note_refusal(server);
                 self.shared.holders.note_overloaded(now, server);
                 self.admission.note_overloaded_server(now);
             }

@@ -104,6 +104,11 @@ impl Router {
     fn begin_query(&mut self, now: Time, waiting: WaitingQuery, needs_turn: bool) {
         let WaitingQuery { ticket, arrived_at, request, is_hasty } = waiting;
         let (shared, ends_by) = (&mut self.shared, request.ends_by);
+        if !shared.cluster.admits_query(now) {
+            probe::hit("router: refused a query, for the sake of starved servers");
+            self.admission.finish(now, ticket, None);
+            return self.refuse(ticket, request.keys.len());
+        }
         let mut query = Query::new(now, ticket, request, shared);
         if needs_turn {
             let cells = query.first_cells(now, shared);
