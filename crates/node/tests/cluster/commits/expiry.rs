@@ -283,15 +283,26 @@ fn nor_does_it_shorten_one_if_nobody_can_tell_whose_clocks_are_wrong() {
 
 #[test]
 fn a_locked_key_that_a_handover_leaves_behind_doesnt_pass_for_expired() {
+    fn is_offer(packet: &Packet) -> bool {
+        carries(packet, |it| matches!(it, MoveMessage::Offer { .. }))
+    }
     for fast in [0, 1] {
-        let mut shop = Shop::open(6, 6);
+        let mut shop = Shop::open(9, 6);
         let keys = [shop.keys_of(0, 300), shop.keys_of(1, 300)].concat();
+        for (spare, error) in [(6, 400), (7, -400), (8, 600)] {
+            set_clocks(&mut shop, [spare], error);
+        }
         set_far_ahead(&mut shop, fast, 30_000);
         shop.loses = Box::new(super::is_decide);
         let ticket = shop.begin(on_all("incr", &keys, &[]));
-        crate::recovery::order(&mut shop, Order::DrainCell(CellId(fast))).unwrap();
+        crate::recovery::order(&mut shop, Order::AddCell).unwrap();
+        shop.wait_until("a key has stayed behind", |cluster| {
+            let mut cells = cluster.nodes().filter_map(|(_, node)| node.cell());
+            cells.any(|cell| keys.iter().any(|key| cell.inspect(key).owned.is_some()))
+        });
+        // The placeholders would soon follow their slots.
+        shop.loses = Box::new(|packet| super::is_decide(packet) || is_offer(packet));
         shop.end(ticket).unwrap_err();
-        shop.loses = Box::new(|_| false);
         assert!(shop.values(&keys).iter().all(|it| it == "-"));
     }
 }
