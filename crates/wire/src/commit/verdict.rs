@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Verdict {
     /// Its changes are made.
     Commit {
-        /// As in its [`Prepared`].
+        /// As in its `Prepared`.
         prepared_at: u64,
         /// The entry of the deciding cell's log.
         decided_at: u64,
