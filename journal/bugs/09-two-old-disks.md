@@ -58,3 +58,5 @@ We also tried to give both peers 9 s after a start to show what they run. The ne
 That part is undone (`a_pair_that_went_on_under_this_program_stops_…`).
 
 **What the fix costs.** Two sound disks wait too. `unseen_rollbacks::two_sound_disks_that_restart_beside_a_dead_server_serve` is expected to fail.
+Now that [other cells save how far a cell has got](../roll-calls.md#disks-that-have-all-gone-back), we tried letting the pair go on unless those know better. That test then passed. But a cell that had been cut off from them served an old value, though its third disk had the write (`two_old_disks_wait_for_the_third_though_no_other_cell_knows_better`), so we kept the wait.
+Each readmission could wait until other cells have saved it. That would close this history, but leave a cell on two servers whenever those are down, and do nothing for the coordinator or for a cluster of three. It wasn't built.

@@ -4,8 +4,8 @@
 use huddle_node::Node;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::service::{Change, Policy, Victim};
-use huddle_wire::{CellId, ConnectionId, RequestId, ServerId};
+use huddle_wire::service::{Change, Events, Policy, Victim};
+use huddle_wire::{CellId, ConnectionId, Map, MovePrice, ReadLimit, RequestId, ServerId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -25,8 +25,7 @@ impl World {
             let policy =
                 self.random.random_bool(0.8).then_some(Policy { first, takes_lasting_keys: false });
             let order = Order::Configure(vec![Change::Policy(policy), Change::MemoryBytes(1)]);
-            let leads = |node: &Node| node.coordinator().is_some_and(|it| it.leads());
-            self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })?;
+            self.tell_coordinator(order)?;
         }
         let target = CellId(self.random.random_range(0..map.cells.len()) as u16);
         let odds = pick(&mut self.random, &[0.1, 0.3, 1.0]);
@@ -39,9 +38,11 @@ impl World {
     pub fn order_change(&mut self) -> Checked {
         let Some(map) = self.newest_map() else { return Ok(()) };
         if self.wide.as_ref().is_some_and(|wide| wide.has_disasters) {
-            let (id, order) = self.checks.settings.next_order();
-            let leads = |node: &Node| node.coordinator().is_some_and(|it| it.leads());
-            self.tell(leads, Control::Order { id, order })?;
+            let name = format!("user{}", self.tally.steps);
+            let user = Change::User { name, old: None, new: Some("on".into()) };
+            self.tell_coordinator(Order::Configure(vec![user]))?;
+            let order = self.idle_setting(&map);
+            self.tell_coordinator(order)?;
         }
         let mut orders = Vec::new();
         if self.scenario.reshapes {
@@ -75,8 +76,35 @@ impl World {
 
     pub fn give(&mut self, order: Order) -> Checked {
         self.aim_death_at_order(&order);
+        self.tell_coordinator(order)
+    }
+
+    fn tell_coordinator(&mut self, order: Order) -> Checked {
+        let id = self.checks.settings.note_order(&order);
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
-        self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
+        self.tell(leads, Control::Order { id, order })
+    }
+
+    /// Changes one of the settings that no other order does. None of these values makes a run any easier.
+    fn idle_setting(&mut self, map: &Map) -> Order {
+        let huge = (1 << 40) + self.tally.steps;
+        let evicts = self.commands.as_ref().is_some_and(|commands| commands.evicts);
+        match self.random.random_range(0..if evicts { 4 } else { 5 }) {
+            0 => Order::SetReadLimit(ReadLimit::ItemsPerSecond(huge)),
+            1 => Order::SetMovePrice(MovePrice::Hundredths(self.random.random_range(50..100))),
+            2 => Order::UsePanels(!map.uses_panels),
+            3 => {
+                let events = Events { by_kind: !map.service.events.by_kind, ..map.service.events };
+                Order::Configure(vec![Change::Events(events)])
+            }
+            _ => {
+                let first = pick(&mut self.random, &[Victim::LeastRecent, Victim::Random]);
+                let policy = Change::Policy(Some(Policy { first, takes_lasting_keys: false }));
+                // No client uses these databases.
+                let caches = Change::Caches(self.random.random_range(1..8) << 13);
+                Order::Configure(vec![policy, caches, Change::MemoryBytes(huge)])
+            }
+        }
     }
 
     /// Limits so near to what is in use that writes and moves race to pass them.

@@ -202,6 +202,8 @@ fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it
     for probe in [
         "sim: a cell was whole",
         "sim: a recovery kept a confirmed user",
+        "sim: a recovery kept a confirmed setting",
+        "sim: a confirmed setting was judged against a power cut",
         "sim: a cell was salvaged",
         "sim: a cell was lost",
         "sim: a key may have gone back in time",
@@ -307,7 +309,9 @@ fn every_planted_bug_is_caught() {
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
     ];
-    const RECOVERY_BUGS: [Bug; 6] = [
+    const RECOVERY_BUGS: [Bug; 8] = [
+        Bug::ConfirmUnsavedSetting,
+        Bug::RecoverWithoutSetting,
         Bug::TrustOneCell,
         Bug::AnswerAnyHistory,
         Bug::WholeFromOneDisk,
@@ -353,7 +357,10 @@ fn every_planted_bug_is_caught() {
             | Bug::TrustEmptiedServer
             | Bug::IgnoreLaterLife
             | Bug::RestartedPairGoesOn => &[Promise::ComingBack, Promise::Durable, Promise::Latest],
-            Bug::WholeFromOneDisk | Bug::PlanBeforeLocks => &[Promise::Durable],
+            Bug::WholeFromOneDisk
+            | Bug::PlanBeforeLocks
+            | Bug::ConfirmUnsavedSetting
+            | Bug::RecoverWithoutSetting => &[Promise::Durable],
             Bug::CompleteWithoutLease | Bug::NeverAskForOthersOff | Bug::TrustOneCell => {
                 &[Promise::Latest]
             }

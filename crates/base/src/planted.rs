@@ -205,6 +205,10 @@ pub enum Bug {
     PlanBeforeLocks,
     /// A recovery doesn't ask that the servers which it gives up be off.
     NeverAskForOthersOff,
+    /// A setting that steers the cluster is confirmed before the servers have saved it.
+    ConfirmUnsavedSetting,
+    /// A recovery forgets the price of a move.
+    RecoverWithoutSetting,
     /// Any command on the key `panic` panics.
     PanicInCommand,
     /// A cell cuts a backup while it has prepared shares or staged items.
@@ -225,7 +229,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 106] = [
+    pub const ALL: [Self; 108] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -331,6 +335,8 @@ impl Bug {
         Self::CompleteWithoutLease,
         Self::PlanBeforeLocks,
         Self::NeverAskForOthersOff,
+        Self::ConfirmUnsavedSetting,
+        Self::RecoverWithoutSetting,
         Self::PanicInCommand,
     ];
 

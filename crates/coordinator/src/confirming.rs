@@ -4,6 +4,7 @@
 //! must be *saved* as a write is, by two servers of each cell. It must also be *in force*, which for
 //! some settings takes more.
 
+use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::service::Change;
 use huddle_wire::{CellEntry, Map, MoveBudget, ServerId};
@@ -76,7 +77,8 @@ impl Observations<'_> {
         let cells = map.live_cells().map(|(_, cell)| cell);
         let (saved, lacking): (Vec<_>, Vec<_>) =
             cells.partition(|cell| has_two(cell, &|it| self.has_synced(it, version)));
-        lacking.len() <= saved.len() && lacking.into_iter().all(may_lack_it)
+        (lacking.len() <= saved.len() && lacking.into_iter().all(may_lack_it))
+            || (planted::is_on(Bug::ConfirmUnsavedSetting) && !matches!(order, Order::Configure(_)))
     }
 
     fn is_obeyed(self, map: &Map, order: &Order, stamp: Stamp) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use huddle_base::planted::{self, Bug};
 use huddle_wire::control::survey::{Attempt, Charter, Survey};
 use huddle_wire::generation::{Ancestry, Generation};
 use huddle_wire::recovery::first_version_above;
@@ -33,6 +34,9 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
         ..Map::clone(&drawn.plan.map)
     };
     map.settings.capacity_bytes = map.promised.capacity_bytes;
+    if planted::is_on(Bug::RecoverWithoutSetting) {
+        map.settings.move_price = huddle_wire::MovePrice::Auto;
+    }
     let entries = map.servers.iter().chain(surveys.iter().map(|it| &it.server));
     map.servers =
         BTreeMap::from_iter(entries.map(|it| (it.id, it.clone()))).into_values().collect();
@@ -95,11 +99,9 @@ fn interrupted(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> BTreeSet<
     locks.iter().map(|lock| Generation { count: next_count(drawn), id: lock.id }).collect()
 }
 
-/// A recovery that passes a history over skips a count, so that no later one takes that history for its own.
+/// Skipping a count shows later recoveries that a history was passed over.
 fn next_count(drawn: &Drawn) -> u32 {
-    let own = &drawn.plan.map.ancestry;
-    let passes_over = drawn.met.iter().any(|&it| it != own.generation && !own.descends_from(it));
-    let least = own.generation.count.saturating_add(passes_over.into());
+    let least = drawn.plan.map.generation().count.saturating_add(drawn.passes_over_rerun.into());
     drawn.met.last().map_or(0, |it| it.count).max(least).saturating_add(1)
 }
 

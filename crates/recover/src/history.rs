@@ -18,6 +18,8 @@ pub(crate) struct History {
     pub map: Arc<Map>,
     /// Every generation that the survey has met or heard of.
     pub met: BTreeSet<Generation>,
+    /// Whether it goes on from an interrupted run, and not from the run that took its place.
+    pub passes_over_rerun: bool,
 }
 
 impl History {
@@ -43,7 +45,13 @@ impl History {
         let ancestries = surveys.iter().flat_map(maps_of).map(|map| &map.ancestry);
         let heard_of = ancestries.flat_map(|it| it.ancestors.iter().chain([&it.generation]));
         let met = heard_of.copied().chain(surveys.iter().map(|it| it.generation)).collect();
-        Ok(Self { map: Arc::clone(map), met })
+        let is_own = |it: Generation| it == map.generation() || map.ancestry.descends_from(it);
+        let passes_over_rerun = surveys.iter().flat_map(maps_of).any(|other| {
+            let Ancestry { generation, ancestors, .. } = &other.ancestry;
+            let mut foreign = ancestors.iter().chain([generation]).filter(|&&it| !is_own(it));
+            foreign.any(|rerun| ancestors.iter().any(|&it| it.count == rerun.count && is_own(it)))
+        });
+        Ok(Self { map: Arc::clone(map), met, passes_over_rerun })
     }
 
     /// Whether the server's disks belong to this history.

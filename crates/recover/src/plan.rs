@@ -74,6 +74,7 @@ pub(crate) struct Drawn {
     pub cells: Vec<Judged>,
     pub groups: BTreeMap<Group, Seating>,
     pub met: BTreeSet<Generation>,
+    pub passes_over_rerun: bool,
 }
 
 /// Draws the plan for `surveys`, which are of one cluster, and sorted by their servers.
@@ -83,7 +84,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
     let (own, others): (Vec<_>, Vec<_>) = surveys.iter().partition(|it| history.includes(it));
     let cells =
         judge_cells(&history.map, &own, &history.earlier(&with_disks_set_aside(surveys)), keep)?;
-    let History { map, met } = history;
+    let History { map, met, passes_over_rerun } = history;
     let can_inherit = |it: &Judged| {
         let is_draining = map.cell(it.cell).is_some_and(|it| it.stage == CellStage::Draining);
         it.verdict != Verdict::Lost && (!is_draining || it.table.items > 0)
@@ -123,7 +124,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         passed_over,
         map,
     };
-    Ok(Drawn { plan, cells, groups, met })
+    Ok(Drawn { plan, cells, groups, met, passes_over_rerun })
 }
 
 /// A charter lists every server that answers, so a new one could no longer tell that it is new.

@@ -132,8 +132,8 @@ impl World {
         let plan = plan.ok_or_else(|| Violation::new(Promise::Durable, "no plan was printed"))?;
         known.charter = Some(charter.clone());
         known.is_mending = charter.map.losses.step.is_some();
-        let has_whole_cell = plan.cells.iter().any(|it| it.verdict == Verdict::Whole);
-        self.checks.settings.check_recovery(&charter.map, has_whole_cell)?;
+        let whole_cells = plan.cells.iter().filter(|it| it.verdict == Verdict::Whole).count();
+        self.checks.settings.check_recovery(&charter.map, whole_cells, plan.cells.len())?;
         let mut lost = Vec::new();
         for it in &plan.cells {
             match it.verdict {

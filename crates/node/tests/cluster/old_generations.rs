@@ -199,3 +199,27 @@ fn so_is_one_that_took_only_the_interrupted_plan() {
         shop.write(ITEMS);
     }
 }
+
+#[test]
+fn but_not_one_of_a_second_run_that_the_operator_has_passed_over() {
+    let mut shop = Shop::open(6, 3);
+    shop.run(seconds(3));
+    cut_off(&mut shop, 0..1);
+    interrupt_at_the_commit(&mut shop, &[0]);
+    shop.kill(0);
+    try_recover(&mut shop, &[]).unwrap();
+    wait_until_mended(&mut shop);
+    shop.write(ITEMS);
+    shop.kill(1);
+    shop.start(0);
+    shop.run(seconds(5));
+    try_recover(&mut shop, &[0]).unwrap();
+    shop.run(seconds(1));
+
+    [0, 2, 3, 4].into_iter().for_each(|server| shop.wipe(server));
+    shop.servers[5].folder.borrow_mut().set_aside.clear();
+    cut_off(&mut shop, 1..2);
+    (0..5).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    assert_eq!(tool::try_plan(&mut shop, &[]), Err(huddle_recover::Obstacle::NothingLeft));
+}

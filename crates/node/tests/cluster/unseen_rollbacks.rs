@@ -246,6 +246,31 @@ fn old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write() {
     assert_stays_unreachable(&mut shop, item);
 }
 
+/// Every server that runs has what it has in the next test.
+#[test]
+fn two_old_disks_wait_for_the_third_though_no_other_cell_knows_better() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CELL);
+    shop.kill(3);
+    shop.run(seconds(15));
+    crate::write_offs::cut_off(&mut shop, 3..6);
+    let backups = [4, 5].map(|server| back_up(&shop, server));
+    shop.start(3);
+    shop.run(seconds(5));
+    shop.write(item..item + 1);
+    (3..6).for_each(|server| shop.kill(server));
+    shop.run(seconds(1));
+    shop.loses = Box::new(|_| false);
+    for (server, backup) in (4..).zip(backups) {
+        shop.servers[server as usize].folder.replace(backup);
+        shop.start(server);
+    }
+    assert_stays_unreachable(&mut shop, item);
+    shop.start(3);
+    shop.run(seconds(10));
+    shop.read(item..item + 1);
+}
+
 /// The price of bug 9's fix: the two can't tell that their disks aren't old.
 #[test]
 #[should_panic(expected = "the pair waits")]
