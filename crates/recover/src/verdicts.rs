@@ -95,6 +95,11 @@ pub(crate) fn judge_cells(
             Some(whole) => whole,
             None => {
                 let older = earlier.values().rev().map(|it| unclaimed(disks_of(cell, map, it)));
+                // Their servers may have run on, unaware of what later generations confirmed.
+                let older = older.map(|mut disks| {
+                    disks.iter_mut().for_each(|(_, disk)| disk.log.complete_at = None);
+                    disks
+                });
                 let latest = [disks].into_iter().chain(older).find(|it| !it.is_empty());
                 salvage(cell, seats, &latest.unwrap_or_default(), keep)?
             }

@@ -107,6 +107,7 @@ fn a_cell_whose_salvaged_disk_is_lost_goes_on_from_one_that_was_given_up() {
 
     let plan = recover(&mut shop, &[1], &[]);
     assert_eq!(plan.passed_over, []);
+    assert!(matches!(plan.cells[1].verdict, Verdict::Salvaged { complete_at: None, .. }), "{plan}");
     wait_until_mended(&mut shop);
     shop.read(ITEMS);
     shop.write(ITEMS);
