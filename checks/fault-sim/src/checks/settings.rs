@@ -135,6 +135,7 @@ fn name(order: &Order) -> Option<&str> {
         | Order::CancelDrain(_)
         | Order::Replace(_)
         | Order::ReplaceAtOnce(_)
+        | Order::AcceptClocks
         | Order::Retire(_) => return None,
     })
 }
