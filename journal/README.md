@@ -203,6 +203,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [scale](scale.md) | What broke on the way to a thousand servers? |
 | [full-network](full-network.md) | Why do answers collapse when the network is offered more than it carries? |
 | [overload](overload.md) | How do gateways and routers stay useful when they are offered too much? |
+| [measured-waits](measured-waits.md) | Can routers steer by the waits that servers measure? |
 | [checks-in-a-surge](checks-in-a-surge.md) | Should a router with a backlog use witnesses or checks? |
 
 ## Checks and bugs

@@ -237,7 +237,7 @@ Twelve gateways took nine of the 16 cores. The 400 were overloaded, so this does
 
 ## What servers should measure
 
-**This design isn't built.** Bugs [314](bugs/314-paused-leader-sheds-sound-reads.md), [377](bugs/377-distance-passes-for-a-queue.md) and the light loads of [125](bugs/125-goodput-falls-in-a-surge.md)
+**Most of this design [has since been built](measured-waits.md).** Bugs [314](bugs/314-paused-leader-sheds-sound-reads.md), [377](bugs/377-distance-passes-for-a-queue.md) and the light loads of [125](bugs/125-goodput-falls-in-a-surge.md)
 each took another delay for a queue. Each got a plain fix, so there are now more rules that go by delay, and not fewer.
 
 1. Each reply says how long its request waited before the server looked at it. Today's `load` is an average over a second, which is too slow to steer by.

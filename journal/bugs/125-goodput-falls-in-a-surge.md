@@ -37,4 +37,13 @@ The test is `refusals_show_a_queue_only_if_their_own_servers_are_slow`, beside i
 Three scripted crowds didn't show the real cause either, so its test gives the samples directly.
 
 Afterwards, seeds 1000 to 1999 of that mode refused nothing. Other changes had redrawn their runs, and at the earlier rate about three would have.
-A zone's return wasn't tried again, nor were the two surges. [The design for those](../overload.md#what-servers-should-measure) isn't built.
+A zone's return wasn't tried again, nor were the two surges.
+
+## Measured waits
+
+Routers now keep queries and commits within [windows that servers' waits drive](../measured-waits.md), where every run is listed. Full servers had collapsed through refusals, hedges, checks and repeated rounds.
+The tests are in `crates/router/tests/scenarios/windows.rs`.
+
+**Cost.** A stamp in each request, a wait in each reply, and two system calls for a read of a socket whose requests have waited.
+
+**What is left.** `gateway_surge` is no better, and `server_surge` has had too few runs, so both stay excused. In a crowd, `it_refuses_nothing_for_distant_servers_that_report_no_wait` is expected to fail.

@@ -27,3 +27,14 @@ Now it asks the kernel whether the socket is really full (`a_gateway_that_was_he
 
 **What failed.** At first a gap between two arrivals counted for at most 25 ms. A tester of that fix found that pipelines which came as a burst and two or three pieces were then refused, in five runs of five.
 `nor_are_those_that_come_in_a_few_pieces` and `a_pipeline_is_known_by_its_second_piece` show that.
+
+## In 0.7
+
+A link cuts a pipeline wherever a packet or a buffer ends, while a stream's arrivals end with its commands. So a connection is now shed only if three in four of its reads end with a line, and aren't whole packets or pages.
+Its lag also counts only while the gateway is [measured to be full](../measured-waits.md).
+
+**Test.** The expected failure passes unchanged, beside `a_pipeline_is_known_by_the_cuts_that_its_link_makes`. In `library/slow_pipelines_are_shed` of `checks/finds`, 54,641 of 90,000 reads were refused before, and none afterwards.
+
+**Cost.** A stream whose own uplink is full is slowed, where it was shed.
+
+**The limit that stays.** A client that writes whole commands one after another, for over 0.6 s, does just what a stream does until its socket is full. A pipeline whose records of TLS all end with commands looks the same. We didn't try TLS.

@@ -14,3 +14,6 @@ The 10 s begin again whenever a server refuses a read for overload, or is late w
 `a_crowded_router_gives_up_no_copy_for_a_review` had relied on this bug to keep its router crowded for a minute. It now gives the router little memory too.
 
 **Cost.** A busy router still refuses reads until it has learnt the distance. Servers can't measure a queue in the network. If others keep one full for 10 s, a router now takes it for distance, and may lengthen it by half.
+
+**Since then,** servers [report their waits](../measured-waits.md), and those take the place of their load and refusals here. The 10 s only have to let a network's queue drain, and are now 2 s.
+The test allows 10 s to learn the distance, where it allowed 40.
