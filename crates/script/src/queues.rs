@@ -30,8 +30,9 @@ const GROUP_REPLY_BYTES_MAX: usize = 8 << 20;
 const QUICK_GROUP_TIME_MAX: Duration = Duration::from_millis(100);
 /// A group may be this many times as large as a quick one before it. Guessed.
 const GROWTH_FACTOR: usize = 4;
-/// A group leaves its queue once it has waited this long for undeclared keys. Guessed: far more than a read takes.
-const SEEK_TIME_MAX: Duration = Duration::from_millis(200);
+/// A group leaves its queue once it has waited this long for undeclared keys. Derived: longer than a usual
+/// election, while two such waits still fit in a deadline.
+const SEEK_TIME_MAX: Duration = Duration::from_millis(1200);
 
 /// Some keys have a queue exactly while a task is draining it. Each connection adds at most one call.
 #[derive(Default)]
