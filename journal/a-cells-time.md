@@ -75,6 +75,8 @@ Setting the cell's time back let `TIME` go back, and showed a twin beside one th
 
 The two are the latest that a script saw, and the latest expiry for which a key was deleted. They are stored, and go along with keys that move. `huddle admin accept-clocks` raises a count in the map, and times with an older count are dropped.
 
+A model testing this found that an order was lost if it came while the step was still in doubt, and that `EXEC` called the refusal `FULL`. The order now waits for the doubt to end, and `EXEC` gives the refusal as it is.
+
 The refusal is wider than it need be. A query knows the last 32,768 expired keys, until a restart, but a commit suspects every absent key. And a key that was set after the step back is no twin, which nothing records.
 
 ## Checks

@@ -11,6 +11,8 @@ A later answer that fits the last agreement counts as silence. The server asks a
 
 We first meant to allow only the tolerance. A network with round trips of over 20 ms would then always have been in doubt.
 
+The quickest round trip first counted for ever, so a network that slowed down stayed in doubt, as a model testing the fix showed. It is now measured anew from every 40 answers.
+
 **Test.** `nor_does_one_that_is_only_a_little_late`, in `crates/node/tests/cluster/wrong_clocks.rs`.
 
 **Cost.** A server is in a small doubt once all answers have been over 20 ms late for a second. On a wide network it also is for half a second after its start.

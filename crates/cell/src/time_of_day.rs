@@ -60,7 +60,14 @@ impl Context {
             let _it_is_tried_again = self.change_time(TimeCommand::SetBack(latest));
         }
         let clocks_accepted = self.map.clocks_accepted;
-        if self.time_in_log().is_some_and(|it| it.ahead.clocks_accepted < clocks_accepted) {
+        // A step back may still be in doubt, and the order is meant for that too.
+        let is_back =
+            |it: &CellTime| it.reached.since(self.clock.at(now).earliest) <= STEP_BACK_MAX;
+        if self
+            .time_in_log()
+            .filter(is_back)
+            .is_some_and(|it| it.ahead.clocks_accepted < clocks_accepted)
+        {
             let none = UsedTimes { clocks_accepted, ..UsedTimes::default() };
             let _it_is_tried_again = self.change_time(TimeCommand::Ahead(none));
         }

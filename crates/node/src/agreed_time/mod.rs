@@ -40,6 +40,8 @@ const ROUND_SPAN: Duration = ASK_INTERVAL.checked_div(2).unwrap();
 const AGREEMENT_SPAN: Duration = ASK_INTERVAL.saturating_add(ROUND_SPAN);
 /// The quickest of a server's answers in so long shows its round trip. Guessed: ten urgent questions.
 const MEASURING_SPAN: Duration = Duration::from_millis(500);
+/// It is measured anew from so many answers, since a network may slow down. Guessed: two seconds of urgent ones.
+const MEASURING_ANSWERS: u32 = 40;
 /// Guessed: that of the widest network.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 /// Outsiders are asked no more often, since an overload can put many cells in doubt at once. Guessed.
@@ -54,9 +56,11 @@ struct Reading {
     clock: Clock,
     /// Whether this server's own clock has since stepped away from it. Its server may have done the same.
     is_left: bool,
-    /// When its server first answered, and the least that any answer has taken.
+    /// When its server first answered, and the least that an answer has lately taken.
     first_heard_at: Time,
     quickest: Duration,
+    /// The answers since that was last measured anew, and the quickest of those.
+    recent: (u32, Duration),
 }
 
 /// Times of day are offsets from the monotonic clock, in microseconds.
@@ -211,15 +215,22 @@ impl AgreedTime {
         // A late answer says little, so the last one still holds unless the two contradict each other.
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
         let first_heard_at = last.map_or(now, |it| it.first_heard_at);
-        let quickest = last.map_or(ROUND_TRIP_MAX, |it| it.quickest).min(now - asked_at);
+        let (quickest, (count, recent)) = match last {
+            Some(it) if it.recent.0 < MEASURING_ANSWERS => (it.quickest, it.recent),
+            _ => (last.map_or(ROUND_TRIP_MAX, |it| it.recent.1), (0, ROUND_TRIP_MAX)),
+        };
+        let (quickest, recent) =
+            (quickest.min(now - asked_at), (count + 1, recent.min(now - asked_at)));
         let is_measured = asked_at - first_heard_at >= MEASURING_SPAN;
         let clock = Clock {
             shown: known.unwrap_or(shown),
             memory: remembered_micros.map(offsets),
             round_trip_micros: if is_measured { quickest.as_micros() as i64 } else { 0 },
         };
-        self.readings
-            .insert(from, Reading { asked_at, clock, is_left: false, first_heard_at, quickest });
+        self.readings.insert(
+            from,
+            Reading { asked_at, clock, is_left: false, first_heard_at, quickest, recent },
+        );
         // The peers' earlier answers may be from before a freeze.
         let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
         if peers.any(|it| it.asked_at >= asked_at) {

@@ -169,6 +169,7 @@ impl Connection {
             (Some(number), None) => {
                 request.error(Failure::Full, &format!("command {number}")).into()
             }
+            (_, Some(error @ Error::Limit(Limit::ClocksSetBack))) => error,
             (_, Some(Error::Limit(limit))) => {
                 request.limit_of_transaction(place, limit).unwrap_or(limit.into())
             }
