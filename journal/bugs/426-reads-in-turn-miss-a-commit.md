@@ -8,12 +8,13 @@
 
 **Fix.** A replica holds a read until it has applied each entry on its keys that relies on an expiry which has passed (`cell/src/reliances.rs`). Bug 260's second fix did that too, and we had wrongly deleted it as needless.
 
+At first a leader's reading threads didn't hold it, as a model testing the fix showed. We had blamed the misses on an overloaded machine.
+
 **Test.** `a_read_that_follows_one_of_the_expiry_has_the_commit_too`, in `crates/node/tests/cluster/commits/expiry.rs`.
 
 **Cost.** Such a read waits for one write.
 
 **What is left.** Two followers still answer if neither has received the entry by the time that the other cell has deleted the twin. `so_it_has_if_neither_follower_has_the_entry_yet` is expected to fail.
-On an overloaded machine, real processes still missed 1 of 159 payments, and 1 of 10 with syncs of 10 ms.
 And if the twin's cell is ahead, a transaction that begins after both reads can still find the other alive.
 
 Locks near each expiry would close the first gap, but made a rate limiter 47 times slower. We would have the first such commit take locks, and have followers send readers of its keys to the leader for some seconds, so that later ones need none. That hasn't been tried.

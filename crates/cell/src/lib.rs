@@ -348,7 +348,7 @@ impl Cell {
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
         let (report, map) = (self.leader.as_mut()?.take_report()?, &self.context.map);
-        let has_panels = map.uses_panels
+        let has_panels = map.ordered.uses_panels
             || self.context.state.roster.members().any(|member| member.session.panels > 0)
             || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());
         let free_of_panels_at = (!has_panels).then_some(map.version);

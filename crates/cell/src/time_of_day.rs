@@ -59,7 +59,7 @@ impl Context {
             probe::hit("cell: its time was set back");
             let _it_is_tried_again = self.change_time(TimeCommand::SetBack(latest));
         }
-        let clocks_accepted = self.map.clocks_accepted;
+        let clocks_accepted = self.map.ordered.clocks_accepted;
         // A step back may still be in doubt, and the order is meant for that too.
         let is_back =
             |it: &CellTime| it.reached.since(self.clock.at(now).earliest) <= STEP_BACK_MAX;

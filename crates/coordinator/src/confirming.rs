@@ -50,7 +50,7 @@ impl Observations<'_> {
             Order::SetReadLimit(limit) => settings.read_limit == limit,
             Order::SetMovePrice(price) => settings.move_price == price,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
-            Order::UsePanels(uses) => committed.uses_panels == uses,
+            Order::UsePanels(uses) => committed.ordered.uses_panels == uses,
             _ => true,
         };
         let is_lowering = matches!(order, Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)

@@ -97,8 +97,7 @@ impl Layout {
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag,
-            uses_panels: true,
-            clocks_accepted: 0,
+            ordered: Default::default(),
             service: Default::default(),
         };
         Self {

@@ -200,7 +200,7 @@ fn hash(
     let keep = BTreeSet::from_iter(keep);
     let decided = (
         map.generation(),
-        (&map.settings, map.uses_panels, &map.service),
+        (&map.settings, map.ordered.uses_panels, &map.service),
         processes,
         verdicts,
         seats,

@@ -41,8 +41,7 @@ impl From<EarlierMap> for Map {
             ancestry: Ancestry::default(),
             seating: Default::default(),
             places_by_tag: false,
-            uses_panels: true,
-            clocks_accepted: 0,
+            ordered: Default::default(),
             service: Default::default(),
         }
     }

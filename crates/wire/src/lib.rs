@@ -37,6 +37,7 @@ mod map;
 mod move_budget;
 mod move_price;
 pub mod moves;
+pub mod ordered;
 pub mod own_limits;
 pub mod panels;
 pub mod peer;

@@ -50,10 +50,8 @@ pub struct Map {
     pub seating: Seating,
     /// Whether a key's `{tag}` chooses its slot: see [`crate::keyspace`]. It is fixed at the founding.
     pub places_by_tag: bool,
-    /// A setting: whether holders of copies use [panels](crate::panels), once there are enough cells.
-    pub uses_panels: bool,
-    /// How often an operator has [accepted the clocks](crate::coordination::Order::AcceptClocks).
-    pub clocks_accepted: u64,
+    /// What orders have set, beside `settings`.
+    pub ordered: crate::ordered::Ordered,
     /// Eviction, events and users.
     pub service: Arc<Service>,
 }

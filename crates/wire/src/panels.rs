@@ -27,7 +27,7 @@ impl Map {
     pub fn panels_for_session(&self) -> u16 {
         let started = self.cells.iter().take_while(|it| it.stage != CellStage::New).count();
         let count = started as u16 / PANEL_CELLS;
-        if self.uses_panels && self.panels_in_service(count).count() >= PANELS_MIN {
+        if self.ordered.uses_panels && self.panels_in_service(count).count() >= PANELS_MIN {
             count
         } else {
             0

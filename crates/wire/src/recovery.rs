@@ -248,8 +248,7 @@ impl Map {
                 is_budget_ordered,
                 ancestry,
                 places_by_tag,
-                uses_panels,
-                clocks_accepted,
+                ordered,
                 service,
                 // The cells' own logs have the homes, and each server syncs the seats that concern it.
                 version: _,
@@ -260,7 +259,7 @@ impl Map {
             } = map;
             let limits = (settings, capacity_serial, promised, is_budget_ordered);
             let history = (format_version, cells.len(), &losses.cells, ancestry);
-            (limits, history, places_by_tag, uses_panels, clocks_accepted, service)
+            (limits, history, places_by_tag, ordered, service)
         }
         essentials(self) == essentials(other)
     }

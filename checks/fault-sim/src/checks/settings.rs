@@ -150,7 +150,7 @@ fn is_in_force(order: &Order, map: &Map) -> bool {
         Order::SetReadLimit(limit) => settings.read_limit == *limit,
         Order::SetMovePrice(price) => settings.move_price == *price,
         Order::PauseMoves(paused) => settings.moves_paused == *paused,
-        Order::UsePanels(uses) => map.uses_panels == *uses,
+        Order::UsePanels(uses) => map.ordered.uses_panels == *uses,
         Order::Configure(changes) => match &changes[0] {
             Change::Policy(it) => it == policy,
             Change::MemoryBytes(it) => it == memory_bytes,

@@ -272,7 +272,14 @@ impl Reader {
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =
             lending::look_up(now, &self.copies, read, own);
-        if may_await || needs_staged.get() || leads && (!due.is_empty() || time.needs_entry(read)) {
+        let is_overdue = dates.relied.is_some_and(|it| {
+            it < time.span.latest.plus(huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS)
+        });
+        if may_await
+            || is_overdue
+            || needs_staged.get()
+            || leads && (!due.is_empty() || time.needs_entry(read))
+        {
             return Attempt::ForCell;
         }
         self.advise(read, &mut answers);

@@ -47,7 +47,9 @@ impl Everywhere {
 impl Grantor {
     /// Repeats what is unanswered, and gives up on silent sessions.
     pub fn advance(&mut self, now: Time, map: &Map, fences: &Fences) {
-        if std::mem::replace(&mut self.uses_panels, map.uses_panels) != map.uses_panels {
+        if std::mem::replace(&mut self.uses_panels, map.ordered.uses_panels)
+            != map.ordered.uses_panels
+        {
             self.review_soon(now);
         }
         if now >= self.tick_at {

@@ -84,8 +84,7 @@ fn map() -> Map {
         ancestry: Default::default(),
         seating: Default::default(),
         places_by_tag: true,
-        uses_panels: true,
-        clocks_accepted: 0,
+        ordered: Default::default(),
         service: Default::default(),
     }
 }

@@ -39,7 +39,7 @@ impl Default for Times {
 /// operator accepts that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedTimes {
-    /// The map's [count](crate::Map::clocks_accepted) since which they were used.
+    /// The map's [count](crate::ordered::Ordered::clocks_accepted) since which they were used.
     pub clocks_accepted: u64,
     /// A script has seen this with one of its keys.
     pub shown: UnixMillis,

@@ -138,8 +138,7 @@ impl FakeCluster {
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag: true,
-            uses_panels: true,
-            clocks_accepted: 0,
+            ordered: Default::default(),
             service: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
