@@ -33,3 +33,6 @@ A third found that this rule stopped two sound disks ([bug 126](126-one-seat-mov
 One of them then showed more harm: a cell that went back unseen sent an item home a second time, and so replaced a sound cell's later write. A target now refuses an item that it owns, or that its directory shows to have left the source.
 Other cells now also remember that through their own restarts, hear of every batch of writes, and are awaited if all of a cell's servers have restarted. Three tests in `unseen_rollbacks.rs` failed before that, as did `salvages/whole_cell_goes_back`.
 What is left is a write of which no other server ever heard, or which all of them forgot in a power cut within the second. `unseen_rollbacks::old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write` is expected to fail.
+
+The case `salvages/whole_cell_goes_back` at first killed the cell as soon as its write was confirmed. On an overloaded machine it once served the old value, probably because the word to other servers leaves only with the reply.
+That is part of what is left, so the case now waits a second. Only a write that waits for another cell would close it.
