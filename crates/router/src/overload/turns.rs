@@ -41,6 +41,7 @@ struct Load {
     waited: Duration,
     /// When the latest operation began that has succeeded.
     answered_through: Time,
+    youngest_begun: Option<Ticket>,
 }
 
 /// The most urgent comes first.
@@ -123,7 +124,9 @@ impl<T> Turns<T> {
 
     fn count(&mut self, now: Time, ticket: Ticket, cells: &[CellId], weight: usize) {
         for &cell in cells {
-            self.loads.entry(cell).or_default().running += weight;
+            let load = self.loads.entry(cell).or_default();
+            load.running += weight;
+            load.youngest_begun = load.youngest_begun.max(Some(ticket));
             self.counted.insert((ticket, cell), (now, weight));
         }
     }
@@ -132,8 +135,12 @@ impl<T> Turns<T> {
         self.loads.get(&cell).is_some_and(|load| load.is_full(now, self.running_max))
     }
 
+    /// Many busy cells never have room at once, so one that has let a younger operation pass holds this one up no longer.
     fn full_cell(&self, now: Time, turn: &Turn<T>) -> Option<CellId> {
-        turn.cells.iter().copied().find(|&cell| self.is_full(now, cell))
+        let holds_up = |cell: &CellId| {
+            self.is_full(now, *cell) && self.loads[cell].youngest_begun < Some(turn.ticket)
+        };
+        turn.cells.iter().copied().find(holds_up)
     }
 
     fn heads(&self) -> impl Iterator<Item = (CellId, &Turn<T>)> {
@@ -235,5 +242,34 @@ impl<T> Turns<T> {
 impl Load {
     fn is_full(&self, now: Time, running_max: usize) -> bool {
         self.running >= running_max || !self.window.has_room(now, self.running)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_needs_many_full_cells_isnt_starved_by_younger_ones() {
+        let (mut turns, now) = (Turns::new(1), Time::ZERO);
+        let turn = |ticket, cells| Turn {
+            ticket: Ticket(ticket),
+            begins_by: Time::NEVER,
+            cells,
+            weight: 1,
+            operation: (),
+        };
+        let cell = |number: u64| CellId(number as u16 % 4);
+        let mut running = [0, 1, 2, 3].map(Ticket);
+        assert!(running.iter().all(|&it| turns.try_begin(now, it, &[cell(it.0)], 1)));
+        turns.line_up(now, turn(4, (0..4).map(cell).collect()));
+        (5..100).for_each(|ticket| turns.line_up(now, turn(ticket, vec![cell(ticket)])));
+        let has_begun = (0..8).any(|step| {
+            turns.finish(running[step % 4], true);
+            turns.sweep(now, |_, _| true);
+            running[step % 4] = turns.take_due(now).unwrap().ticket;
+            running[step % 4] == Ticket(4)
+        });
+        assert!(has_begun);
     }
 }
