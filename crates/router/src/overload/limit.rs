@@ -18,7 +18,7 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
 use super::turns::QUEUES_IN_TURN;
-use super::window::WAIT_JAM;
+use super::window::{WAIT_JAM, WAIT_NONE};
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
@@ -72,6 +72,8 @@ pub(super) struct Limit {
 struct Round {
     ends_at: Time,
     latencies: Vec<Duration>,
+    /// For the queries that met a queue at a server, their latencies without that wait.
+    beside_queues: Vec<Duration>,
     peak_bytes: usize,
     /// Whether more queries ran at once than the fair share allows.
     was_loaded: bool,
@@ -127,6 +129,9 @@ impl Limit {
     /// cells that they ask first, so a jam counts here too.
     pub fn excuse(&mut self, latency: Duration, waited: Duration) -> Duration {
         self.pinned.take_if(|_| waited >= QUEUE_DELAY);
+        if waited >= WAIT_NONE && self.round.latencies.len() < SAMPLES_MAX {
+            self.round.beside_queues.push(latency.saturating_sub(waited));
+        }
         let excused = QUEUES_IN_TURN * waited.min(WAIT_JAM / 2);
         latency.saturating_sub(excused).max(latency.min(self.unloaded_latency))
     }
@@ -166,7 +171,14 @@ impl Limit {
         let mut round = std::mem::take(&mut self.round);
         let middle = round.latencies.len() / 2;
         let median = *round.latencies.select_nth_unstable(middle).1;
-        self.follow_unloaded_latency(median, round.was_loaded);
+        // The allowance for servers' waits would hide their distance, which would pass for a queue afterwards.
+        if round.beside_queues.len() > middle && !round.was_reached {
+            let middle = round.beside_queues.len() / 2;
+            let distance = *round.beside_queues.select_nth_unstable(middle).1;
+            self.follow_unloaded_latency(distance.max(self.unloaded_latency), false);
+        } else {
+            self.follow_unloaded_latency(median, round.was_loaded);
+        }
         let is_slow = median > self.target();
         if is_slow && round.was_reached {
             self.queued_until = now + QUEUE_REMEMBERED_FOR;

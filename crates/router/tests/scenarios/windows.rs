@@ -5,7 +5,7 @@ use huddle_router::Want;
 use huddle_wire::CellId;
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
-use crate::overload::{known_set, stream};
+use crate::overload::{delay_cell, known_set, stream};
 use crate::{assert_whole, plain};
 
 fn queue_cell(cluster: &mut FakeCluster, cell: CellId, wait_millis: u64) {
@@ -83,4 +83,21 @@ fn a_query_that_waits_for_a_window_ends_by_its_callers_deadline() {
         cluster.end_read(ticket);
         assert!(cluster.now - ended_at < millis(5));
     }
+}
+
+#[test]
+fn a_distance_that_a_queue_has_hidden_isnt_taken_for_another_once_that_ends() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    let set = known_set(&mut cluster, "a", CellId(0));
+    delay_cell(&mut cluster, CellId(0), 80);
+    queue_cell(&mut cluster, CellId(0), 30);
+    stream(&mut cluster, &set, 1, 6000);
+    cluster.queues.clear();
+    delay_cell(&mut cluster, CellId(0), 50);
+    cluster.wait(millis(500));
+    for _ in 0..400 {
+        cluster.begin_read(&set, Want::Values);
+        cluster.wait(millis(2));
+    }
+    assert_eq!(cluster.router.counters().queries_waiting, 0);
 }
