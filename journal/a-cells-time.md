@@ -77,6 +77,8 @@ The two are the latest that a script saw, and the latest expiry for which a key 
 
 A model testing this found that an order was lost if it came while the step was still in doubt, and that `EXEC` called the refusal `FULL`. The order now waits for the doubt to end, and `EXEC` gives the refusal as it is.
 
+The count was first a new field of the map, so no folder of 0.6 opened, as the same model found. We had taken the map's shape for format 9's, and hadn't run the fixtures. It now shares the byte of `uses_panels`.
+
 The refusal is wider than it need be. A query knows the last 32,768 expired keys, until a restart, but a commit suspects every absent key. And a key that was set after the step back is no twin, which nothing records.
 
 ## Checks

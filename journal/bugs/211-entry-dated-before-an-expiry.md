@@ -30,6 +30,6 @@ A move now carries an expiry that is up to 5 s ahead of its target.
 One twin may then have been [deleted early](258-two-fast-clocks.md), and the other's time is ahead again once the clocks are set back. We had thought that a refusal would need every key that has ever expired. It needs only the latest expiry.
 A cell now [keeps that](../a-cells-time.md#after-a-long-step-back). A query or a commit fails if it finds a key absent there, and relies on another that expires no later.
 
-The test is `if_most_clocks_were_wrong_a_key_that_went_early_is_never_seen_beside_its_twin`.
+The test is `if_most_clocks_were_wrong_a_key_that_went_early_is_never_seen_beside_its_twin`. A cell that had such an expiry of its own first ignored that of arriving keys, as a model testing the fix showed with `record/drain_forgets_an_early_expiry`.
 
 **Cost.** Such commands fail until the clocks pass that expiry, or an operator runs `huddle admin accept-clocks`. That includes a cache's `MGET` of hits and misses, and the same `GET`s in a pipeline.

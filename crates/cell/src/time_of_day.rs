@@ -83,7 +83,9 @@ impl Context {
     pub fn inherit_far_times(&mut self, now: Time, used: UsedTimes) -> Result<(), ProposeError> {
         let (earliest, own) = (self.clock.at(now).earliest, self.time_in_log().unwrap_or_default());
         let used = used.since(earliest);
-        match used.latest().since(earliest) >= STEP_BACK_MAX && own.ahead.and(used) != own.ahead {
+        match used.latest().since(earliest) >= STEP_BACK_MAX
+            && own.ahead.clocks_accepted <= used.clocks_accepted
+        {
             true => self.change_time(TimeCommand::Ahead(used)),
             false => Ok(()),
         }
