@@ -216,6 +216,14 @@ impl Recovery {
         if !orders.is_empty() && self.tries <= TRIES_MAX {
             return Ok(Step::Ask(orders));
         }
+        let is_locked_anew = |(server, (_, survey)): &(&ServerId, &(String, Survey))| {
+            charter.members.contains_key(server)
+                && !late.contains(server)
+                && lock_of(survey).is_some()
+        };
+        if let (None, Some((&server, _))) = (plan, self.answers.iter().find(is_locked_anew)) {
+            return Err(Obstacle::NotLocked(server));
+        }
         let applied = Outcome::Applied { charter: Arc::clone(charter), plan: plan.clone(), late };
         has_entered.then_some(Step::Done(applied)).ok_or(Obstacle::NotCommitted)
     }

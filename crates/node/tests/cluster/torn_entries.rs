@@ -90,3 +90,25 @@ fn a_commit_that_an_earlier_release_began_is_finished() {
     wait_until_mended(&mut shop);
     shop.read(ITEMS);
 }
+
+#[test]
+fn finishing_an_old_plan_is_no_success_while_a_later_run_holds_locks() {
+    let mut shop = Shop::open(6, 6);
+    let first = tool::recover(&mut shop, &[], &[]);
+    wait_until_mended(&mut shop);
+    let second = try_plan(&mut shop, &[]).unwrap();
+    let (mut run, mut answers) = (tool::begin(&shop, confirming(&second, &[])), Vec::new());
+    while let Step::Ask(mut questions) = run.step(answers) {
+        if let (_, Control::Recover(RecoverRequest::Lock { .. })) = questions[0] {
+            questions.pop();
+            ask(&mut shop, questions);
+            break;
+        }
+        answers = ask(&mut shop, questions);
+    }
+    let outcome = tool::run(&mut shop, confirming(&first, &[]));
+    assert!(matches!(outcome, Outcome::Refused(_)), "it ended with most servers locked");
+    tool::recover(&mut shop, &[], &[]);
+    wait_until_mended(&mut shop);
+    shop.read(ITEMS);
+}
