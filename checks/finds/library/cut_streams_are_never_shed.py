@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Streams of separate reads aren't shed if their sender's buffer cuts them, so their backlog long outlasts a surge.
 
-Six connections each send 1,500 GETs a second of a large value, for 5 s, through a buffer that goes out whenever it holds
+Six connections each send 1,500 GETs a second of a large value, for 5 s, through a buffer that goes out when it holds
 4,096 bytes. The control sends the same commands whole.
 """
 

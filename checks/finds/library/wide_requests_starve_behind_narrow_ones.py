@@ -36,7 +36,9 @@ def repeat(port, words, seen):
     client, end = connect(port), time.monotonic() + SECONDS
     while (began := time.monotonic()) < end:
         reply = client(*words)
-        text = " ".join(str(reply).split()[:: max(1, len(str(reply).split()) - 1)]) if isinstance(reply, Error) else "ok"
+        text = (
+            " ".join(str(reply).split()[:: max(1, len(str(reply).split()) - 1)]) if isinstance(reply, Error) else "ok"
+        )
         seen.append((text, time.monotonic() - began))
 
 
@@ -77,10 +79,15 @@ def case(cluster):
     for thread in threads:
         thread.join()
     report = {
-        name: (dict(collections.Counter(it[0] for it in all_)), f"median {statistics.median(it[1] for it in all_):.2f} s")
+        name: (
+            dict(collections.Counter(it[0] for it in all_)),
+            f"median {statistics.median(it[1] for it in all_):.2f} s",
+        )
         for name, all_ in seen.items()
     }
-    return any(it[0] != "ok" for it in seen["wide"]), f"{report}, the crowd had {counts[0]} answers and {counts[1]} errors"
+    return any(
+        it[0] != "ok" for it in seen["wide"]
+    ), f"{report}, the crowd had {counts[0]} answers and {counts[1]} errors"
 
 
 main(case)
