@@ -390,7 +390,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [385](385-deleting-large-collections.md) | Deleting many large collections at once holds up their cell | **fixed in part** |
 | [386](386-long-chain-of-keys.md) | A script that follows a chain of 1,000 undeclared keys gets `UNAVAILABLE` | fixed |
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | fixed |
-| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | **fixed in part** |
+| [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | fixed |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
 | [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
 | [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **fixed in part** |
@@ -426,10 +426,16 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | **open** |
 | [422](422-dropped-script-halves-transactions.md) | Another client's scripts make ioredis's transactions commit without their own | fixed |
 | [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **open** |
-| [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
+| [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | **fixed in part** |
 | [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
 | [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | **fixed in part** |
 | [427](427-slow-monotonic-clock-ends-lives-early.md) | A monotonic clock that runs slow ends lives up to 40 ms early | fixed |
 | [428](428-three-small-differences-from-redis.md) | `BITFIELD`, `LPOS` and `RESTORE` differ from Redis | fixed |
 | [429](429-large-runner-has-no-cap.md) | A large runner has no cap on its memory outside Lua | fixed |
 | [430](430-failed-flush-blocks-its-connection.md) | After a cell dies during a `FLUSHDB`, that connection can use no database | fixed |
+| [431](431-plan-dates-an-earlier-generations-disk.md) | A plan promises a false time for a disk of an earlier generation | fixed |
+| [432](432-queue-hides-a-distance.md) | After a surge, a router takes its servers' distance for a queue | fixed |
+| [433](433-wide-requests-starve.md) | Beside full servers, requests of many cells starve behind those of one | fixed |
+| [434](434-cut-streams-are-never-shed.md) | A stream that its sender's buffer cuts is never shed | **open** |
+| [435](435-old-plan-leaves-later-locks.md) | Finishing an earlier recovery counts as done, while a later one's locks stay | fixed |
+| [436](436-prompt-accept-clocks-is-lost.md) | `accept-clocks` does nothing if it is given just as the clocks are set back | **open** |

@@ -7,6 +7,7 @@ use anyhow::Context;
 use super::heirs::Heirs;
 use super::history::{History, Upheaval};
 use super::layout::Layout;
+use super::memory::Memory;
 use super::source::Source;
 use crate::snapshot::repeat_during;
 
@@ -34,14 +35,17 @@ pub fn while_steady<T>(
     let mut nodes = Vec::new();
     for node in layout.nodes() {
         let source = layout.connect_unchanged(node)?;
-        // A cluster swaps no databases, and its layout shows a failover.
-        let history = match layout.is_cluster() {
+        // A cluster swaps no databases, and its layout shows a failover. Another Huddle answers `INFO`,
+        // but has no history to give.
+        let history = match layout.is_cluster() || Memory::ask(source.connection())?.is_some() {
             true => History::ask(source.connection())?,
             false => Some(History::demand(source.connection())?),
         };
         nodes.extend(history.map(|history| Watched { source, history, heirs: Heirs::default() }));
     }
-    Heirs::check_rights(layout)?;
+    if !nodes.is_empty() {
+        Heirs::check_rights(layout)?;
+    }
     let mut look = || nodes.iter_mut().try_for_each(|node| node.renew(usage));
     let mut failure = None;
     let chore = || failure = failure.take().or_else(|| look().err());
