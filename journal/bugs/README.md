@@ -439,3 +439,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [434](434-cut-streams-are-never-shed.md) | A stream that its sender's buffer cuts is never shed | **open** |
 | [435](435-old-plan-leaves-later-locks.md) | Finishing an earlier recovery counts as done, while a later one's locks stay | fixed |
 | [436](436-prompt-accept-clocks-is-lost.md) | `accept-clocks` does nothing if it is given just as the clocks are set back | **open** |
+| [437](437-stop-beside-a-slow-link-fails-writes.md) | Stopping a leader beside a slow follower fails large writes | **open** |

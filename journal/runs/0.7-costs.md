@@ -9,6 +9,20 @@ All comparisons alternated 0.6 (`03c64072`) with a later commit, three times eac
     redis-benchmark -p 6400 -r 5000 -c 50 -n 30000 setex k:__rand_int__ 100 v
     redis-benchmark -p 6400 -c 1 -P 100 -n 5000 publish c v
 
+## All the fixes up to `323ab6b0`
+
+The seed was 70301. We cut the output of `bench` short by mistake, so **these runs have no p99 and no count of wrong answers.** Its rows are the means of the fifth to seventh second of the warm-up, and can't be compared with those below.
+
+| figure | 0.6 | `323ab6b0` | ratio of the medians |
+|---|---|---|---|
+| `tallow`, queries a second | 17,904; 18,048; 19,241 | 17,131; 16,496; 16,967 | 0.94 |
+| `bazaar`, queries a second | 14,818; 14,667; 14,579 | 13,067; 13,230; 13,506 | 0.90 |
+| lone `SET`s a second | 567; 710; 593 | 610; 624; 720 | 1.05 |
+| pipelined `SET`s, in thousands | 295; 297; 291 | 284; 277; 305 | 0.96 |
+| `SETEX` from 50 clients | 15,848; 15,715; 15,121 | 12,712; 13,129; 13,381 | 0.84 |
+| `INCR` of expiring keys | 15,940; 15,244; 14,800 | 11,455; 12,948; 14,098 | 0.85 |
+| pipelined `PUBLISH`es | 4,608; 4,682; 5,476 | 2,327; 2,790; 2,828 | 0.60 |
+
 ## All the fixes up to `d0c6cae2`
 
 The seed was 70201. The further rows have one client's `SETEX`, and 50 clients' `INCR` of those expiring keys and `HGET` of absent ones.
