@@ -47,6 +47,19 @@ The two builds alternated on a quiet machine. They were offered 1,500 queries a 
 The p99 still reached 2.0 to 4.9 s at the deaths, and once 2.0 s in the last step, with no fault. **The cold start is worse than in 0.6,** and nearly all failed reads are there.
 The builds differ by many fixes, and we didn't trace either.
 
+We repeated that around the change to [measured waits](measured-waits.md). Again no answer was wrong.
+
+| | answered a second, in the first two steps of 10 s | in the six steps after the deaths | failed reads | failed writes | the worst later p99, in ms |
+|---|---|---|---|---|---|
+| `a37e8629`, before | 142, 624 | 1,490, and then all | 22,744 | 0 | 13 |
+| `a37e8629` | 290, 1,341 | 1,486, and then all | 13,834 | 2 | 21 |
+| `a37e8629` | 339, 1,340 | 1,430, and then all | 13,920 | 1 | 20 |
+| `e6164481`, after | 414, 1,232 | all but 3 queries | 13,539 | 22 | 47 |
+| `e6164481` | 261, 881 | all | 18,579 | 18 | 176 |
+| `e6164481` | 238, 1,173 | 1,290, and then all | 17,990 | 27 | 524 |
+
+Both keep answering, but the later build fails more writes at the deaths, and has longer waits afterwards.
+
 ## What one machine can't show
 
 Bug 213 had 60,000 queries a second, a real network, and one full leader among idle servers. Here all servers run short of CPU together, at a fortieth of that rate.
