@@ -4,6 +4,7 @@ Only the standard library is needed. Only processes started here are ever signal
 """
 
 import contextlib
+import ctypes
 import json
 import os
 import random
@@ -77,8 +78,11 @@ def call(address, *words):
 
 def cpu_seconds(process):
     """The CPU time so far of a server or a gateway. Linux only."""
-    threads = Path(f"/proc/{process['pid']}/task").iterdir()
-    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+    # The process's own clock also counts the threads that have ended.
+    clock = ctypes.c_int()
+    if error := ctypes.CDLL(None).clock_getcpuclockid(process["pid"], ctypes.byref(clock)):
+        raise OSError(error, os.strerror(error))
+    return time.clock_gettime(clock.value)
 
 
 def stolen_seconds():
