@@ -28,7 +28,7 @@ If the lead itself starves whoever has it, it changes hands 11 times in the firs
 | cause | fix | test, in the node |
 |---|---|---|
 | A plain write waited for every older script's turn. | It passes those that are still in line. | `a_plain_write_waits_for_one_turn_however_many_scripts_are_in_line` |
-| Its key was copied while it waited, and the next turn began while it revoked the copy. | **None, so its test is expected to fail.** Granting nothing during a turn wasn't enough, probably since grants pass between two turns. | `a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn` |
+| Its key was copied while it waited, and the next turn began while it revoked the copy. | In 0.7, nothing is copied while a write to it waits at the gate. Granting nothing during a turn hadn't been enough, since grants pass between two turns. | `a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn` |
 | Until a new leader had a holder's list, each write revoked anew, and kept the earlier ones waiting. | An open revocation serves for all. | `a_busy_key_is_written_while_a_holders_list_is_still_to_come` |
 
 **What is left.** Neither scenario has been run with these fixes. Before them, `written_set_limited` failed on five cores, where its leader waited for a core 82 to 94% of the time.

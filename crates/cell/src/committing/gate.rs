@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
+use huddle_copies::Counts;
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::Outcome;
@@ -113,6 +114,8 @@ pub(crate) struct Gate {
     bytes: usize,
     /// How many waiters of each rank want each item.
     wanted: BTreeMap<(KeyHash, Rank), u32>,
+    /// The items of the shares among them.
+    written: Counts,
     /// Whether a waiter may be able to go on, though no key has come free.
     has_changed: bool,
     review_at: Time,
@@ -141,6 +144,9 @@ impl Gate {
         let bytes = items.len() * WRITE_OVERHEAD_BYTES
             + if let Wish::Share(write) = &wish { write.share.commit.size_bytes() } else { 0 };
         self.want(&items, wish.rank());
+        if let Wish::Share(_) = wish {
+            self.written.add(&items);
+        }
         if self.waiters.is_empty() {
             self.review_at = now + GRACE;
         }
@@ -268,7 +274,14 @@ impl Gate {
         let waiter = self.waiters.remove(&place).expect("it waits");
         self.bytes -= waiter.bytes;
         self.stop_wanting(&waiter.items, place.0);
+        if let Wish::Share(_) = waiter.wish {
+            self.written.remove(&waiter.items);
+        }
         (waiter.requester, waiter.wish)
+    }
+
+    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
+        self.written.has_any(&[item])
     }
 
     pub fn has_waiters(&self) -> bool {

@@ -56,6 +56,7 @@ impl Reading<'_> {
         let is_awaited = self.pending.index_for(item).is_some()
             || self.copies.has_waiting_write_to(item)
             || self.backlog.has_waiting_write_to(item)
+            || self.committing.as_ref().is_some_and(|it| it.gate.has_waiting_write_to(item))
             || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(item));
         is_awaited && !planted::is_on(Bug::GrantWhileChanging)
             || self.context.state.shares.locks().has(key)

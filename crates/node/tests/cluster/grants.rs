@@ -147,9 +147,7 @@ fn a_busy_key_is_written_while_a_holders_list_is_still_to_come() {
     assert!(shop.finished.contains_key(&first), "the first write still waits");
 }
 
-// Expected to fail: bug 80.
 #[test]
-#[should_panic(expected = "each revocation cost it its place")]
 fn a_key_is_not_copied_again_while_a_write_to_it_waits_for_a_scripts_turn() {
     let mut shop = Shop::open(3, 3);
     let (leader, hold) = (shop.leader_of(CellId(0)).unwrap(), Duration::from_millis(50));
