@@ -1,6 +1,6 @@
 # 154. Clients that each wait for one deep pipeline over a slow link are refused as overloaded
 
-**Fixed, but for a limit.** Found by a tester of the clients.
+**Partly fixed.** Found by a tester of the clients.
 
 **How it showed.** Six redis-py clients each sent 200,000 `GET`s at 16 Mbit/s to an idle cluster, and 15% were refused.
 
@@ -38,3 +38,4 @@ Its lag also counts only while the gateway is [measured to be full](../measured-
 **Cost.** A stream whose own uplink is full is slowed, where it was shed.
 
 **The limit that stays.** A client that writes whole commands one after another, for over 0.6 s, does just what a stream does until its socket is full. A pipeline whose records of TLS all end with commands looks the same. We didn't try TLS.
+`a_slow_pipeline_of_whole_commands_is_not_refused` is expected to fail, and [no rule can tell the two apart](434-cut-streams-are-never-shed.md).

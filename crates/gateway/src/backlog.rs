@@ -336,6 +336,22 @@ mod tests {
         }
     }
 
+    const GET: &str = "*2\r\n$3\r\nGET\r\n$4\r\npage\r\n";
+
+    /// Bug 434. It sends just what the pipelines above do.
+    #[test]
+    #[should_panic(expected = "a stream is never shed")]
+    fn a_stream_is_shed_though_its_senders_buffer_cuts_it() {
+        assert!(is_refused_in_pieces(GET, 4096), "a stream is never shed");
+    }
+
+    /// What is left of bug 154. It sends just what the streams above do.
+    #[test]
+    #[should_panic(expected = "a slow pipeline is shed")]
+    fn a_slow_pipeline_of_whole_commands_is_not_refused() {
+        assert!(!is_refused_in_pieces(GET, 100 * GET.len()), "a slow pipeline is shed");
+    }
+
     #[test]
     fn a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused() {
         assert!(!refused(&[(0, 1448, false), (700, 1448, false)])[0], "a slow pipeline is shed");

@@ -211,3 +211,14 @@ fn it_refuses_nothing_for_distant_servers_that_report_no_wait() {
     cluster.delays.extend(all_servers().map(|it| (it, millis(300))));
     assert_eq!(offer(&mut cluster, 100, 20), 0, "distance passed for a jam");
 }
+
+/// What is left of bug 75: the pacing that a cold start's jam begins outlasts that jam.
+#[test]
+#[should_panic(expected = "idle servers were spared")]
+fn it_refuses_nothing_a_second_after_a_jam_has_ended() {
+    let mut cluster = crowd();
+    flood(&mut cluster, 0, 1);
+    flood(&mut cluster, 400, 5);
+    flood(&mut cluster, 0, 1);
+    assert_eq!(flood(&mut cluster, 0, 1), 0, "idle servers were spared");
+}

@@ -30,6 +30,23 @@ fn a_full_cell_costs_only_the_queries_that_need_it() {
     }
 }
 
+/// What is left of bug 213: so long a wait also cuts the limit that all queries share.
+#[test]
+#[should_panic(expected = "a read of another cell was refused")]
+fn so_does_one_that_is_jammed() {
+    let mut cluster = FakeCluster::warm(2, plain());
+    let hot = known_set(&mut cluster, "a", CellId(0));
+    let other = known_set(&mut cluster, "b", CellId(1));
+    queue_cell(&mut cluster, CellId(0), 400);
+    let mut tickets = Vec::new();
+    for _ in 0..200 {
+        stream(&mut cluster, &hot, 1, 20);
+        tickets.push(cluster.begin_read(&other, Want::Values));
+    }
+    let is_refused = tickets.iter().any(|it| cluster.refused.contains(it));
+    assert!(!is_refused, "a read of another cell was refused");
+}
+
 #[test]
 fn one_server_with_a_queue_narrows_no_window() {
     let mut cluster = FakeCluster::warm(1, plain());
