@@ -269,10 +269,12 @@ pub enum Body {
     SlowCheckpoint { delay: Duration, is_crowded: bool },
     /// With a pong, from a follower that a peer is rebuilt from. Only the leader can slow writes.
     Rebuilding(RebuildNeeds),
-    /// With a ping: the third replica is far behind and catching up, so the group needs the receiver.
-    Needed,
+    /// From a leader: whether the third replica is far behind and catching up, so that the group needs the receiver.
+    Needed(bool),
     /// With a pong, from a follower that has put off its stop for that.
     WaitsToStop,
+    /// With a pong, from any other follower that is stopping. It will relieve nobody.
+    Stops,
 }
 
 /// What the peers that are rebuilt from one replica ask of the group's writes.

@@ -7,7 +7,7 @@
 //! When the turn of a long string has come, it waits on while the replica sends it ahead.
 //!
 //! Invariants: this changes only the order of writes that overlap. A write
-//! waits at most [`WAIT_MAX`] for its turn. Nothing that waits has been proposed, so it can still be refused.
+//! waits at most [`PACED_WAIT_MAX`] for its turn. Nothing that waits has been proposed, so it can still be refused.
 
 mod fair_queue;
 mod settles;
@@ -42,6 +42,10 @@ const LIGHT_WORK_BYTES_MAX: usize = 16 << 10;
 /// After this long a write is refused, and its router sends it again if there is time. Derived: half
 /// of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
+/// The same at a slow follower's pace, where it would come back behind a queue as long. Derived: most of the deadline.
+const PACED_WAIT_MAX: Duration = Duration::from_millis(2500);
+/// That holds only for a lane with less than this. Derived: with more, writes may have spent their time in a router's window.
+const PACED_WAITING_BYTES_MAX: usize = 6 << 20;
 /// The most memory that one lane's waiting writes take. Guessed: the windows of eight routers.
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// How often waiting writes are looked at when nothing else happens. Guessed.
@@ -123,7 +127,10 @@ impl Backlog {
             self.growth.remove(&work);
         }
         for lane in 0..self.lanes.len() {
-            while let Some(overdue) = self.lanes[lane].waiting.pop_older_than(now, WAIT_MAX) {
+            let is_patient = context.replica.is_paced()
+                && self.lanes[lane].waiting_bytes < PACED_WAITING_BYTES_MAX;
+            let wait_max = if is_patient { PACED_WAIT_MAX } else { WAIT_MAX };
+            while let Some(overdue) = self.lanes[lane].waiting.pop_older_than(now, wait_max) {
                 self.refuse(context, overdue);
             }
         }

@@ -56,7 +56,10 @@ impl Throttle {
 
     pub fn spend(&mut self, now: Time, work_bytes: usize, log_bytes_max: usize) {
         let cost = LOG_SPAN.mul_f64(work_bytes as f64 / log_bytes_max as f64).min(BURST);
-        self.buckets[usize::from(is_large(work_bytes, log_bytes_max))].spend(now, cost);
+        let bucket = &mut self.buckets[usize::from(is_large(work_bytes, log_bytes_max))];
+        bucket.spend(now, cost);
+        // What has passed through an opening must not take the low rate away afterwards.
+        bucket.limit_debt(now, 2 * BURST);
     }
 }
 

@@ -4,9 +4,9 @@ use huddle_base::{Time, probe, stretched};
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 
 use super::Replica;
+use crate::Seat;
 use crate::consensus::Role;
 use crate::resignation::Resignation;
-use crate::{Seat, third_seat};
 
 /// A follower takes no more entries with this many times the leader's limit unapplied. Guessed: it
 /// only has to be more than one, since the follower applies after the leader.
@@ -51,18 +51,6 @@ impl Replica {
         } else {
             Resignation::done()
         };
-    }
-
-    /// Whether to put off [`Replica::resign`], because the group would stand still until a follower had caught up.
-    /// Once it has said so, the group's writes are throttled for as long as this replica runs.
-    pub fn wait_for_relief(&mut self, now: Time) -> bool {
-        let is_needed = self.relief.is_needed(now);
-        self.relief.has_waited |= is_needed;
-        let slow = self.peers().into_iter().find(|&it| self.relief.is_catching_up(now, it));
-        if let Some(slow) = slow {
-            self.relief.sound_follower = Some(third_seat(self.seat, slow));
-        }
-        is_needed
     }
 
     /// Until then it asks for no read lease as a follower.
@@ -145,9 +133,7 @@ impl Replica {
         self.report_lag(peer, ping.applied.index);
         self.report_slow_checkpoint(peer);
         self.report_rebuilds(peer);
-        if self.relief.has_waited {
-            self.send(peer, Body::WaitsToStop);
-        }
+        self.report_stop(peer);
         // With a hung disk it would only make the leader begin a transfer that can't go on.
         if self.receiver.is_idle() && self.lacks(ping.trimmed) && self.writer.is_synced() {
             self.receiver.request_table(self.now, peer);

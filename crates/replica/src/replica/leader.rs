@@ -70,7 +70,7 @@ impl Replica {
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
             self.laggards = [None; 3];
-            self.relief.backlogs = Default::default();
+            self.relief.note_elected();
             self.openings = Openings::default();
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
@@ -191,9 +191,15 @@ impl Replica {
             && self.now < self.stragglers.late_at()
     }
 
-    /// The last entry that all followers hold which answer this leader, and can go on from its log.
+    /// The last entry that all followers hold which answer this leader, and can go on from its log. One that is
+    /// catching up counts though its full link makes its answers late.
     pub(super) fn held_by_heard_followers(&self) -> u64 {
-        let held = |peer| self.leader_leases.as_ref()?.held_index_if_heard(self.now, peer);
+        let held = |peer| {
+            let leases = self.leader_leases.as_ref()?;
+            let moving =
+                self.relief.is_catching_up(self.now, peer).then(|| leases.held_index(peer));
+            moving.or(leases.held_index_if_heard(self.now, peer))
+        };
         let indexes = self.peers().into_iter().filter_map(held);
         indexes.filter(|&index| index >= self.log().trimmed().index).fold(u64::MAX, u64::min)
     }
@@ -234,10 +240,8 @@ impl Replica {
             };
             self.watch_lag(peer, ping.grant.is_some());
             self.send(peer, Body::Ping(ping));
-            if self.relief.is_catching_up(now, third_seat(self.seat, peer)) {
-                self.send(peer, Body::Needed);
-            }
         }
+        self.advance_relief();
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
     }
 

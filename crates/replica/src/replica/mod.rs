@@ -21,6 +21,7 @@ mod proposals;
 mod queries;
 mod read_check_driver;
 mod rejoining;
+mod relieving;
 mod seeding;
 mod succession;
 mod understudy;
@@ -260,10 +261,9 @@ impl Replica {
                 self.handle_slow_checkpoint(peer, term, delay, is_crowded)
             }
             Body::Rebuilding(needs) => self.handle_rebuilding(peer, needs),
-            Body::Needed => self.relief.needed_until = self.now + self.config.timing.lease,
-            Body::WaitsToStop => {
-                self.relief.follower_waits_until = self.now + self.config.timing.lease
-            }
+            Body::Needed(is_needed) => self.relief.note_needed(now, self.config.timing, is_needed),
+            Body::WaitsToStop => self.handle_waits_to_stop(peer),
+            Body::Stops => self.handle_stops(peer),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),

@@ -89,9 +89,10 @@ impl Replica {
             probe::hit("replica: a proposal is refused as the leader's disk is far behind");
             return true;
         }
-        let is_open = self.openings.is_open(self.now)
+        let works_off_backlog = self.relief.pace(self.now).is_some_and(|it| it.has_backlog());
+        let is_open = (works_off_backlog || self.openings.is_open(self.now))
             && !self.table_is_crowded()
-            && !self.relief.shuts_throttle(self.now);
+            && !self.is_ahead_of_pace();
         if !is_open
             && self.needs_throttle(work_bytes)
             && !self.throttle.allows(self.now, work_bytes, config.log_bytes_max)
@@ -206,7 +207,7 @@ impl Replica {
             || self.table_is_crowded()
             || self.slow_tables.is_any_crowded(now);
         (slows_large && is_large(work_bytes, config.log_bytes_max))
-            || self.relief.shuts_throttle(now)
+            || self.is_ahead_of_pace()
             || self.rebuild_needs(now).any(|it| it.throttle)
             || self.leaseless.iter().any(|it| it.needs_throttle(now))
             || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))
