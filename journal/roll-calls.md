@@ -37,6 +37,9 @@ In each case, two histories give the servers that run the same disks, clocks and
 2. **They are frozen with their clocks, and thaw.** No time has passed for them, so it is the first case ([bug 98](bugs/98-frozen-written-off-cell-serves.md)).
 3. **A recovery reached at most one server of each cell, and all the others boot.** That is a power cut which leaves those machines down. A cell that lacks a server still waits, so only cells that were lost whole serve, and they must be half of all.
 
+We checked these against the code once more. Passes are counted on a clock that runs while a machine is suspended, and reads, writes, backups and flushes all need one. The third case reaches a little further than it says.
+Servers count by their own maps, so two former holders of a cell's seats, which never heard that they were replaced, answer for that cell. The twin history is a power cut before their replacement.
+
 One remainder is a choice, and not a limit. Four frozen cells of nine or more fool a gateway that was frozen with them, for 8 s. To stop that, [every query would visit half of the cluster](frozen-clocks.md#why-not-half-of-a-large-cluster).
 
 [Bug 92](bugs/92-init-founds-a-second-cluster.md) is alike. While no server of the first cluster can reach them, three emptied hosts have what they had at the first founding. Only the id in a gateway's command differs, and it is required. The seeds of `init` may differ too, so it waits for all of them.
@@ -47,7 +50,7 @@ One remainder is a choice, and not a limit. Four frozen cells of nine or more fo
 We had said that no system can tell [a cell whose disks are all old](rolled-back-disks.md) from a power cut. That holds for its own three servers. It doesn't while others have kept running, as they do if one cell's machines are restored from snapshots ([bug 3](bugs/03-backup-and-two-former-members.md)).
 
 So a leader tells its *keepers*, the servers of the next two cells, how far it has applied. They save that, and say so in their answers to a roll call (`crates/node/src/rollbacks.rs`). A replica serves nothing below that entry.
-A leader whose log is shorter, or has its own entry in that place, logs a comparison. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
+Nor does it serve if it has applied another entry in that place. Its leader then logs a comparison, as does one whose log is shorter. If that is committed, two entries have had one place, which no clock or delay can cause. The cell then waits for a recovery, whose plan calls its disks `OLD`.
 They keep the highest index. We first kept the highest term, so that a cell which had gone back erased their memory.
 A server passes their word on to its peers, and they repeat it to a leader that reports less.
 
@@ -57,10 +60,17 @@ Our first version told the hosts and one cell each second, kept that in memory, 
 |---|---|---|
 | The keepers have restarted too. | A file, `reached`. | Each server syncs it at most once a second, in the background, while a cell that it keeps is written. |
 | They are out of reach. | If all of a cell's servers have restarted, it waits for two keepers. | It waits if both of the next cells are dead. With the hosts and one cell as keepers, the first and the last cell would each have depended on a single other. |
-| Only the last second's writes are gone. | One keeper is told of each batch of entries, together with its replies. All are told of the first after 0.1 s of quiet. | One more small message for each batch, beside the six or so that it takes. No write waits. |
+| Only the last second's writes are gone. | One keeper is told of each batch of entries, before its replies. All are told of the first after 0.1 s of quiet. | One more small message for each batch, beside the six or so that it takes. No write waits. |
 
 **What no system can do.** If no disk or process outside the cell has a trace of the lost writes, the cluster is just as a power cut before them would have left it, and must serve. So it is in a cluster of three servers, and if the whole cluster goes back.
 So it is, too, if the cell was cut off from its keepers for all of those writes. It must confirm them even so, since that is what it sees when the other cells are dead.
 
-**What we chose not to do.** Each write could wait until a keeper has *synced* word of it, whenever one answers. That doubles the syncs in a row that a write takes, and breaks the promise that no write depends on another cell once panels are off. It wasn't built.
-It would only cover a cell whose lost writes all came in the last second before every keeper lost power, or in the last moment before its own leader did.
+## Why no write waits for a keeper
+
+Suppose that some rule makes every confirmed write leave a trace on another server. Take a cluster of two cells, and cut one off. Its servers see what they would if the other had died, and then the promises require them to go on confirming writes.
+So they confirm one, of which the other cell can't have heard. A cluster of three servers has no other cell at all. With more cells, a gateway must reach half of them, but those needn't reach each other, and after `panels off` no write may depend on them. So any wait must end by a timeout, and the write is then confirmed without a trace.
+
+A wait with a timeout would help only while keepers answer. There the word is already in the leader's socket before the reply is, and the kernel delivers it even if the process dies. What remains is a word that is lost on its way just as all three machines stop, or that no keeper has synced when all lose power.
+To cover the first, every write would take another round trip, and for the second another sync. Neither was built.
+
+A gateway that survives has a trace too, in the reply. It could tell each server on connecting. That would protect its own clients, even in a cluster of three, but not those of a gateway that connects sooner. It would also let any one router stop a cell until a recovery. It wasn't built.

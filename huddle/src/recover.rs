@@ -130,7 +130,7 @@ async fn recover(
             }
             return Ok(Some((recoverer, charter)));
         }
-        Outcome::Refused(obstacle @ Obstacle::NoAnswer) => {
+        Outcome::Refused(obstacle @ (Obstacle::NoAnswer | Obstacle::Refuses(_))) => {
             let reasons = recoverer.failures.iter().map(|(seed, why)| format!("\n  {seed}: {why}"));
             bail!("{obstacle}{}", String::from_iter(reasons));
         }

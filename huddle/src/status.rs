@@ -13,8 +13,9 @@ use huddle_wire::waits::Need;
 const SHOWN_SKEW_MILLIS_MIN: i64 = 500;
 
 const AFTER_HELP: &str = "\
-It exits with 4 if a cell is down, and with 3 if the coordinator is down, or if losing one more
-server or domain would stop it or a cell. With --json it exits with 0, and gives that as `verdict`.
+It exits with 4 if a cell is down, and with 3 if the coordinator is down, if a disk is short of
+space, or if losing one more server or domain would stop the coordinator or a cell. With --json it
+exits with 0, and gives that as `verdict`.
 
 Examples:
   huddle status --gateway 127.0.0.1:6379";

@@ -34,5 +34,15 @@ One of them then showed more harm: a cell that went back unseen sent an item hom
 Other cells now also remember that through their own restarts, hear of every batch of writes, and are awaited if all of a cell's servers have restarted. Three tests in `unseen_rollbacks.rs` failed before that, as did `salvages/whole_cell_goes_back`.
 What is left is a write of which no other server ever heard, or which all of them forgot in a power cut within the second. `unseen_rollbacks::old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write` is expected to fail.
 
-The case `salvages/whole_cell_goes_back` at first killed the cell as soon as its write was confirmed. On an overloaded machine it once served the old value, probably because the word to other servers leaves only with the reply.
-That is part of what is left, so the case now waits a second. Only a write that waits for another cell would close it.
+The case `salvages/whole_cell_goes_back` kills the cell as soon as its write is confirmed. On an overloaded machine it once served the old value, and we added a second's wait without tracing that. The wait hid two bugs.
+Without it, at a load of 200 on 32 cores, three runs of four served the old value. The keepers' files showed why.
+
+- In two, no keeper had the word. The server wrote its replies at once, and its links only when their tasks next ran. It now writes the word first.
+- In one, all had it, and the old value was served for a moment. The new leader's first entry had taken the lost one's place, so its replicas had got far enough, until the comparison was committed.
+  Each replica now compares the terms by itself (`cell/src/reached.rs`). That also notices it after a second election, which the leader's rule had missed for good.
+
+Reading the code showed two more. Old disks may elect a second leader in the very term of the word, which only that leader can tell. It now does, and grants no read leases. And a cell served once two keepers had answered, though a third might be the only one with the last word. It now gives all of them 0.6 s.
+The case has no wait any more. The tests are `unseen_rollbacks::nor_do_they_once_new_entries_…`, `…_a_second_leader_in_a_lost_term` and `the_word_of_a_write_leaves_before_its_reply`.
+If that second leader was elected before any keeper was heard, its followers serve for the time of one sync. `not_even_for_a_moment_…` is expected to fail. [A write that waits for a keeper](../roll-calls.md#why-no-write-waits-for-a-keeper) would close nothing more of the proof's case.
+
+The cost is one system call before each batch's replies, which used to come after them, and six after a lull. A whole cell that restarts beside a dead keeper serves 0.6 s after its start at the earliest.

@@ -48,3 +48,6 @@ So each replica remembers, in memory, the source and version of its last 65,536 
 `a_restore_goes_on_if_a_key_in_doubt_has_only_moved` now passes. It costs 32 bytes for each arrival, and one comparison for each write.
 A leader that has restarted since, or a cell that was removed, can't tell. The tool then still fails, and names the key.
 `so_it_does_if_a_cell_that_the_key_passed_through_is_gone` shows that, and is expected to fail.
+
+**Restarts.** Every replica remembers arrivals, but only the leader was asked. The other two are now asked for what it doesn't know, which costs up to three more questions for a batch in doubt. The test is `so_it_does_if_the_new_cells_leader_has_restarted_since`.
+What is left takes a cell that was removed, or whose three servers have all restarted, or 65,536 later arrivals. Storing the arrivals would cover the second, for one more record with every moved item. Only a version in each item covers all three. Neither was built, since the tool fails clearly and nothing is lost.

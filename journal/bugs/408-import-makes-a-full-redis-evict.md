@@ -8,7 +8,7 @@
 
 **Fix.** Before each page of keys, a tool asks how much room Redis has, and a pipeline asks for a 128th of that, but at least 8 KiB. A Redis with no room at all evicts even for a new connection.
 So an import counts the keys that Redis evicted meanwhile as skipped, and fails unless `--allow-skipped` is given. It can't tell whose work evicted them, or which had been copied. Its first connections come before the count begins, and made a Redis with 60 KB of room evict 14 keys of 10 KB.
-The user of a Redis Cluster may lack `+info`. Its pipelines are then always small, and evictions aren't counted.
+[Bug 448](448-evictions-go-uncounted.md) has two ways in which evictions still went uncounted.
 
 At first `--follow` counted nothing, since it mirrors evictions. A model testing the fix showed that its own connections made a Redis with 2% of room evict 992 of 20,000 small keys. They still do, but it now says so.
 

@@ -34,3 +34,8 @@ A third review found that a host which died while contested kept the gateway sto
 
 **After 0.6.** The proof assumed that `init` has the same options in both runs. But it ignored a seed that didn't answer, and that seed may be a server of the first cluster. It now founds nothing until every seed has answered (`founding::init_founds_nothing_while_one_of_its_seeds_is_silent`). So a list of seeds may no longer name a server that is yet to start.
 One more input can differ: a gateway of the first cluster that is still running calls the hosts with its id. We left that out. It calls just the same after an operator has emptied every folder on purpose, when `init` must found, and it refuses the new cluster in either case.
+
+**The gateway's calls.** We then weighed that the other way. A refusal costs the operator who emptied everything one option, and a founding may cost the other one all three hosts' place in the first cluster. So `init` refuses if a router that names a cluster's id has called an empty server in the last 5 s.
+It does so too for any caller of an earlier release, whose greeting it can't read. A model testing the operator's tools had founded a second cluster beside running members of 0.6, which had missed the upgrade. `--listen-for 0` ignores both.
+The tests are `founding::init_founds_nothing_while_a_gateway_of_the_first_cluster_runs`, and the case `salvages/init_ignores_callers_of_the_old_release`. The cost is that founding anew now takes that option, or stopping the old gateways first.
+What is left is the proof's own case: no server and no gateway of the first cluster reaches the three hosts. That cluster's other disks stay untouched, and its gateways refuse the second.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cell confirms one write and is killed a second later. Its three folders are put back as they were before it.
+"""A cell confirms one write and is killed at once. Its three folders are put back as they were before that write.
 
 With --all the other cell is killed too, two seconds later. --control puts no folder back.
 """
@@ -27,7 +27,6 @@ def case(cluster):
     for server in servers:
         cluster.processes[server].send_signal(signal.SIGCONT)
     ok(client, "SET", key, "new")
-    time.sleep(1)
     cluster.stop(*servers)
     if "--all" in sys.argv:
         time.sleep(2)

@@ -112,7 +112,9 @@ def found_twice(run):
     faults.restart(cluster.servers + cluster.gateways[1:], 0)
     time.sleep(3)
     expect_errors(cluster.gateways, "empty servers found nothing")
-    second = id_from(start_init(run, cluster.servers, "--timeout", 40))
+    refused = id_from(start_init(run, cluster.servers, "--timeout", 40))
+    run.expect(ONE_CLUSTER, refused is None, f"it founded {refused} beside the first one's gateways")
+    second = id_from(start_init(run, cluster.servers, "--timeout", 40, "--listen-for", 0))
     run.expect("init founds a cluster of empty servers", second not in (first, None), str(second))
     wait_for(cluster.gateways[1].is_ready, 20)
     for _ in range(4):

@@ -35,15 +35,15 @@ pub struct Recoverer {
     security: Security,
     /// Why each address that was called gave no answer, the last time.
     pub failures: BTreeMap<String, String>,
-    /// An address at which a server of an earlier release has answered.
-    earlier_release: Option<String>,
+    /// A server that runs, but can't be surveyed.
+    obstacle: Option<Obstacle>,
 }
 
 impl Recoverer {
     /// For the cluster called `name`, or else for that of the first server that answers.
     pub fn new(name: Option<String>, security: Security) -> Self {
         let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
-        Self { hello, security, failures: BTreeMap::new(), earlier_release: None }
+        Self { hello, security, failures: BTreeMap::new(), obstacle: None }
     }
 
     /// Runs the tool to its end. `seeds` are peer addresses, and `random` must differ in every run.
@@ -82,20 +82,25 @@ impl Recoverer {
     }
 
     async fn run_once(&mut self, mut recovery: Recovery) -> Outcome {
-        let mut answers = Vec::new();
+        let (mut answers, mut has_answer) = (Vec::new(), false);
         loop {
             match recovery.step(answers) {
                 Step::Ask(questions) => answers = self.ask_all(questions).await,
                 Step::Done(outcome) => return outcome,
             }
-            if let Some(address) = self.earlier_release.take() {
-                return Outcome::Refused(Obstacle::EarlierRelease(address));
+            // If all refuse, the fault is more likely the tool's own.
+            has_answer |= !answers.is_empty();
+            let counts = |it: &Obstacle| has_answer || !matches!(it, Obstacle::Refuses(_));
+            if let Some(obstacle) = self.obstacle.take().filter(counts) {
+                return Outcome::Refused(obstacle);
             }
         }
     }
 
     async fn ask_all(&mut self, questions: Vec<(String, Control)>) -> Vec<(String, Survey)> {
         let servers = questions.len();
+        let is_survey =
+            matches!(questions[..], [(_, Control::Recover(RecoverRequest::Survey)), ..]);
         match questions.first() {
             Some((_, Control::Recover(RecoverRequest::Lock { .. }))) => {
                 tracing::info!(servers, "locking")
@@ -118,8 +123,14 @@ impl Recoverer {
         all.sort_by_key(|(_, it)| it.as_ref().is_ok_and(|(_, survey)| survey.cluster_id.is_none()));
         let mut answers = Vec::new();
         for (address, answer) in all {
-            if let Err(Error::EarlierRelease(_)) = answer {
-                self.earlier_release = Some(address.clone());
+            match &answer {
+                Err(Error::EarlierRelease(_)) => {
+                    self.obstacle = Some(Obstacle::EarlierRelease(address.clone()));
+                }
+                Err(error) if is_survey && error.may_hide_a_member() => {
+                    self.obstacle.get_or_insert(Obstacle::Refuses(address.clone()));
+                }
+                _ => {}
             }
             let failure = match answer {
                 Ok((name, survey)) if *self.hello.cluster.get_or_insert(name.clone()) == name => {

@@ -86,8 +86,10 @@ impl Cell {
                 if let Command::Commit(command) = &command {
                     writes += command.share().map_or(1, |share| share.commit.len());
                     // The next entry may lock the keys again.
-                    frees_readers = matches!(command, CommitCommand::Settle { .. })
-                        && !self.locked_out.is_empty();
+                    frees_readers = matches!(
+                        command,
+                        CommitCommand::Settle { .. } | CommitCommand::SettleFirst { .. }
+                    ) && !self.locked_out.is_empty();
                 }
                 if let (Command::Roster(change), Some(grantor)) =
                     (&command, &mut self.copies.grantor)
@@ -98,6 +100,9 @@ impl Cell {
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
+            self.context
+                .reached
+                .note_applied(huddle_replica::Position { term: entry.term, index: entry.index });
             if let Applied::Steps(steps) = &applied {
                 for step in steps {
                     let Applied::Decided(id) = step else { continue };

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::proposal::Requester;
 use crate::state::{
-    BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, PageReader, Record,
+    BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, PageReader, Record, State,
 };
 
 /// Any more are told to ask again. Derived: a backup's most connections, and a few others.
@@ -161,9 +161,17 @@ impl BackingUp {
                 .loads
                 .announce(now, id, bytes)
                 .map_or(BackupReply::NotYet, |bytes| BackupReply::Ahead { bytes }),
-            (Request::Origins(keys), _) => {
-                let origin = |&(key, index): &_| context.state.arrivals.origin(index, key);
-                BackupReply::Origins(keys.iter().take(LOAD_ENTRIES_MAX).map(origin).collect())
+            (Request::Origins(keys) | Request::OriginsHere(keys), _) => origins(context, keys),
+            (&Request::Saved(shard), _) => {
+                let saved = State::saved_shards(context.replica.table(), id);
+                match shard {
+                    None => BackupReply::Saved(saved),
+                    Some(shard) if stage.is_some() && !saved.contains(&shard) => {
+                        self.propose(context, id, BackupCommand::Saved(shard));
+                        return None;
+                    }
+                    Some(_) => BackupReply::Done,
+                }
             }
             (Request::End, Some(Stage::Ended(_)) | None) => BackupReply::Done,
             (Request::End, Some(_)) => {
@@ -243,6 +251,11 @@ impl BackingUp {
             context.read_holds.hold_all(now, now);
         }
     }
+}
+
+pub(crate) fn origins(context: &Context, keys: &[(huddle_wire::KeyHash, u64)]) -> BackupReply {
+    let origin = |&(key, index): &_| context.state.arrivals.origin(index, key);
+    BackupReply::Origins(keys.iter().take(LOAD_ENTRIES_MAX).map(origin).collect())
 }
 
 fn standing(now: Time, context: &Context, wall_time: UnixMillis) -> Standing {

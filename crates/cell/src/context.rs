@@ -21,6 +21,7 @@ use crate::adopting::Adopting;
 use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
+use crate::reached::Reached;
 use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
@@ -48,8 +49,7 @@ pub(crate) struct Context {
     pub adopting: Adopting<Requester>,
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
-    /// An entry that some replica has applied, as servers outside the cell remember.
-    pub reached: Position,
+    pub reached: Reached,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -81,7 +81,7 @@ impl Context {
             read_holds: ReadHolds::default(),
             adopting: Adopting::new(),
             unapplied_places: (0, 0),
-            reached: Position::default(),
+            reached: Reached::default(),
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,

@@ -5,6 +5,7 @@
 
 use huddle_base::{Time, probe};
 use huddle_copies::Address;
+use huddle_wire::backup::BackupRequest;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::moves::MoveMessage;
@@ -176,6 +177,10 @@ impl Cell {
                 if let Some(backing_up) = &mut self.backing_up {
                     backing_up.handle(context, Requester::new(connection, id), backup, request);
                 }
+            }
+            (Control::Backup { id, request: BackupRequest::OriginsHere(keys), .. }, None) => {
+                let reply = crate::backing_up::origins(context, &keys);
+                context.notify(connection, Notice::Backup { id, reply });
             }
             (Control::Flush { id, flush, request }, Some(_)) => {
                 self.flushing.handle(

@@ -11,6 +11,7 @@ use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
 use crate::Cell;
+use crate::context::Context;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
 
 /// What a replica holds for one key.
@@ -93,14 +94,20 @@ impl Cell {
 
     /// Takes another server's word that the cell has applied this entry.
     pub fn note_reached(&mut self, entry: huddle_replica::Position) {
-        if entry.index > self.context.reached.index {
-            self.context.reached = entry;
+        if entry.index > self.context.reached.word.index {
+            self.context.reached.word = entry;
         }
+    }
+
+    /// Notes that this leader has given other servers such a word.
+    pub fn note_told(&mut self, entry: huddle_replica::Position) {
+        self.context.reached.told = entry;
     }
 
     /// Whether this replica has yet to apply such an entry. It never will if all the cell's disks are old.
     pub fn is_short_of_reached(&self) -> bool {
-        self.context.replica.applied() < self.context.reached.index
+        let Context { reached, replica, .. } = &self.context;
+        replica.applied() < reached.word.index || reached.is_contradicted(replica)
     }
 
     /// Whether it went on from a disk that may be old, and only a recovery can begin its mend.
@@ -123,9 +130,10 @@ impl Cell {
         self.context.proposals().any(|purpose| purpose.requester().is_some())
     }
 
-    /// How many shares of commits are prepared here, and how many outcomes are recorded.
+    /// How many shares of commits are prepared here, and how many outcomes and verdicts are recorded.
     pub fn commit_counts(&self) -> (usize, usize) {
-        (self.context.state.shares.prepared().len(), self.context.state.outcomes.count())
+        let state = &self.context.state;
+        (state.shares.prepared().len(), state.outcomes.count() + state.heard_verdicts.count())
     }
 
     /// How many decided writes this replica has not made, because their keys had been taken away.

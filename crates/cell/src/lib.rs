@@ -116,6 +116,7 @@ mod outbox;
 mod pending;
 mod proposal;
 mod reachability;
+mod reached;
 mod read_holds;
 mod reading;
 mod reliances;
@@ -278,6 +279,7 @@ impl Cell {
         self.context.idle_through = self.context.idle_through(now);
         if self.leader.is_some() {
             self.context.follow_clocks_back(now);
+            self.context.silence_followers_if_rolled_back();
         }
         if let Some(backing_up) = &mut self.backing_up {
             backing_up.advance(now, &mut self.context, clock.at(now).earliest);

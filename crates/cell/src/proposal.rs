@@ -53,8 +53,8 @@ pub(crate) enum Asker {
     Preparer(Requester, ShareId, Duration),
     /// This cell has the share, and wants its verdict.
     Cell(CellId, ShareId),
-    /// The share's deciding cell wants to know that it is settled.
-    Decider(ShareId),
+    /// This cell has passed on the share's verdict, and wants to know that it is settled.
+    Teller(CellId, ShareId),
     Nobody,
 }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::dump::item_of;
-use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, Standing};
+use huddle_wire::backup::{
+    BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, ShardNumber, Standing,
+};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::dump::{Entry, STRING_OVERHEAD_BYTES};
 use huddle_wire::guard::Version;
@@ -165,16 +167,35 @@ impl Client {
             let own = keys.iter().zip(&mut earlier).filter(|(it, _)| it.1.cell == cell);
             let own = Vec::from_iter(own);
             let asked = own.iter().map(|((key, now), _)| (KeyHash::of(key), now.entry())).collect();
-            if !self.is_removed(cell)
-                && let BackupReply::Origins(origins) =
-                    self.ask_cell(NO_BACKUP, cell, BackupRequest::Origins(asked)).await?
-            {
-                for ((&(_, now), earlier), origin) in own.into_iter().zip(origins) {
-                    *earlier = origin.map(|(cell, index)| Version { cell, index, ..now });
-                }
+            let origins = self.origins(cell, asked).await?;
+            for ((&(_, now), earlier), origin) in own.into_iter().zip(origins) {
+                *earlier = origin.map(|(cell, index)| Version { cell, index, ..now });
             }
         }
         Ok(earlier)
+    }
+
+    /// What the cell's leader knows, or else any of its servers.
+    async fn origins(
+        &self,
+        cell: CellId,
+        keys: Vec<(KeyHash, u64)>,
+    ) -> Result<Vec<Option<(CellId, u64)>>, BackupError> {
+        let map = self.map();
+        let Some(seats) = map.seats(Group::Cell(cell)) else { return Ok(Vec::new()) };
+        let reply = self.ask_cell(NO_BACKUP, cell, BackupRequest::Origins(keys.clone())).await?;
+        let BackupReply::Origins(mut origins) = reply else { return Ok(Vec::new()) };
+        let request = BackupRequest::OriginsHere(keys);
+        let control = Control::Backup { id: REQUEST_ID, backup: NO_BACKUP, request };
+        for server in seats.servers.into_iter().filter_map(|it| map.server(it)) {
+            if origins.contains(&None)
+                && let Ok(Notice::Backup { reply: BackupReply::Origins(more), .. }) =
+                    self.ask_server(server, &control).await
+            {
+                origins.iter_mut().zip(more).for_each(|(known, its)| *known = known.or(its));
+            }
+        }
+        Ok(origins)
     }
 
     /// A page of encoded [`Entry`]s that `cell` owned at the backup's instant, from the start of `range`
@@ -202,6 +223,19 @@ impl Client {
             }
             _ => Err(BackupError::Unavailable(cell)),
         }
+    }
+
+    /// Has `cell` note that a shard's file is saved. Given none, it lists those that are.
+    pub async fn saved_shards(
+        &self,
+        id: BackupId,
+        cell: CellId,
+        shard: Option<ShardNumber>,
+    ) -> Result<BTreeSet<ShardNumber>, BackupError> {
+        Ok(match self.ask_cell(id, cell, BackupRequest::Saved(shard)).await? {
+            BackupReply::Saved(shards) => shards,
+            _ => BTreeSet::new(),
+        })
     }
 
     /// Tells the cells that it can reach that the backup is still wanted, and that it may be resumed after

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use huddle_net::{Connection, Port};
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::{CellId, Map, RequestId, Seats, ServerEntry, ServerId};
+use huddle_wire::{CellId, Map, RequestId, ServerEntry, ServerId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::dialer::Dialer;
@@ -76,10 +76,9 @@ impl Client {
         control: &Control,
         wait_max: Duration,
     ) -> Result<Notice, Unanswered> {
-        let (map, is_brief) = (self.map(), matches!(control, Control::GetOverview { .. }));
-        let seats = map.seats(group).ok_or(Unanswered::NotAsked)?;
+        let is_brief = matches!(control, Control::GetOverview { .. });
         let deadline = Instant::now() + if is_brief { Duration::ZERO } else { self.inner.deadline };
-        self.inner.admin.ask_leader(|| self.map(), seats, control, wait_max, deadline).await
+        self.inner.admin.ask_leader(|| self.map(), group, control, wait_max, deadline).await
     }
 
     /// A connection of the caller's own to a server's peer port.
@@ -187,12 +186,12 @@ impl AdminConnections {
         timeout(ANSWER_TIMEOUT, dialing).await.ok()?.ok()
     }
 
-    /// Looks for the leader of `seats` until `deadline`, and asks it. Each seat is tried at least
+    /// Looks for the leader of `asked` until `deadline`, and asks it. Each seat is tried at least
     /// once. `control` goes to a second server only if the first did nothing, or if it only reads.
     pub async fn ask_leader(
         &self,
         latest_map: impl Fn() -> Arc<Map>,
-        seats: Seats,
+        asked: huddle_wire::Group,
         control: &Control,
         wait_max: Duration,
         deadline: Instant,
@@ -200,11 +199,13 @@ impl AdminConnections {
         let changes =
             matches!(control, Control::Move { .. } | Control::Copy { .. } | Control::Order { .. });
         let coordinates = matches!(control, Control::GetOverview { .. } | Control::Order { .. });
-        let group = (seats.servers, coordinates);
-        let mut next = lock(&self.leaders).get(&group).copied();
+        let mut next = None;
         loop {
-            // The leader may have a new address, which the client learns only meanwhile.
+            // The client may learn meanwhile of a new address or holder, or that the cell is removed.
             let map = latest_map();
+            let seats = map.seats(asked).ok_or(Unanswered::NotAsked)?;
+            let group = (seats.servers, coordinates);
+            next = next.or_else(|| lock(&self.leaders).get(&group).copied());
             let mut untried = seats.servers.to_vec();
             // Each server that doesn't lead, with the one that it follows.
             let mut followers = BTreeMap::new();

@@ -31,6 +31,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// measures what a short limit cost.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
+pub(crate) const OTHER_NAME: &str = "this server belongs to the cluster";
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.
 const FIRST_WITH_RANGE: FormatVersion = FormatVersion(5);
@@ -167,7 +168,7 @@ pub async fn accept(
 pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), String> {
     let Welcome { cluster, cluster_id, server, versions, .. } = me;
     if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
-        return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
+        return Err(format!("{OTHER_NAME} {cluster:?}, not {wanted:?}"));
     }
     match (*cluster_id, hello.cluster_id) {
         (Some(mine), Some(theirs)) if mine != theirs && hello.caller == Caller::Router => {

@@ -91,4 +91,13 @@ impl Error {
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Refused(_) | Self::EarlierRelease(_) | Self::NotHuddle)
     }
+
+    /// Whether the other end runs and may be a member, but has other certificates or another password.
+    pub fn may_hide_a_member(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == std::io::ErrorKind::InvalidData,
+            Self::Refused(reason) => !reason.starts_with(hello::OTHER_NAME),
+            _ => self.is_refusal(),
+        }
+    }
 }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
+use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender, Stranger};
 use huddle_wire::generation::Generation;
 use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
 use huddle_wire::{ServerEntry, ServerId};
@@ -68,6 +68,7 @@ pub(crate) struct Identity {
     /// The servers heard before the founding, this one included. At most `founders` of them.
     servers_heard: BTreeSet<ServerId>,
     last_call: Option<(Time, ServerId, ClusterId)>,
+    last_stranger: Option<(Time, Stranger)>,
     /// Who invited it, if that was in this incarnation.
     invited_by: Option<(ServerId, ClusterId)>,
     /// The last few servers that called with an empty folder, and when. The latest is last.
@@ -95,6 +96,7 @@ impl Identity {
             was_asked_to_found: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
+            last_stranger: None,
             invited_by: None,
             empty_callers: VecDeque::new(),
         }
@@ -135,6 +137,10 @@ impl Identity {
         if self.empty_callers.len() > EMPTY_CALLERS_KEPT {
             self.empty_callers.pop_front();
         }
+    }
+
+    pub fn note_stranger(&mut self, now: Time, stranger: Stranger) {
+        self.last_stranger = Some((now, stranger));
     }
 
     /// The servers that have called lately with an empty folder, and that this member may not invite.
@@ -247,6 +253,10 @@ impl Identity {
             hosts: self.hosts.clone(),
             founders_missing: self.founders.saturating_sub(self.servers_heard.len()) as u32,
             called_by: self.invited_by.or(recent_call.map(|(_, server, id)| (server, id))),
+            sought_by: self
+                .last_stranger
+                .filter(|&(at, _)| self.affiliation == Affiliation::Empty && now - at < CALL_MEMORY)
+                .map(|(_, stranger)| stranger),
         }
     }
 

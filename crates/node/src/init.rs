@@ -9,8 +9,8 @@
 //! 3. It gives that id to all three. They start the coordinator, whose first entry is the map.
 //! 4. It ends once two servers are members, so that losing one disk can't undo the founding.
 //!
-//! If any server belongs to a founded cluster, it founds nothing. Its caller also waits for every seed. It can't
-//! know of a cluster whose other servers are all down or cut off.
+//! If any server belongs to a founded cluster, or a router seeks one there, it founds nothing. Its caller also waits
+//! for every seed. It can't know of a cluster whose other servers and routers are all down or cut off.
 //! It then founds another, with another id, and the two never mix.
 
 use std::fmt;
@@ -20,7 +20,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 use huddle_wire::ServerId;
 use huddle_wire::control::Control;
-use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus};
+use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Stranger};
 
 /// How long an empty host must have run before it is founded. Derived: a coordinator finds a server
 /// silent after three seconds, and greets it within two more. The last second is slack.
@@ -65,6 +65,8 @@ pub enum Obstacle {
     ExistingMember(ServerId, ClusterId),
     /// This server has data of a cluster whose id no server remembers.
     UnclaimedDisks(ServerId),
+    /// This empty server is called on behalf of a founded cluster.
+    Sought(ServerId, Stranger),
 }
 
 /// Decides from what servers have just said, with at most one status for each. `new_id` is random,
@@ -122,6 +124,13 @@ fn decide(
     }
     if let Some(status) = statuses.iter().find(|it| it.has_unclaimed_disks) {
         return Ok(Step::Refuse(Obstacle::UnclaimedDisks(status.server)));
+    }
+    let mut callers = statuses.iter().filter_map(|it| Some((it.server, it.sought_by?)));
+    if let Some((server, stranger)) =
+        callers.find(|it| Some(it.1) != agreed_id.map(Stranger::Router))
+        && !listen_time.is_zero()
+    {
+        return Ok(Step::Refuse(Obstacle::Sought(server, stranger)));
     }
     let missing = hosts.iter().map(|host| host.founders_missing).max().unwrap_or(0);
     if missing > 0 {
@@ -189,6 +198,17 @@ impl fmt::Display for Obstacle {
                 formatter,
                 "server {server} has data in a folder that has lost its identity. To recover that \
                  data, run huddle recover. To give it up, start it on an empty folder"
+            ),
+            Self::Sought(server, Stranger::Router(id)) => write!(
+                formatter,
+                "a gateway or client of cluster {id}, which was founded already, is calling server \
+                 {server}. To recover that cluster, start its other servers on their own folders. \
+                 To give it up, add --listen-for 0"
+            ),
+            Self::Sought(server, Stranger::EarlierRelease) => write!(
+                formatter,
+                "a process of an earlier release is calling server {server}, and may belong to a \
+                 cluster that was founded already. Upgrade or stop it"
             ),
             Self::ExistingMember(server, id) => write!(
                 formatter,

@@ -30,6 +30,8 @@ pub enum Obstacle {
     StillRunning { server: ServerId, by: ServerId },
     /// The server at this address answers as one of an earlier release.
     EarlierRelease(String),
+    /// Something runs at this address, but doesn't take the call that other servers take.
+    Refuses(String),
     /// The plan is safe only if the silent servers are off, and the operator hasn't said so.
     OthersMayRun,
     /// This server didn't take the lock. Others have.
@@ -96,6 +98,11 @@ impl fmt::Display for Obstacle {
                 formatter,
                 "the server at {address} still runs an earlier release, and its disk may be sound. \
                  Start it on this release, or stop it"
+            ),
+            Self::Refuses(address) => write!(
+                formatter,
+                "the server at {address} runs, and its disk may be sound, but it refuses the call. \
+                 Give it and this command the same certificates or password, or stop it"
             ),
             Self::OthersMayRun => write!(
                 formatter,

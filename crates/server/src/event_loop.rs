@@ -24,7 +24,7 @@ use huddle_node::Node;
 use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
 use huddle_wire::data::{Reply, Request, RequestBody};
-use huddle_wire::founding::Sender;
+use huddle_wire::founding::{Sender, Stranger};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId};
@@ -134,8 +134,17 @@ impl Server {
         Ok(())
     }
 
-    /// Takes a caller's hello, before it is admitted. The node hears no more of one that isn't.
-    pub fn note_call(&mut self, hello: &Hello) {
+    /// Takes a caller's hello, before it is admitted, or none from an earlier release. The node hears no more of
+    /// one that isn't admitted.
+    pub fn note_call(&mut self, hello: Option<&Hello>, cluster: &str) {
+        let Some(hello) = hello else {
+            return self.node.handle_stranger(clock::now(), Stranger::EarlierRelease);
+        };
+        if let (Caller::Router, Some(id)) = (hello.caller, hello.cluster_id)
+            && hello.cluster.as_ref().is_none_or(|name| name == cluster)
+        {
+            self.node.handle_stranger(clock::now(), Stranger::Router(id));
+        }
         let own = self.node.as_sender().versions;
         if let Some(sender) = sender_of(hello).filter(|it| !own.suit_server(it.versions)) {
             self.node.handle_refused_peer(sender);
@@ -220,6 +229,11 @@ impl Server {
                     .reply(to, Reply { waited_millis: self.waited.as_millis() as u32, ..reply }),
                 (Output::Reply(to, reply), None) => self.inbound.push_reply(to, reply),
                 (Output::Notice(to, notice), _) => self.inbound.push(to, &notice),
+                (Output::Peer(to, message @ PeerMessage::Reached(..)), _) => {
+                    // The replies that follow it are written at once, or by other threads.
+                    self.send(to, &message);
+                    self.outbound.write_now(to);
+                }
                 (Output::Peer(to, message), _) => self.send(to, &message),
             }
             next = self.node.poll_output();

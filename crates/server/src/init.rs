@@ -42,7 +42,7 @@ pub struct Args {
     /// A file with the servers' password, if they have one and no certificates
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
-    /// How long the servers must have run, so that a cluster that they belonged to has called them
+    /// How long the servers must have run, so that a cluster that they belonged to has called them. With 0, calls from its gateways are ignored
     #[arg(long, value_name = "SECONDS", default_value_t = LISTEN_TIME.as_secs())]
     pub listen_for: u64,
     /// Give up after this long [default: wait for the servers]

@@ -87,12 +87,13 @@ impl Handshakes {
         Self { accept_config: Rc::new(accept_config), port, running: VecDeque::new() }
     }
 
-    /// Runs a connection's handshake, and then has `serve` take over in a task of its own.
+    /// Runs a connection's handshake, and then has `serve` take over in a task of its own. `screen` sees every
+    /// caller's hello first, or none if that is of an earlier release.
     pub fn begin(
         &mut self,
         call: Call,
         me: Welcome,
-        screen: impl FnOnce(&Hello) -> Result<(), String> + 'static,
+        screen: impl Fn(Option<&Hello>) -> Result<(), String> + 'static,
         serve: impl AsyncFnOnce(Connection, Hello) + 'static,
     ) {
         let (accept_config, port) = (self.accept_config.clone(), self.port);
@@ -102,14 +103,15 @@ impl Handshakes {
             self.running.pop_front().inspect(|oldest| oldest.abort());
         }
         self.running.push_back(spawn_local(async move {
-            let screen = |hello: &Hello| {
-                accept_config.security.admit(hello.proof).and_then(|()| screen(hello))
+            let admit = |hello: &Hello| {
+                accept_config.security.admit(hello.proof).and_then(|()| screen(Some(hello)))
             };
-            match huddle_net::accept(call, &me, port, screen).await {
+            match huddle_net::accept(call, &me, port, admit).await {
                 Ok((connection, hello)) if accept_config.has_room_for(hello.caller) => {
                     spawn_local(serve(connection, hello));
                 }
                 Ok(_) => tracing::debug!(?port, "too many connections"),
+                Err(huddle_net::Error::EarlierRelease(_)) => _ = screen(None),
                 // The client is told why, and logs it. Logging here would let strangers fill the
                 // disk.
                 Err(error) => tracing::debug!(?port, %error, "a call was refused"),
@@ -124,9 +126,9 @@ pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listen
     loop {
         let (call, server) = (listener.accept().await, server.clone());
         let me = accept_config.welcome(&server);
-        let screener = server.clone();
-        let screen = move |hello: &Hello| {
-            screener.borrow_mut().note_call(hello);
+        let (screener, cluster) = (server.clone(), me.cluster.clone());
+        let screen = move |hello: Option<&Hello>| {
+            screener.borrow_mut().note_call(hello, &cluster);
             Ok(())
         };
         let generation = me.generation;

@@ -154,9 +154,8 @@ async fn refuse_calls(
     let mut handshakes = Handshakes::new(accept_config.clone(), port);
     loop {
         let (call, wait) = (listener.accept().await, wait.clone());
-        // It sees only callers that speak a version of this release.
-        let screen = move |_: &Hello| {
-            wait.has_met_own_release.set(true);
+        let screen = move |hello: Option<&Hello>| {
+            wait.has_met_own_release.update(|has_met| has_met || hello.is_some());
             Err(wait.awaited.borrow().to_string())
         };
         handshakes.begin(call, me.clone(), screen, async |_, _| {});

@@ -9,6 +9,7 @@
 //! transaction and no move half done. Each cell's items are then read by themselves, in any order.
 //! Timers only decide when a cell gives the backup up. Every request may be repeated, or come late.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,9 @@ pub const PAGE_BYTES: usize = 448 << 10;
 /// Names one attempt at a backup. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupId(pub u64);
+
+/// A shard's number, and how many its backup has.
+pub type ShardNumber = (u16, u16);
 
 /// What is asked of a leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +64,10 @@ pub enum BackupRequest {
     Origins(Vec<(KeyHash, u64)>),
     /// A tool's write with this id may add so much to the cluster. With zero, it has ended.
     Announce { bytes: u64 },
+    /// Logs that this shard's file is saved, or with none asks which are.
+    Saved(Option<ShardNumber>),
+    /// As `Origins`, but any replica answers. It may know what a leader has forgotten in a restart.
+    OriginsHere(Vec<(KeyHash, u64)>),
 }
 
 /// A leader's answer.
@@ -89,6 +97,8 @@ pub enum BackupReply {
     Origins(Vec<Option<(CellId, u64)>>),
     /// What the writes that were announced earlier may add.
     Ahead { bytes: u64 },
+    /// The shards whose files are saved.
+    Saved(BTreeSet<ShardNumber>),
 }
 
 /// What a tool must know of a cell, to tell whether the items that it copies will stay.

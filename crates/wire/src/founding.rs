@@ -76,6 +76,15 @@ pub struct Host {
     pub peer_address: String,
 }
 
+/// A caller that an empty server refuses, and that shows that a cluster was founded already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stranger {
+    /// A gateway, or a program with the library, that seeks the cluster with this id.
+    Router(ClusterId),
+    /// A process of an earlier release.
+    EarlierRelease,
+}
+
 /// What a server tells `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundingStatus {
@@ -98,4 +107,6 @@ pub struct FoundingStatus {
     /// A member of some cluster that this server hasn't joined, and that has called it lately.
     /// Or, with this server's own id, the member that invited it since it started.
     pub called_by: Option<(ServerId, ClusterId)>,
+    /// The last such caller, if that was lately and its folder is still empty.
+    pub sought_by: Option<Stranger>,
 }

@@ -82,6 +82,7 @@ impl MoveMessage {
                 | RecoveryMessage::Verify { keys, .. }
                 | RecoveryMessage::Verified { outdone: keys, .. },
             ) => keys_bytes(keys),
+            Self::Share(ShareMessage::Settle(.., others)) => (1 + others.len()) * FIELDS_BYTES,
             _ => FIELDS_BYTES,
         }
     }

@@ -56,6 +56,7 @@ fn init_founds_once_however_often_it_is_run() {
     let first = init(&cluster);
     assert_eq!(first["new"], false);
 
+    cluster.kill(GATEWAY);
     restart_empty(&mut cluster, &[0, 1, 2, 3, 4]);
     let start = || init_command(&cluster).stdout(Stdio::piped()).spawn().unwrap();
     let runs = [start(), start(), start()].map(|run| founded(run.wait_with_output().unwrap()));
@@ -110,6 +111,15 @@ fn init_founds_nothing_while_one_of_its_seeds_is_silent() {
         assert!(!output.status.success(), "init founded a second cluster");
         String::from_utf8_lossy(&output.stderr).contains("every seed to answer")
     });
+}
+
+#[test]
+fn init_founds_nothing_while_a_gateway_of_the_first_cluster_runs() {
+    let mut cluster = TestCluster::start(3);
+    restart_empty(&mut cluster, &[0, 1, 2]);
+    fails_saying(init_command(&cluster).output().unwrap(), "a gateway or client of cluster");
+    cluster.kill(GATEWAY);
+    wait_until("it founds", || init_command(&cluster).output().unwrap().status.success());
 }
 
 /// Founds a second cluster on them, and returns its id too. The gateway is down, and has them as seeds.
@@ -185,7 +195,7 @@ fn a_gateway_and_a_folder_that_outlive_their_cluster_are_refused_by_the_next() {
     cluster.kill(server);
     fs::rename(&dir, &kept).and_then(|()| fs::create_dir(&dir)).unwrap();
     restart_empty(&mut cluster, &[0, 1, 2]);
-    let second = init(&cluster);
+    let second = founded(init_command(&cluster).arg("--listen-for=0").output().unwrap());
     assert_eq!(second["new"], true);
 
     wait_for_log(&cluster, GATEWAY, "can't use a server");

@@ -107,10 +107,12 @@ fn hold_for(script: &str, options: &Options) -> anyhow::Result<()> {
     let mut shell = Command::new("sh");
     shell.args(["-c", script]).env(SNAPSHOT_VARIABLE, hex::encode(origin));
     let status = snapshot.keep_during(&cluster, |_| Duration::ZERO, || shell.status());
+    let saved = status.context("can't run sh").and_then(|status| {
+        ensure!(status.success(), "the command of --run ended with {status}");
+        snapshot.check_saved(&cluster)
+    });
     snapshot.end(&cluster);
-    let status = status.context("can't run sh")?;
-    ensure!(status.success(), "the backup is incomplete: the command of --run ended with {status}");
-    Ok(())
+    saved.context("the backup is incomplete")
 }
 
 fn parse_snapshot(text: &str) -> Result<Origin, &'static str> {
@@ -145,6 +147,11 @@ fn make(to: &Path, args: &Args) -> anyhow::Result<Report> {
     };
     let bytes = draft.file.metadata()?.len();
     let kept = draft.commit(&copied.origin)?;
+    if let Some(held) = args.snapshot.as_ref().and_then(|it| it.snapshot.as_ref())
+        && let Err(error) = held.note_saved(&cluster, args.shard)
+    {
+        eprintln!("the file is saved, but --run can't be told so: {error:#}");
+    }
     Ok(Report {
         path: to.display().to_string(),
         copied,

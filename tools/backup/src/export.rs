@@ -24,7 +24,7 @@ use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Found, Layout, Memory, RESHARDED, Source, Sources, ToOptions, Use, while_steady,
+    Found, Layout, Memory, OtherHuddle, RESHARDED, Source, Sources, ToOptions, Use, while_steady,
 };
 use crate::shared_restore::is_note;
 use crate::snapshot::{Bookmark, Plan, Snapshot};
@@ -63,6 +63,8 @@ struct Export {
     mode: Mode,
     totals: Mutex<Totals>,
     memories: Vec<Room>,
+    /// If the target is another Huddle.
+    other: Option<OtherHuddle>,
 }
 
 /// One node's room.
@@ -78,7 +80,8 @@ pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
     let (started, address) = (Instant::now(), to.address()?);
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
     let memories = layout.nodes().map(|_| Room::default()).collect();
-    let export = &Export { layout, mode, totals: Mutex::default(), memories };
+    let other = OtherHuddle::find(&layout)?;
+    let export = &Export { layout, mode, totals: Mutex::default(), memories, other };
     let visitor = || {
         let (mut sources, mut link) = (Sources::default(), cluster.link());
         move |page, _: &Bookmark| export.write_page(&mut sources, page, link.clock()?)
@@ -89,7 +92,8 @@ pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
         let read = || snapshot.read(&cluster, "exporting", &Plan::default(), visitor);
         let copied = snapshot.keep_during(&cluster, |_| Duration::ZERO, read);
         snapshot.end(&cluster);
-        copied.and_then(|()| export.check_memories())
+        copied.and_then(|()| export.check_memories())?;
+        export.other.as_ref().map_or(Ok(()), |it| it.check(&export.layout, cluster.link().clock()?))
     });
     copied.context("the export is incomplete, and can be run again")?;
     let totals = std::mem::take(&mut *export.totals.lock().expect("no thread panics")).checked()?;
@@ -127,6 +131,7 @@ impl Export {
         page: Vec<Entry>,
         clock: Clock,
     ) -> anyhow::Result<()> {
+        self.other.iter().for_each(|it| it.note(database, &page));
         // This also selects the database. A key that Huddle couldn't hold has no digest.
         let keys = page.iter().filter(|_| !self.mode.replace).map(|it| it.key.clone()).collect();
         let mut existing = HashMap::new();
@@ -176,8 +181,12 @@ impl Export {
 impl Room {
     /// Fails if it has evicted since the first call. It gives the room that it has before it must.
     fn check(&self, redis: &Source) -> anyhow::Result<u64> {
-        let Memory { room_bytes, evicted } =
+        let Memory { room_bytes, evicted, is_of_huddle } =
             Memory::ask(redis.connection())?.context("its user needs +info")?;
+        ensure!(
+            !is_of_huddle || room_bytes > 0,
+            "it is a Huddle that may evict keys. Use a backup, or set its maxmemory-policy to noeviction"
+        );
         ensure!(
             evicted == *self.evicted.get_or_init(|| evicted),
             "it has evicted keys meanwhile, so some may be missing. {CURE}"

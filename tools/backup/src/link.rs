@@ -124,13 +124,18 @@ impl<'a> Cluster<'a> {
     pub fn without_losses<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         self.evicting.check(&self.link().rooms()?)?;
         let result = work()?;
-        // A gateway that took a write after a recovery knows of that.
+        self.check_not_recovered()?;
+        self.evicting.check(&self.link().rooms()?).map(|_| result)
+    }
+
+    /// A gateway that served a request after a recovery knows of that.
+    pub fn check_not_recovered(&self) -> anyhow::Result<()> {
         let mut identities = self.gateways().filter_map(|it| connect(self.options, it).ok());
         ensure!(
             identities.all(|(_, it)| it.generation == self.generation),
-            "the cluster was recovered meanwhile, so some items that were written may be lost"
+            "the cluster was recovered meanwhile, so some items that it had may be lost"
         );
-        self.evicting.check(&self.link().rooms()?).map(|_| result)
+        Ok(())
     }
 
     /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,

@@ -19,6 +19,10 @@ impl Shard {
         piece % u64::from(self.count) + 1 == u64::from(self.number)
     }
 
+    pub fn numbers(self) -> (u16, u16) {
+        (self.number, self.count)
+    }
+
     /// It and the others of its backup.
     pub fn all(self) -> impl Iterator<Item = Self> {
         (1..=self.count).map(move |number| Self { number, ..self })

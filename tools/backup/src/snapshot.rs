@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use huddle_wire::backup::SILENCE_MAX;
 use huddle_wire::keyspace::Cursor;
@@ -88,6 +88,23 @@ impl Snapshot {
     pub fn check_kept(&self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut link = cluster.link();
         self.cells.iter().try_for_each(|it| link.read(self.command("PAGE").arg(it).arg(0).arg(1)))
+    }
+
+    /// Tells whoever holds it that a file is on its disk. Without a shard, that has the whole backup.
+    pub fn note_saved(&self, cluster: &Cluster, shard: Option<Shard>) -> anyhow::Result<()> {
+        let numbers = shard.map_or((1, 1), Shard::numbers);
+        cluster.link().read(self.command("SAVED").arg(self.cells.first()).arg(numbers))
+    }
+
+    /// Fails unless that was said of every shard.
+    pub fn check_saved(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let saved: Vec<(u16, u16)> =
+            cluster.link().read(self.command("SAVED").arg(self.cells.first()))?;
+        let &(_, count) = saved.first().context("no shard was saved")?;
+        match (1..=count).find(|&number| saved.binary_search(&(number, count)).is_err()) {
+            Some(number) => bail!("shard {number}/{count} wasn't saved"),
+            None => Ok(()),
+        }
     }
 
     /// Has the cells keep it during `work`. If that is interrupted, they go on for `grace` of the time

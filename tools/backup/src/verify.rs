@@ -94,6 +94,7 @@ pub fn run(Args { from, options }: Args) -> anyhow::Result<()> {
         comparison.compare_all(&cluster)?;
         comparison.look_again(&cluster)
     })?;
+    cluster.check_not_recovered()?;
 
     let Findings { equal, suspects, certain: mut differences, skipped } =
         std::mem::take(&mut *comparison.findings());

@@ -25,7 +25,7 @@ use huddle_wire::data::Refusal;
 use huddle_wire::step::Step;
 
 use self::fair_queue::FairQueue;
-pub(crate) use self::settles::Settles;
+pub(crate) use self::settles::{Settle, Settles};
 pub(crate) use self::undated::{Undated, Waiting};
 use self::work::Growth;
 pub(crate) use self::work::Work;

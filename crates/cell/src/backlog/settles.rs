@@ -5,10 +5,13 @@
 
 use std::collections::VecDeque;
 
-use huddle_wire::commit::shares::{ShareId, Verdict};
+use huddle_wire::commit::shares::{Prepared, ShareId, Verdict};
 
 use super::{LANE_WORK_BYTES_MAX, LIGHT_WORK_BYTES_MAX};
 use crate::proposal::Asker;
+
+/// A share, its verdict, and the other shares that may not have had that.
+pub(crate) type Settle = (ShareId, Verdict, Vec<Prepared>);
 
 #[derive(Default)]
 pub(crate) struct Settles {
@@ -16,7 +19,7 @@ pub(crate) struct Settles {
     logged: VecDeque<(u64, usize)>,
     logged_work_bytes: usize,
     /// At most one for each prepared share.
-    waiting: VecDeque<(ShareId, Verdict, Asker)>,
+    waiting: VecDeque<(Settle, Asker)>,
 }
 
 impl Settles {
@@ -29,9 +32,9 @@ impl Settles {
     }
 
     /// Says whether it may wait.
-    pub fn wait(&mut self, id: ShareId, verdict: Verdict, asker: Asker) -> bool {
-        let is_new = self.waiting.iter().all(|it| it.0 != id);
-        self.waiting.extend(is_new.then_some((id, verdict, asker)));
+    pub fn wait(&mut self, settle: Settle, asker: Asker) -> bool {
+        let is_new = self.waiting.iter().all(|it| it.0.0 != settle.0);
+        self.waiting.extend(is_new.then_some((settle, asker)));
         is_new
     }
 
@@ -41,7 +44,7 @@ impl Settles {
     }
 
     /// The next that need wait no longer, now that the log is applied up to this index.
-    pub fn take_next(&mut self, applied: u64) -> Option<(ShareId, Verdict, Asker)> {
+    pub fn take_next(&mut self, applied: u64) -> Option<(Settle, Asker)> {
         while let Some((_, bytes)) = self.logged.pop_front_if(|(index, _)| *index <= applied) {
             self.logged_work_bytes -= bytes;
         }

@@ -5,8 +5,8 @@
 //! before the deciding cell forgets a verdict, or closes after a drain, it makes sure that each
 //! share's cell has had it.
 //!
-//! A share whose deciding cell is gone is dropped. A drained cell had passed on all its verdicts. A
-//! lost one takes with it those that neither it nor their router had passed on.
+//! A drained cell had passed on all its verdicts. Those of a lost or salvaged one are passed on by every cell that
+//! has heard them, before the mend's step `Settle` ends. Only then is a share dropped for want of a verdict.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,12 +17,14 @@ use huddle_replica::ProposeError;
 use huddle_wire::commit::shares::{MARK_LIFETIME, ShareId, ShareMessage, Verdict};
 use huddle_wire::data::Refusal;
 use huddle_wire::moves::MoveMessage;
+use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, CellStage};
 
 use super::Committing;
+use crate::backlog::Settle;
 use crate::context::Context;
 use crate::proposal::{Asker, Purpose};
-use crate::state::{Command, CommitCommand};
+use crate::state::{Command, CommitCommand, HeardVerdict};
 
 /// How long an outcome is kept. Derived: a router may begin an attempt at the end of its mark's life.
 const KEPT: Duration = MARK_LIFETIME.saturating_mul(2);
@@ -46,6 +48,8 @@ pub(super) struct Verdicts {
     /// None while there are no outcomes.
     tidy_at: Option<Time>,
     tidyings: u32,
+    /// All shares of what this cell has decided by this entry are settled, if that is known since it last tidied.
+    settled_through: Option<u64>,
 }
 
 impl Verdicts {
@@ -59,16 +63,24 @@ impl Committing {
     pub fn settle(
         &mut self,
         context: &mut Context,
-        (id, verdict): (ShareId, Verdict),
+        (id, verdict, others): Settle,
         asker: Asker,
     ) -> Result<(), ProposeError> {
         let share = context.state.shares.prepared().get(&id).filter(|_| verdict != Verdict::Abort);
         let work_bytes = share.map_or(0, |share| share.work_bytes());
         if !self.settles.has_room(work_bytes) {
-            return self.settles.wait(id, verdict, asker).then_some(()).ok_or(ProposeError::Busy);
+            return self
+                .settles
+                .wait((id, verdict, others), asker)
+                .then_some(())
+                .ok_or(ProposeError::Busy);
         }
-        let command = Command::Commit(CommitCommand::Settle { id, verdict });
-        context.propose(&command, Purpose::Commit(asker))?;
+        let is_kept = verdict != Verdict::Abort && id.commit.decider != context.state.id;
+        let command = match is_kept && !others.is_empty() {
+            true => CommitCommand::SettleFirst { id, verdict, others },
+            false => CommitCommand::Settle { id, verdict },
+        };
+        context.propose(&Command::Commit(command), Purpose::Commit(asker))?;
         self.settles.note_proposed(context.replica.last_index(), work_bytes);
         self.holders.remove(id);
         if verdict == Verdict::Abort {
@@ -79,8 +91,8 @@ impl Committing {
     }
 
     pub fn propose_waiting_settles(&mut self, context: &mut Context) {
-        while let Some((id, verdict, asker)) = self.settles.take_next(context.replica.applied()) {
-            if self.settle(context, (id, verdict), asker).is_err()
+        while let Some((settle, asker)) = self.settles.take_next(context.replica.applied()) {
+            if self.settle(context, settle, asker).is_err()
                 && let Some(requester) = asker.requester()
             {
                 context.refuse(requester, Refusal::Overloaded);
@@ -90,18 +102,22 @@ impl Committing {
 
     pub fn handle_message(&mut self, context: &mut Context, from: CellId, message: ShareMessage) {
         match message {
-            ShareMessage::Ask(id) if id.commit.decider == context.state.id => {
+            ShareMessage::Ask(id)
+                if id.commit.decider == context.state.id && !may_have_forgotten(context) =>
+            {
                 self.answer(context, from, id);
             }
-            ShareMessage::Settle(id, verdict) if id.commit.decider == from => {
+            ShareMessage::Settle(id, verdict, others)
+                if id.commit.decider == from || verdict != Verdict::Abort =>
+            {
                 let prepared_at = match verdict {
                     Verdict::Commit { prepared_at, .. } => Some(prepared_at),
                     Verdict::Abort => None,
                 };
                 if self.holders.has(id) || prepared_at > Some(context.replica.applied()) {
                     probe::hit("cell: a share was settled without its router");
-                    let asker = prepared_at.map_or(Asker::Nobody, |_| Asker::Decider(id));
-                    let _it_is_asked_again = self.settle(context, (id, verdict), asker);
+                    let asker = prepared_at.map_or(Asker::Nobody, |_| Asker::Teller(from, id));
+                    let _it_is_asked_again = self.settle(context, (id, verdict, others), asker);
                 } else if prepared_at.is_some()
                     && !context.state.shares.prepared().contains_key(&id)
                 {
@@ -111,6 +127,16 @@ impl Committing {
             ShareMessage::Settled(id) if self.verdicts.settled.len() < VERDICTS_AT_ONCE => {
                 self.verdicts.settled.push(id);
             }
+            ShareMessage::AskSettled if !context.is_reconciling() => {
+                let through = *self.verdicts.settled_through.get_or_insert_with(|| {
+                    let first = context.state.outcomes.first_unsettled();
+                    first.map_or(context.replica.applied(), |index| index - 1)
+                });
+                // A cell without outcomes doesn't tidy.
+                self.verdicts.settled_through.take_if(|_| self.verdicts.tidy_at.is_none());
+                self.send_again(context, from, ShareMessage::SettledThrough(through));
+            }
+            ShareMessage::SettledThrough(through) => forget_heard(context, from, through),
             _ => {}
         }
     }
@@ -119,7 +145,7 @@ impl Committing {
     fn answer(&mut self, context: &mut Context, cell: CellId, id: ShareId) {
         let hasty = planted::is_on(Bug::AbortWithoutCancelling).then_some(Verdict::Abort);
         if let Some(verdict) = context.state.outcomes.verdict(id).or(hasty) {
-            return self.send_again(context, cell, ShareMessage::Settle(id, verdict));
+            return self.send_again(context, cell, own_verdict(context, id, verdict));
         }
         let cancel = Command::Commit(CommitCommand::Cancel(id.commit));
         if !self.verdicts.cancelling.contains(&id)
@@ -133,17 +159,11 @@ impl Committing {
     pub fn cancel_applied(&mut self, context: &mut Context, cell: CellId, id: ShareId) {
         self.verdicts.cancelling.remove(&id);
         if let Some(verdict) = context.state.outcomes.verdict(id) {
-            self.send(context, cell, ShareMessage::Settle(id, verdict));
+            self.send(context, cell, own_verdict(context, id, verdict));
         }
     }
 
-    pub fn send(&mut self, context: &mut Context, to: CellId, mut message: ShareMessage) {
-        // The stored outcome gives only a bound.
-        if let ShareMessage::Settle(_, Verdict::Commit { decided_at, expiry_seen, .. }) =
-            &mut message
-        {
-            *expiry_seen = context.state.expiry_seen_at(*decided_at).min(*expiry_seen);
-        }
+    pub fn send(&mut self, context: &mut Context, to: CellId, message: ShareMessage) {
         match to == context.state.id {
             true => self.handle_message(context, to, message),
             false => context.outbox.send(to, MoveMessage::Share(message)),
@@ -163,9 +183,13 @@ impl Committing {
     pub fn advance_verdicts(&mut self, now: Time, context: &mut Context) {
         for (id, asks) in self.holders.take_due(now) {
             let decider = id.commit.decider;
+            if is_gone(context, decider) && are_verdicts_on_their_way(context) {
+                continue;
+            }
             if is_gone(context, decider) || planted::is_on(Bug::AbortShareOnTimeout) {
                 probe::hit("cell: a share's deciding cell was gone");
-                let _it_is_tried_again = self.settle(context, (id, Verdict::Abort), Asker::Nobody);
+                let _it_is_tried_again =
+                    self.settle(context, (id, Verdict::Abort, Vec::new()), Asker::Nobody);
                 continue;
             }
             if asks > 1 {
@@ -175,8 +199,9 @@ impl Committing {
                 self.send(context, decider, ShareMessage::Ask(id));
             }
         }
-        let tidy_at = &mut self.verdicts.tidy_at;
-        *tidy_at = (context.state.outcomes.count() > 0).then(|| tidy_at.unwrap_or(now));
+        let (tidy_at, state) = (&mut self.verdicts.tidy_at, &context.state);
+        *tidy_at = (state.outcomes.count() + state.heard_verdicts.count() > 0)
+            .then(|| tidy_at.unwrap_or(now));
         if tidy_at.is_some_and(|at| at <= now) {
             self.tidy(now, context);
         }
@@ -185,8 +210,10 @@ impl Committing {
     fn tidy(&mut self, now: Time, context: &mut Context) {
         let (are_many, is_draining) = (context.state.outcomes.are_many(), context.is_draining());
         let verdicts = &mut self.verdicts;
-        let interval = if are_many || is_draining { URGENT_TIDY_INTERVAL } else { TIDY_INTERVAL };
+        let is_urgent = are_many || is_draining || are_verdicts_on_their_way(context);
+        let interval = if is_urgent { URGENT_TIDY_INTERVAL } else { TIDY_INTERVAL };
         (verdicts.tidy_at, verdicts.tidyings) = (Some(now + interval), verdicts.tidyings + 1);
+        verdicts.settled_through = None;
         verdicts.marks.push_back((now, context.replica.applied()));
         while verdicts.marks.get(1).is_some_and(|&(at, _)| now - at >= KEPT) {
             verdicts.marks.pop_front();
@@ -203,10 +230,27 @@ impl Committing {
             _ = context.propose_untracked(&Command::Commit(CommitCommand::Forget { through }));
         }
         self.pass_on_verdicts(context, if is_draining { u64::MAX } else { through });
+        if context.map.losses.step.is_none() {
+            self.ask_about_heard_verdicts(context, through);
+        }
+    }
+
+    /// Finds out which of those that entries up to `through` have brought are no longer needed.
+    fn ask_about_heard_verdicts(&mut self, context: &mut Context, through: u64) {
+        let old = context.state.heard_verdicts.iter().filter(|it| it.index <= through);
+        for decider in BTreeSet::from_iter(old.map(|it| it.id.decider)) {
+            if is_gone(context, decider) {
+                forget_heard(context, decider, u64::MAX);
+            } else {
+                context.outbox.try_next_seat(&context.map, decider, self.verdicts.tidyings);
+                self.send_again(context, decider, ShareMessage::AskSettled);
+            }
+        }
     }
 
     fn pass_on_verdicts(&mut self, context: &mut Context, through: u64) {
         let mut unsettled = Vec::from_iter(context.state.outcomes.unsettled(through));
+        unsettled.extend(orphaned_verdicts(context).flat_map(HeardVerdict::verdicts));
         // Those for a cell that is down must not keep the others from their turn.
         let first = (self.verdicts.tidyings as usize * VERDICTS_AT_ONCE) % unsettled.len().max(1);
         unsettled.rotate_left(first);
@@ -215,10 +259,47 @@ impl Committing {
                 self.handle_message(context, share.cell, ShareMessage::Settled(id));
             } else {
                 context.outbox.try_next_seat(&context.map, share.cell, self.verdicts.tidyings);
-                self.send_again(context, share.cell, ShareMessage::Settle(id, verdict));
+                let message = match id.commit.decider == context.state.id {
+                    true => own_verdict(context, id, verdict),
+                    false => ShareMessage::Settle(id, verdict, Vec::new()),
+                };
+                self.send_again(context, share.cell, message);
             }
         }
     }
+}
+
+fn own_verdict(context: &Context, id: ShareId, mut verdict: Verdict) -> ShareMessage {
+    // The stored outcome gives only a bound.
+    if let Verdict::Commit { decided_at, expiry_seen, .. } = &mut verdict {
+        *expiry_seen = context.state.expiry_seen_at(*decided_at).min(*expiry_seen);
+    }
+    ShareMessage::Settle(id, verdict, context.state.outcomes.others(id))
+}
+
+fn forget_heard(context: &mut Context, decider: CellId, through: u64) {
+    if context.state.heard_verdicts.decided_by(decider, through).next().is_some() {
+        let forget = CommitCommand::ForgetHeard { decider, through };
+        let _it_is_asked_again = context.propose_untracked(&Command::Commit(forget));
+    }
+}
+
+/// The verdicts from before this mend that their deciding cell may no longer have.
+pub(crate) fn orphaned_verdicts(context: &Context) -> impl Iterator<Item = &HeardVerdict> {
+    context.state.heard_verdicts.iter().filter(|heard| {
+        let salvaged_at = context.map.ancestry.salvaged.get(&heard.id.decider);
+        heard.serial < context.state.totals.recovery.serial
+            && (context.state.is_lost(heard.id.decider) || salvaged_at > Some(&heard.serial))
+    })
+}
+
+fn are_verdicts_on_their_way(context: &Context) -> bool {
+    context.map.losses.step.is_some_and(|step| step <= RecoveryStep::Settle)
+}
+
+/// Whether another cell may yet pass on a verdict that this one has lost.
+fn may_have_forgotten(context: &Context) -> bool {
+    context.is_marked() || context.is_reconciling() && are_verdicts_on_their_way(context)
 }
 
 fn is_gone(context: &Context, cell: CellId) -> bool {

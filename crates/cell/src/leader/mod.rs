@@ -94,7 +94,7 @@ impl Leader {
             copying: Copying::new(&context.state),
             homing: Homing::new(context.config.seed),
             maintenance: Maintenance::new(now),
-            recovering: Recovering::new(context.replica.applied()),
+            recovering: Recovering::default(),
         }
     }
 

@@ -5,6 +5,7 @@
 //! cell has announced at a higher epoch. Afterwards it has the homes *verify* its displaced items.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, CellStage, SlotRange};
 
@@ -31,6 +32,16 @@ impl Context {
         self.is_marked() || self.state.reconciling.is_under_way()
     }
 
+    /// Only this leader can tell that another had its term, until its log says so.
+    pub fn silence_followers_if_rolled_back(&mut self) {
+        if self.reached.is_contradicted(&self.replica) {
+            let until = if self.is_unmended() { Time::ZERO } else { Time::NEVER };
+            for server in self.replica.seats().servers {
+                self.replica.withhold_read_leases(server, until);
+            }
+        }
+    }
+
     fn mend_needed(&self) -> Option<u32> {
         self.map.ancestry.salvaged.get(&self.state.id).copied()
     }
@@ -43,10 +54,10 @@ pub(super) fn opening(context: &Context) -> Option<ReconcileCommand> {
     (!is_logged).then(|| ReconcileCommand::Salvage { serial, gone: removed_cells(context) })
 }
 
-/// The entry that shows that the cell has forgotten one. All from `led_from` on are this leader's own.
-pub(super) fn comparing(context: &Context, led_from: u64) -> Option<ReconcileCommand> {
-    let (reached, replica) = (context.reached, &context.replica);
-    let is_replaced = reached.term < replica.term() && reached.index >= led_from;
+/// The entry that shows that the cell has forgotten one.
+pub(super) fn comparing(context: &Context) -> Option<ReconcileCommand> {
+    let (reached, replica) = (context.reached.word, &context.replica);
+    let is_replaced = context.reached.is_contradicted(replica);
     // It may only have been deposed. Then the entry is never applied.
     let is_beyond = reached.index > replica.last_index();
     let reached = if is_replaced { u64::MAX } else { reached.index };

@@ -14,6 +14,7 @@ use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
 
 use super::reconciling;
+use crate::committing::orphaned_verdicts;
 use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{
@@ -46,8 +47,6 @@ pub(crate) enum RecoveryFollowUp {
 
 #[derive(Debug, Default)]
 pub(super) struct Recovering {
-    /// The last entry that had been applied when it began to lead.
-    led_from: u64,
     is_proposing: bool,
     /// Nothing is repeated before this.
     repeat_at: Option<Time>,
@@ -68,10 +67,6 @@ struct Announcing {
 }
 
 impl Recovering {
-    pub fn new(led_from: u64) -> Self {
-        Self { led_from, ..Self::default() }
-    }
-
     pub fn advance(&mut self, now: Time, context: &mut Context) {
         self.repeat_at.take_if(|at| *at <= now);
         if self.is_proposing || self.repeat_at.is_some() {
@@ -151,7 +146,7 @@ impl Recovering {
     }
 
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
-        let comparing = reconciling::comparing(context, self.led_from);
+        let comparing = reconciling::comparing(context);
         if let Some(command) = comparing.or_else(|| reconciling::opening(context)) {
             return Some(RecoveryCommand::Reconcile(command));
         }
@@ -182,7 +177,9 @@ impl Recovering {
         match finished {
             _ if finished >= asked => None,
             RecoveryStep::Stop => {
-                context.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
+                let is_done = context.state.incoming.is_empty()
+                    && orphaned_verdicts(context).next().is_none();
+                is_done.then(|| finish(RecoveryStep::Settle))
             }
             // It announces only the items that are listed as displaced.
             RecoveryStep::Settle if context.state.has_unreleased_parts() => {

@@ -11,13 +11,13 @@
 //! No write fails for a backup's sake. Old values take the capacity that is free.
 //! If they need more, or one entry would copy too many, the backup ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
 use huddle_store::Table;
-use huddle_wire::backup::{BackupId, Lapse, PAGE_BYTES};
+use huddle_wire::backup::{BackupId, Lapse, PAGE_BYTES, ShardNumber};
 use huddle_wire::keyspace::Cursor;
 use huddle_wire::{CellId, KeyHash};
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,7 @@ pub(crate) enum BackupCommand {
     CutKeepingPages {
         wall_time: UnixMillis,
     },
+    Saved(ShardNumber),
 }
 
 /// Where a page's items are, and the key to go on after unless its range has ended.
@@ -95,6 +96,11 @@ impl State {
     /// Its own backup's stage, if that is `id`.
     pub fn stage_of(&self, id: BackupId) -> Option<BackupStage> {
         self.backup.filter(|backup| backup.id == id).map(|backup| backup.stage)
+    }
+
+    pub fn saved_shards(table: &dyn Table, id: BackupId) -> BTreeSet<ShardNumber> {
+        let record = layout::load::<(BackupId, _)>(table, Section::SavedShards, ());
+        record.filter(|it| it.0 == id).map(|it| it.1).unwrap_or_default()
     }
 
     /// Whether it takes no items in, for a backup's sake.
@@ -195,6 +201,13 @@ impl Applier<'_> {
                 if cut.index == index =>
             {
                 BackupStage::Confirmed(cut)
+            }
+            (BackupCommand::Saved(shard), Some(_)) => {
+                let mut saved = State::saved_shards(self.table, id);
+                // A backup's shards agree on their count, which bounds them.
+                saved.retain(|other| other.1 == shard.1);
+                saved.insert(shard);
+                return layout::save(self.table, Section::SavedShards, (), &(id, saved));
             }
             (BackupCommand::End, Some(_)) => {
                 self.end_backup(Lapse::Ended);

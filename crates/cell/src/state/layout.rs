@@ -65,6 +65,8 @@ pub(crate) enum Section {
     /// Whether the backup keeps pages apart, and what has become of each that has changed.
     KeepsPages = 40,
     KeptPages = 41,
+    /// The shards of the latest backup whose files are saved.
+    SavedShards = 42,
     /// The cell's time of day, and the latest that scripts have seen with each group of keys.
     Time = 44,
     ScriptTimes = 45,
@@ -79,6 +81,8 @@ pub(crate) enum Section {
     Rules = 64,
     /// What each prepared share of a pool adds or frees.
     Pools = 65,
+    /// The verdicts that it would pass on, were their deciding cell lost.
+    HeardVerdicts = 66,
 }
 
 /// A key with its hash.

@@ -55,9 +55,10 @@ pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{
-    CommitCommand, Locks, Pool, SOUGHT_MILLIS, Setting, Sharing, distinct_keys, expiry_behind,
+    CommitCommand, HeardVerdict, Locks, Pool, SOUGHT_MILLIS, Setting, Sharing, distinct_keys,
+    expiry_behind,
 };
-use commits::{Outcomes, Shares};
+use commits::{HeardVerdicts, Outcomes, Shares};
 pub(crate) use flushes::FlushCommand;
 pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};
 pub(crate) use items::Location;
@@ -93,6 +94,7 @@ pub(crate) struct State {
     pub incoming: BTreeMap<u64, Incoming>,
     decided: BTreeMap<CellId, Decided>,
     pub outcomes: Outcomes,
+    pub heard_verdicts: HeardVerdicts,
     pub shares: Shares,
     pub roster: Roster,
     pub logged: LoggedRules,
@@ -185,6 +187,7 @@ impl State {
             incoming: layout::load_all(table, Section::Incoming),
             decided: layout::load_all(table, Section::Decided),
             outcomes: Outcomes::load(table),
+            heard_verdicts: HeardVerdicts::load(table),
             shares: Shares::load(table),
             roster: Roster::load(table),
             logged: layout::load(table, Section::Rules, ()).unwrap_or_default(),

@@ -77,8 +77,10 @@ impl Writing<'_> {
                 let role = Role::Prepare { id, sharing, patience };
                 self.admit_share(now, requester, ShareWrite { role, share, metered_bytes: 0 })?;
             }
-            (_, CommitRequest::Settle { id, verdict }) => {
-                committing.settle(context, (id, verdict), asker).map_err(refusal_of)?;
+            (_, CommitRequest::Settle { id, verdict, others })
+                if others.len() <= COMMIT_KEYS_MAX =>
+            {
+                committing.settle(context, (id, verdict, others), asker).map_err(refusal_of)?;
                 self.propose_settles();
             }
             (_, CommitRequest::Reserve(reservation))
@@ -334,8 +336,8 @@ impl Writing<'_> {
                 }
                 Asker::Router(_) if is_done => self.context.decided_at = now,
                 Asker::Cell(cell, id) => committing.cancel_applied(self.context, cell, id),
-                Asker::Decider(id) => {
-                    committing.send(self.context, id.commit.decider, ShareMessage::Settled(id))
+                Asker::Teller(cell, id) => {
+                    committing.send(self.context, cell, ShareMessage::Settled(id))
                 }
                 _ => {}
             }

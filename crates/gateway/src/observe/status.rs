@@ -11,6 +11,7 @@ use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::seating::Succession;
 use huddle_wire::usage::{MeasuredCosts, Visits};
+use huddle_wire::waits::Need;
 use huddle_wire::{CellEntry, CellStage, Group, Placement};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +78,7 @@ pub struct Status {
 #[serde(rename_all = "kebab-case")]
 pub enum Verdict {
     Sound,
-    /// Every key is served, but the coordinator is down, or the loss of one server or domain would stop a group.
+    /// Every key is served, but the coordinator is down, a disk is short of space, or the loss of one server or domain would stop a group.
     AtRisk,
     /// A cell is down, or a lost cell's keys have yet to get new homes.
     Down,
@@ -179,7 +180,8 @@ impl Status {
         };
         let are_hosts_up = servers.iter().all(|it| it.up || !coordinator.servers.contains(&it.id));
         let is_coordinator_sound = coordinator.up && are_hosts_up && !coordinator.crowded;
-        let best = if is_coordinator_sound { Verdict::Sound } else { Verdict::AtRisk };
+        let has_space = servers.iter().flat_map(|it| &it.waits).all(|it| it.need != Need::Space);
+        let best = if is_coordinator_sound && has_space { Verdict::Sound } else { Verdict::AtRisk };
         let best = if map.losses.is_writing_off() { Verdict::Down } else { best };
         let holding =
             cells.iter().filter(|it| !map.cell(it.id).is_some_and(CellEntry::is_being_added));

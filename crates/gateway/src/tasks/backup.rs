@@ -6,6 +6,7 @@
 //! | `HUDDLE.BACKUP BEGIN id` | the cells to read. It fixes the instant of a backup, whose `id` is a new random number below 2^63. An error that begins with `LAPSED`, here or from `PAGE`, means that the backup must begin again |
 //! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 450 KiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
+//! | `HUDDLE.BACKUP SAVED id cell [number count]` | It has the cell note that this shard's file is saved. Without one, it gives `[number, count]` for each that is |
 //! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
 //! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, may_evict, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`]. No room is more than what `maxmemory` leaves |
 //! | `HUDDLE.LOAD ANNOUNCE id bytes` | what all writes that were announced before the write `id` may add. With 0 bytes, that one has ended |
@@ -23,7 +24,7 @@ use huddle_wire::keyspace::{Cursor, is_within_limit};
 
 use super::Replied;
 
-/// `HUDDLE.BACKUP BEGIN|END id`, `KEEP id [seconds]`, or `PAGE id cell from to [after]`
+/// `HUDDLE.BACKUP BEGIN|END id`, `KEEP id [seconds]`, `SAVED id cell [number count]`, or `PAGE id cell from to [after]`
 pub async fn run(words: &[Bytes], client: &Client) -> Replied {
     let (step, id) = (&words[0], BackupId(number(&words[1])?));
     match &words[2..] {
@@ -45,6 +46,18 @@ pub async fn run(words: &[Bytes], client: &Client) -> Replied {
             let (entries, last) = page.map_err(describe)?;
             let last = last.map_or(Reply::Null, Reply::Bulk);
             return Ok(Reply::Array(vec![Reply::Bulk(entries), last]));
+        }
+        [cell, shard @ ..] if is(step, "saved") => {
+            let shard = match shard {
+                [] => None,
+                [own, count] => Some((number(own)?, number(count)?)),
+                _ => return Err(Error::Syntax),
+            };
+            let saved = client.saved_shards(id, CellId(number(cell)?), shard).await;
+            let row = |(own, count): (u16, u16)| {
+                Reply::Array([own, count].map(|it| Reply::Integer(it.into())).into())
+            };
+            return Ok(Reply::Array(saved.map_err(describe)?.into_iter().map(row).collect()));
         }
         [] if is(step, "keep") => client.keep_backup(id, 0).await,
         [seconds] if is(step, "keep") => client.keep_backup(id, number(seconds)?).await,

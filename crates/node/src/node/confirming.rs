@@ -2,7 +2,7 @@
 
 use huddle_base::Time;
 use huddle_wire::founding::Affiliation;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::replica::Position;
 use huddle_wire::{CellId, CellStage, ServerId};
 
@@ -86,7 +86,7 @@ impl Node {
         }
     }
 
-    /// The word leaves together with the replies to the writes that it covers.
+    /// The word leaves before the replies to the writes that it covers, since this process may die after those.
     pub(super) fn tell_keepers(&mut self, now: Time, is_heartbeat: bool) {
         let Some((map, seat)) = self.membership.map().zip(self.replicas.seat.as_ref()) else {
             return;
@@ -101,7 +101,10 @@ impl Node {
         {
             let all = keepers(map, id);
             let chosen = if is_heartbeat { all } else { self.told.choose(now, entry.index, all) };
-            chosen.into_iter().for_each(|it| self.send(it, PeerMessage::Reached(id, entry)));
+            for keeper in chosen {
+                self.outputs.push_front(Output::Peer(keeper, PeerMessage::Reached(id, entry)));
+            }
+            self.cell_mut().into_iter().for_each(|cell| cell.note_told(entry));
         }
     }
 

@@ -36,6 +36,11 @@ impl Node {
         }
     }
 
+    /// Takes note of a caller that would keep `init` from founding, were this server's folder empty.
+    pub fn handle_stranger(&mut self, now: Time, stranger: huddle_wire::founding::Stranger) {
+        self.membership.identity.note_stranger(now, stranger);
+    }
+
     /// Takes note of a server whose call was refused. If the cluster's format has moved beyond one of
     /// the two, that one must stop: it hears nobody who knows better, and its folder may be a backup.
     pub fn handle_refused_peer(&mut self, sender: Sender) {

@@ -3,6 +3,7 @@
 
 use huddle_router::{Found, Want};
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage};
 
 use crate::harness::Packet;
@@ -219,6 +220,112 @@ fn nor_do_they_while_all_who_know_better_are_out_of_reach() {
     assert_stays_unreachable(&mut shop, item);
     let now = shop.now;
     assert!(format!("{:?}", shop.node(3).waits(now)).contains("disks may all be old"));
+}
+
+/// Restarts the cell from old disks, and lets it elect so many leaders before any keeper is heard.
+fn restart_apart(shop: &mut Shop, elections: u32) {
+    shop.run(seconds(1));
+    crate::write_offs::cut_off(shop, 3..6);
+    (3..6).for_each(|server| shop.start(server));
+    for _ in 1..elections {
+        depose(shop);
+    }
+    shop.run(seconds(if elections > 0 { 3 } else { 0 }));
+    shop.loses = Box::new(|_| false);
+}
+
+fn assert_never_ready(shop: &mut Shop, item: u32, elections: u32) {
+    restart_apart(shop, elections);
+    let end = shop.now + seconds(5);
+    while shop.now < end {
+        shop.step();
+        let mut its = shop.nodes().filter(|it| it.0 >= 3);
+        assert!(!its.any(|it| it.1.is_ready(shop.now)), "it is ready with its old disks");
+    }
+    assert_stays_unreachable(shop, item);
+}
+
+fn depose(shop: &mut Shop) {
+    let leader = |shop: &crate::harness::Cluster| {
+        let leads = |node: &huddle_node::Node| node.cell().is_some_and(|it| it.replica().leads());
+        shop.nodes().find(|it| it.0 >= 3 && leads(it.1)).map(|it| it.0)
+    };
+    shop.wait_until("it has a leader", |it| leader(it).is_some());
+    shop.run(seconds(1));
+    let first = leader(shop).unwrap();
+    shop.kill(first);
+    shop.wait_until("it has another", |it| leader(it).is_some());
+    shop.start(first);
+    shop.run(seconds(1));
+}
+
+#[test]
+fn nor_do_they_once_new_entries_have_the_places_of_the_lost_ones() {
+    for elections in 0..3 {
+        let mut shop = Shop::open(6, 6);
+        let item = forget_one_write(&mut shop);
+        assert_never_ready(&mut shop, item, elections);
+    }
+}
+
+/// The cell forgets an election, so its next leader has the term of the last one.
+fn forget_an_election() -> (Shop, u32) {
+    let mut shop = Shop::open(6, 6);
+    let (item, backups) = (shop.native_of(CELL), [3, 4, 5].map(|it| back_up(&shop, it)));
+    depose(&mut shop);
+    for (server, backup) in (3..).zip(backups) {
+        shop.kill(server);
+        shop.servers[server as usize].folder.replace(backup);
+    }
+    (shop, item)
+}
+
+#[test]
+fn nor_do_they_if_they_elect_a_second_leader_in_a_lost_term() {
+    let (mut shop, item) = forget_an_election();
+    assert_never_ready(&mut shop, item, 0);
+
+    let (mut shop, item) = forget_an_election();
+    restart_apart(&mut shop, 1);
+    shop.run(seconds(1));
+    assert_stays_unreachable(&mut shop, item);
+}
+
+/// What is left of bug 3: only that leader can tell, and its followers serve until they have its next entry.
+#[test]
+#[should_panic(expected = "it is ready with its old disks")]
+fn not_even_for_a_moment_if_that_leader_was_elected_before_any_keeper_was_heard() {
+    let (mut shop, item) = forget_an_election();
+    assert_never_ready(&mut shop, item, 1);
+}
+
+#[test]
+fn the_word_of_a_write_leaves_before_its_reply() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CELL);
+    let last = shop.status_of(CELL).applied;
+    let mut is_told = false;
+    let sent = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    shop.loses = Box::new({
+        let sent = sent.clone();
+        move |packet| {
+            sent.borrow_mut().push(packet.clone());
+            false
+        }
+    });
+    shop.write(item..item + 1);
+    for packet in sent.take() {
+        match packet {
+            Packet::Peer { message: PeerMessage::Reached(CELL, entry), .. } => {
+                is_told |= entry.index > last;
+            }
+            Packet::Reply(.., reply) if format!("{reply:?}").contains("Done") => {
+                return assert!(is_told, "the reply has left first");
+            }
+            _ => {}
+        }
+    }
+    panic!("no reply was sent");
 }
 
 #[test]

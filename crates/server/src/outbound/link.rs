@@ -32,11 +32,27 @@ pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
 #[derive(Default)]
 pub(super) struct Queue {
     pub frames: Outbox,
-    /// While it has a connection.
+    /// These two while it has a connection.
+    writer: Option<FrameWriter>,
     pub losses: Option<LossMeter>,
     pub task: Option<Waker>,
     /// Whether a message has passed, either way, since this was last cleared.
     pub is_used: bool,
+}
+
+impl Queue {
+    /// Writes what it can without waiting. The link's task does the rest, and meets any error again.
+    pub fn write_now(&mut self) {
+        if let Some(writer) = &mut self.writer {
+            _ = writer.poll_flush_from(&mut Context::from_waker(Waker::noop()), &mut self.frames);
+        }
+        self.task.take().inspect(|task| task.wake_by_ref());
+    }
+
+    fn set_writer(&mut self, writer: Option<FrameWriter>) {
+        self.losses = writer.as_ref().and_then(FrameWriter::loss_probe).map(LossMeter::new);
+        self.writer = writer;
+    }
 }
 
 /// Whom a link calls, and how.
@@ -63,11 +79,11 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
             CONNECT_TIMEOUT_MIN
         };
         match call.unwrap_or(Err(Error::TimedOut)) {
-            Ok((connection, _)) => {
+            Ok((Connection { reader, writer }, _)) => {
                 (retry, last_logged) = (RETRY_MIN, None);
-                queue.borrow_mut().losses = connection.writer.loss_probe().map(LossMeter::new);
-                let error = exchange(connection, &hello, &deliver, &queue).await;
-                queue.borrow_mut().losses = None;
+                queue.borrow_mut().set_writer(Some(writer));
+                let error = exchange(reader, &hello, &deliver, &queue).await;
+                queue.borrow_mut().set_writer(None);
                 tracing::debug!(address, %error, "a link broke");
             }
             Err(error) => {
@@ -98,15 +114,15 @@ async fn has_frames(queue: &RefCell<Queue>) {
 /// Writes on a connection that the other server has opened, until it fails.
 pub(super) async fn write_back(mut writer: FrameWriter, me: Sender, queue: Rc<RefCell<Queue>>) {
     writer.push(&me);
-    queue.borrow_mut().losses = writer.loss_probe().map(LossMeter::new);
-    let error = poll_fn(|context| poll_write(context, &mut writer, &queue)).await;
-    queue.borrow_mut().losses = None;
+    queue.borrow_mut().set_writer(Some(writer));
+    let error = poll_fn(|context| poll_write(context, &queue)).await;
+    queue.borrow_mut().set_writer(None);
     tracing::debug!(%error, "a shared link broke");
 }
 
 /// Writes whatever is queued, and delivers whatever comes back, until the connection fails.
 async fn exchange(
-    Connection { mut reader, mut writer }: Connection,
+    mut reader: FrameReader,
     hello: &Hello,
     deliver: &Deliver,
     queue: &RefCell<Queue>,
@@ -124,7 +140,7 @@ async fn exchange(
     };
     poll_fn(|context| match poll_read(context, &mut reader, &mut take_frame) {
         Poll::Ready(Err(error)) => Poll::Ready(error),
-        _ => poll_write(context, &mut writer, queue),
+        _ => poll_write(context, queue),
     })
     .await
 }
@@ -144,14 +160,10 @@ fn poll_read(
 }
 
 /// Ready only once writing has failed.
-fn poll_write(
-    context: &mut Context,
-    writer: &mut FrameWriter,
-    queue: &RefCell<Queue>,
-) -> Poll<Error> {
-    let mut queue = queue.borrow_mut();
-    queue.task = Some(context.waker().clone());
-    match writer.poll_flush_from(context, &mut queue.frames) {
+fn poll_write(context: &mut Context, queue: &RefCell<Queue>) -> Poll<Error> {
+    let Queue { frames, writer, task, .. } = &mut *queue.borrow_mut();
+    *task = Some(context.waker().clone());
+    match writer.as_mut().expect("it is connected").poll_flush_from(context, frames) {
         Poll::Ready(Err(error)) => Poll::Ready(error),
         _ => Poll::Pending,
     }

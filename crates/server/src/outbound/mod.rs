@@ -131,6 +131,11 @@ impl Outbound {
         }
     }
 
+    /// Writes what was just pushed for `to`, as far as that takes no wait.
+    pub fn write_now(&self, to: ServerId) {
+        self.open.get(&to).inspect(|link| link.queue.borrow_mut().write_now());
+    }
+
     /// Whether bulk waits for `to`, which urgent messages overtake.
     pub fn is_backed_up(&self, to: ServerId) -> bool {
         self.open.get(&to).is_some_and(|link| link.queue.borrow().frames.first_bulk_bytes() > 0)

@@ -102,8 +102,8 @@ pub enum CommitRequest {
     /// Runs the last share, and records the outcome. The others are `prepared`, and have seen no expiry after
     /// `expiry_seen`.
     Decide { id: CommitId, share: Share, prepared: Vec<Prepared>, expiry_seen: UnixMillis },
-    /// Ends a prepared share.
-    Settle { id: ShareId, verdict: Verdict },
+    /// Ends a prepared share. If its commit has taken effect, the `others` may not have heard so yet.
+    Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared> },
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
     Cancel(CommitId),
     /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
@@ -235,12 +235,16 @@ impl Outcome {
 
 /// What cells' leaders say to each other of a share whose router is silent, or that is in the way of
 /// an older commit.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShareMessage {
     /// To the deciding cell: what becomes of it? If that is still open, the commit is cancelled.
     Ask(ShareId),
-    /// From the deciding cell.
-    Settle(ShareId, Verdict),
-    /// To the deciding cell, which may now forget its verdict.
+    /// As in a [`CommitRequest`]. It is from the deciding cell, or in a mend from one that has heard the verdict.
+    Settle(ShareId, Verdict, Vec<Prepared>),
+    /// The answer. Its receiver may now forget that verdict.
     Settled(ShareId),
+    /// To a deciding cell, from one that keeps verdicts of it.
+    AskSettled,
+    /// The answer: all shares of what it had decided by this entry are settled.
+    SettledThrough(u64),
 }

@@ -6,6 +6,8 @@ use std::process::Output;
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
+use huddle_launch::{Process, Signal};
+
 use super::*;
 
 const REPLACE: &str = "restore --replace --from";
@@ -20,6 +22,18 @@ fn restore(
     is_applied: bool,
     meanwhile: impl FnOnce(&mut Connection),
 ) -> (Output, Option<i64>) {
+    let (mut redis, finish) = hold_restore(cluster, words, earlier, is_applied);
+    meanwhile(&mut redis);
+    (finish(), redis.get("k").unwrap())
+}
+
+/// The same, up to that point. The function lets it go on.
+fn hold_restore(
+    cluster: &TestCluster,
+    words: &str,
+    earlier: Option<i64>,
+    is_applied: bool,
+) -> (Connection, impl FnOnce() -> Output + use<>) {
     let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
     let () = redis.set("k", 100).unwrap();
     report(cluster, "backup --to", &path);
@@ -56,9 +70,11 @@ fn restore(
         gateway.write_all(&write).and_then(|()| gateway.read_exact(&mut [0])).unwrap();
         assert_eq!(redis.get::<_, i64>("k").unwrap(), 100);
     }
-    meanwhile(&mut redis);
-    near.shutdown(std::net::Shutdown::Both).unwrap();
-    (restore.wait_with_output().unwrap(), redis.get("k").unwrap())
+    let finish = move || {
+        near.shutdown(std::net::Shutdown::Both).unwrap();
+        restore.wait_with_output().unwrap()
+    };
+    (redis, finish)
 }
 
 fn increment(redis: &mut Connection) {
@@ -145,6 +161,30 @@ fn a_restore_goes_on_if_a_key_in_doubt_has_only_moved() {
     let cluster = TestCluster::start(6);
     let (output, value) = restore(&cluster, REPLACE, Some(5), false, |it| move_away(&cluster, it));
     assert!(output.status.success() && value == Some(100), "the restore gave up");
+}
+
+#[test]
+fn so_it_does_if_the_new_cells_leader_has_restarted_since() {
+    let mut cluster = TestCluster::start(6);
+    let (mut redis, finish) = hold_restore(&cluster, REPLACE, Some(5), false);
+    move_away(&cluster, &mut redis);
+    let [cell] = eventually("it is found", || cmd("HUDDLE.LOCATE").arg("k").query(&mut redis).ok());
+    // Without its log, it can't replay the move.
+    let restarted @ Process::Server(id) = cluster.leader(cell) else { unreachable!() };
+    cluster.kill(restarted);
+    let folder = &cluster.manifest.servers[id as usize].dir;
+    fs::remove_dir_all(folder.join(format!("cell-{cell}"))).unwrap();
+    cluster.restart(restarted).unwrap();
+    while let leader = cluster.leader(cell)
+        && leader != restarted
+    {
+        wait_until("it is ready", || cluster.is_ready(restarted));
+        cluster.signal(leader, Signal::STOP);
+        wait_until("another leads", || cluster.leader(cell) != leader);
+        cluster.signal(leader, Signal::CONT);
+    }
+    succeeds(finish());
+    assert_eq!(eventually("it is read", || redis.get::<_, i64>("k").ok()), 100);
 }
 
 /// Bug 155.

@@ -27,6 +27,9 @@ fn shards_share_an_instant_and_are_restored_together_or_apart_but_never_mixed() 
     let overwrite = format!("{PROGRAM} restore --replace --from {}", whole.display());
     succeeds(run([shard(1, &monday), overwrite, shard(2, &monday)].join(" && ")));
     fails_saying(run(format!("{} && false", shard(1, &tuesday))), "incomplete");
+    fails_saying(run("true".into()), "no shard was saved");
+    let lone = cluster.scratch.path().join("lone.backup");
+    fails_saying(run(shard(2, &lone)), "shard 1/2 wasn't saved");
     let mut restored = |steps: &[&str], from: &Path| {
         wait_until("it is empty", || cmd("FLUSHALL").exec(&mut redis).is_ok());
         let restore =

@@ -31,8 +31,6 @@ pub struct Session<'a> {
     connections: Vec<(Link<'a>, Sources)>,
     /// Each node's latest.
     histories: Vec<Mutex<History>>,
-    /// The keys that each node had ever evicted, at the last count.
-    evicted: BTreeMap<usize, u64>,
     pass: Pass,
     /// The keys that the pass has come to.
     pub passed: u64,
@@ -70,7 +68,6 @@ impl<'a> Session<'a> {
             layout,
             connections: (0..cluster.connections).map(connect).collect(),
             histories: Vec::new(),
-            evicted: BTreeMap::new(),
             pass: Pass::Huddle(whole_cluster()),
             passed: 0,
             deferred: BTreeMap::new(),
@@ -133,11 +130,12 @@ impl<'a> Session<'a> {
     }
 
     fn count_evictions(&mut self) -> anyhow::Result<()> {
-        for node in self.layout.nodes() {
+        for (node, History { process, .. }) in self.layout.nodes().zip(self.histories()) {
             let source = self.connections[0].1.of(&self.layout, node)?;
             let now = Memory::ask(source.connection())?.map_or(0, |it| it.evicted);
-            let before = self.evicted.insert(node, now).unwrap_or(now);
-            self.copier.record().evicted += now.saturating_sub(before);
+            let mut record = self.copier.record();
+            let before = record.evicted_ever.insert(process, now).unwrap_or(now);
+            record.evicted += now.saturating_sub(before);
         }
         Ok(())
     }

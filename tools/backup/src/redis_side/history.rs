@@ -32,7 +32,7 @@ pub enum Upheaval {
 /// One process's account of itself.
 #[derive(Clone)]
 pub struct History {
-    process: String,
+    pub process: String,
     pub is_primary: bool,
     /// The id of its stream of writes, and how far it has come in that.
     pub stream: Option<(String, u64)>,

@@ -12,6 +12,8 @@ pub struct Memory {
     pub room_bytes: u64,
     /// The keys that it has ever evicted.
     pub evicted: u64,
+    /// Another Huddle counts no evictions, and no reader causes any. With a policy, it promises no room.
+    pub is_of_huddle: bool,
 }
 
 impl Memory {
@@ -22,12 +24,21 @@ impl Memory {
         };
         let number = |name| info.get::<u64>(name).with_context(|| format!("INFO lacks {name}"));
         let refuses = info.get("maxmemory_policy") == Some("noeviction".to_owned());
+        if info.contains_key(&"huddle_version") {
+            let room_bytes = if refuses { u64::MAX } else { 0 };
+            return Ok(Some(Self { room_bytes, evicted: 0, is_of_huddle: true }));
+        }
         Ok(Some(match info.get::<u64>("maxmemory").filter(|&limit| limit > 0 && !refuses) {
             Some(limit) => Self {
                 room_bytes: limit.saturating_sub(number("used_memory")?),
                 evicted: number("evicted_keys")?,
+                is_of_huddle: false,
             },
-            None => Self { room_bytes: u64::MAX, evicted: info.get("evicted_keys").unwrap_or(0) },
+            None => Self {
+                room_bytes: u64::MAX,
+                evicted: info.get("evicted_keys").unwrap_or(0),
+                is_of_huddle: false,
+            },
         }))
     }
 }

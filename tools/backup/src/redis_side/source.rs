@@ -210,7 +210,8 @@ impl Source {
         clock: Clock,
         visit: Visit,
     ) -> anyhow::Result<()> {
-        let room_bytes = Memory::ask(&self.connection)?.map_or(0, |it| it.room_bytes);
+        let room_bytes = Memory::ask(&self.connection)?
+            .map_or(0, |it| if it.is_of_huddle { u64::MAX } else { it.room_bytes });
         let bytes_max =
             (room_bytes / PIPELINES_PER_ROOM).clamp(PIPELINE_BYTES_MIN, PIPELINE_BYTES_MAX);
         for _ in 0..CHANGES_MAX {

@@ -35,10 +35,9 @@ pub fn while_steady<T>(
     let mut nodes = Vec::new();
     for node in layout.nodes() {
         let source = layout.connect_unchanged(node)?;
-        // A cluster swaps no databases, and its layout shows a failover. Another Huddle answers `INFO`,
-        // but has no history to give.
-        let history = match layout.is_cluster() || Memory::ask(source.connection())?.is_some() {
-            true => History::ask(source.connection())?,
+        // Another Huddle has no history to give.
+        let history = match Memory::ask(source.connection())?.is_some_and(|it| it.is_of_huddle) {
+            true => None,
             false => Some(History::demand(source.connection())?),
         };
         nodes.extend(history.map(|history| Watched { source, history, heirs: Heirs::default() }));

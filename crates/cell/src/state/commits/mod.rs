@@ -5,6 +5,7 @@
 //! | `running` | runs one share on the table, and makes its changes |
 //! | `outcomes` | decides commits, and keeps each lane's latest outcome |
 //! | `shares` | prepares and settles the shares that another entry decides |
+//! | `heard_verdicts` | keeps the verdicts that other cells' shares may still need |
 //! | `timing` | says at which times of day a run may take effect |
 //! | `script_times` | keeps the times that scripts see in order |
 //! | `seen_expiries` | makes what a commit writes show the expiries that it has seen |
@@ -13,6 +14,7 @@
 //! | `pools` | the room of those that didn't find their own |
 
 mod claims;
+mod heard_verdicts;
 mod locks;
 mod outcomes;
 mod pools;
@@ -24,10 +26,11 @@ mod timing;
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_wire::MoveId;
 use huddle_wire::commit::shares::{CommitId, Outcome, Prepared, Share, ShareId, Verdict};
+use huddle_wire::{CellId, MoveId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::heard_verdicts::{HeardVerdict, HeardVerdicts};
 pub(crate) use self::locks::{Locks, Sharing};
 pub(crate) use self::outcomes::Outcomes;
 pub(crate) use self::pools::Pool;
@@ -92,6 +95,17 @@ pub(crate) enum CommitCommand {
         id: CommitId,
         shares: Vec<Prepared>,
         room_bytes: u64,
+    },
+    /// A Settle that keeps its verdict for these other shares.
+    SettleFirst {
+        id: ShareId,
+        verdict: Verdict,
+        others: Vec<Prepared>,
+    },
+    /// All shares of what that cell had decided by its entry `through` are settled.
+    ForgetHeard {
+        decider: CellId,
+        through: u64,
     },
 }
 
@@ -164,11 +178,23 @@ impl Applier<'_> {
                 self.settle_with_pool(id, verdict);
                 Some(Outcome::Noted)
             }
+            CommitCommand::SettleFirst { id, verdict, others } => {
+                self.keep_verdict(id.commit, verdict, others);
+                self.settle_with_pool(id, verdict);
+                Some(Outcome::Noted)
+            }
+            CommitCommand::ForgetHeard { decider, through } => {
+                self.forget_heard_verdicts(decider, through);
+                None
+            }
             CommitCommand::Reserve { id, shares, room_bytes } => {
                 Some(Outcome::Room(self.reserve_pool(id, &shares, room_bytes)))
             }
             CommitCommand::Confirm(ids) => {
-                ids.into_iter().for_each(|id| self.confirm_share(id));
+                for id in ids {
+                    self.confirm_share(id);
+                    self.confirm_heard_verdict(id);
+                }
                 None
             }
             CommitCommand::Forget { through } => {

@@ -107,6 +107,18 @@ impl Outcomes {
         self.lanes.values().filter(move |it| it.index <= through).flat_map(Latest::verdicts)
     }
 
+    /// The shares of the same commit, but for this one, that may not have been settled.
+    pub fn others(&self, id: ShareId) -> Vec<Prepared> {
+        let latest = self.lanes.get(&id.commit.lane).filter(|latest| latest.id == id.commit);
+        let shares = latest.into_iter().flat_map(|latest| &latest.unsettled);
+        shares.filter(|share| share.number != id.number).copied().collect()
+    }
+
+    /// The first entry whose commit has a share that may not have been settled.
+    pub fn first_unsettled(&self) -> Option<u64> {
+        self.lanes.values().filter(|it| !it.unsettled.is_empty()).map(|it| it.index).min()
+    }
+
     /// The lanes whose outcome is of an entry up to `through`, and is needed by no other cell.
     pub fn forgettable(&self, through: u64) -> impl Iterator<Item = Lane> {
         let old = self.lanes.values().filter(move |it| it.index <= through);

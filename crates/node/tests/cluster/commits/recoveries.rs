@@ -2,7 +2,9 @@
 
 use huddle_recover::Verdict;
 use huddle_wire::RequestId;
+use huddle_wire::commit::shares::{self, ShareMessage};
 use huddle_wire::control::Control;
+use huddle_wire::moves::MoveMessage;
 
 use super::*;
 use crate::moves::carries;
@@ -121,4 +123,81 @@ fn items_of_every_type_outlast_a_salvage_and_the_loss_of_their_home() {
         let differing = read_all(&mut shop).iter().zip(&before).position(|(now, then)| now != then);
         assert_eq!(differing, None);
     }
+}
+
+/// Cell 2 decides a commit on three cells, and only cell 0 hears of that. Cell 1's share stays prepared.
+fn confirm_half_settled(shop: &mut Shop, keys: &[Bytes]) {
+    shop.loses = Box::new(|packet| {
+        is_settle(packet) && request_in(packet).is_some_and(|it| it.0 == CellId(1))
+            || carries(packet, |it| matches!(it, MoveMessage::Share(ShareMessage::Settle(..))))
+    });
+    shop.commit(on_all("set", keys, &["paid"])).unwrap();
+    shop.run(seconds(1));
+    shop.restart_router(Default::default());
+    assert_eq!(shop.values(&keys[..2]), ["paid", "?"]);
+}
+
+#[test]
+fn whole_cells_keep_all_their_shares_if_one_has_heard_the_verdict_of_a_lost_cell() {
+    for (wait, restarts) in [(0, false), (300, false), (0, true)] {
+        let mut shop = Shop::open(9, 9);
+        let keys = shop.spread_keys();
+        confirm_half_settled(&mut shop, &keys);
+        shop.run(seconds(wait));
+        shop.kill_cell(2);
+        if restarts {
+            shop.kill_cell(0).into_iter().for_each(|server| shop.start(server));
+        }
+        shop.run(seconds(wait + 5));
+        recover(&mut shop, &[], &[2]);
+        shop.run(seconds(20));
+        shop.loses = Box::new(|_| false);
+        wait_until_mended(&mut shop);
+        assert_eq!(shop.values(&keys), ["paid", "paid", "-"]);
+        assert_eq!(shop.commit_counts(), (0, 0));
+    }
+}
+
+#[test]
+fn so_they_do_if_the_deciding_cell_is_salvaged_from_before_the_commit() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    shop.kill(6);
+    shop.run(seconds(3));
+    confirm_half_settled(&mut shop, &keys);
+    lose_other_disks(&mut shop, CellId(2), 6);
+    shop.loses = Box::new(|packet| {
+        carries(packet, |it| {
+            matches!(it, MoveMessage::Share(ShareMessage::Settle(_, verdict, ..))
+                if *verdict != shares::Verdict::Abort)
+        })
+    });
+    recover(&mut shop, &[2], &[]);
+    shop.run(seconds(20));
+    shop.loses = Box::new(|_| false);
+    wait_until_mended(&mut shop);
+    assert_eq!(shop.values(&keys), ["paid", "paid", "-"]);
+}
+
+#[test]
+fn a_verdict_that_was_kept_for_other_cells_is_forgotten_in_time() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["paid"])).unwrap();
+    shop.run(seconds(150));
+    assert_eq!(shop.commit_counts(), (0, 0));
+}
+
+/// What is left of bug 334. The whole cells have just what they would have, had the commit been refused.
+#[test]
+#[should_panic(expected = "a confirmed write is gone")]
+fn a_whole_cell_keeps_its_share_even_if_only_the_lost_cell_knew_the_verdict() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys().split_off(1);
+    confirm_unsettled(&mut shop, &keys);
+    shop.kill_cell(2);
+    shop.loses = Box::new(|_| false);
+    recover(&mut shop, &[], &[2]);
+    wait_until_mended(&mut shop);
+    assert_eq!(shop.values(&keys[..1]), ["paid"], "a confirmed write is gone");
 }

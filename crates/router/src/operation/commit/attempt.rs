@@ -254,9 +254,7 @@ impl Attempt {
     }
 
     fn prepared(&self) -> Vec<Prepared> {
-        let prepared =
-            |OpenShare { number, cell, index, .. }| Some(Prepared { number, cell, index: index? });
-        self.open_shares().filter_map(prepared).collect()
+        self.open_shares().filter_map(|share| share.prepared()).collect()
     }
 
     /// Asks for an outcome at once, which is "cancelled" unless it has been decided.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::commit::shares::{
-    CommitId, CommitReply, CommitRequest, Outcome, ShareId, Verdict,
+    CommitId, CommitReply, CommitRequest, Outcome, Prepared, ShareId, Verdict,
 };
 use huddle_wire::{CellId, CellStage, RequestId};
 
@@ -43,6 +43,12 @@ pub(super) struct OpenShare {
     pub index: Option<u64>,
     /// Whether it has only whole units, and nobody is told that they took effect. It is dropped in any case.
     pub is_loose: bool,
+}
+
+impl OpenShare {
+    pub fn prepared(&self) -> Option<Prepared> {
+        Some(Prepared { number: self.number, cell: self.cell, index: self.index? })
+    }
 }
 
 struct Closing {
@@ -206,6 +212,9 @@ impl Closing {
                 None
             }
         };
+        let tied =
+            self.shares.iter().map(|it| &it.0).filter(|it| !it.is_loose && decision.is_some());
+        let committed = Vec::from_iter(tied.filter_map(OpenShare::prepared));
         let ended = self.shares.iter_mut().filter(|(share, _)| share.is_loose || !is_open);
         for &mut (OpenShare { number, index, is_loose, .. }, ref mut call) in ended {
             let Some(server) = call.due(now, cluster) else { continue };
@@ -217,7 +226,8 @@ impl Closing {
             };
             let verdict =
                 index.zip(decision).filter(|_| !is_loose).map_or(Verdict::Abort, commit_at);
-            let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict };
+            let others = committed.iter().filter(|it| it.number != number).copied().collect();
+            let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict, others };
             let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
             call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));
         }

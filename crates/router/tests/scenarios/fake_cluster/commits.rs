@@ -35,7 +35,7 @@ impl FakeCluster {
                 self.commits.prepared.insert(id, changes);
                 outcome
             }
-            CommitRequest::Settle { id, verdict } => {
+            CommitRequest::Settle { id, verdict, .. } => {
                 let changes =
                     self.commits.prepared.remove(&id).filter(|_| verdict != Verdict::Abort);
                 self.store(cell, changes.unwrap_or_default());

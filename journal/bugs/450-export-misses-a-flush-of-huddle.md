@@ -1,0 +1,14 @@
+# 450. An export to another Huddle succeeds though that was flushed meanwhile
+
+**Fixed.** A model testing the operator's tools found it.
+
+**How it showed.** The target was flushed in the middle of an export, which exited with 0 with keys missing.
+
+**Cause.** The tool sees a flush of Redis in its `INFO`. A gateway's counts only its own commands, so the tool watched nothing.
+
+**Fix.** It remembers the longest-lived key of each of the first 4,096 pages of a database, and fails unless all exist at the end. It also fails if the target's generation has changed, provided that its user may ask for that.
+A count of flushes in the cells would be exact, but 0.6 has none, and an export is the way back to it.
+
+**Test.** `tools/export_misses_a_flush_of_huddle` in `checks/finds`.
+
+**Cost.** The export also fails if a client deletes one of those keys meanwhile. A flush goes unseen if every key that it took was due to expire within a minute.

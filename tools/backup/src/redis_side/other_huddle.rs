@@ -1,0 +1,68 @@
+//! Whether another Huddle has kept what an export gave it. Its `INFO` shows neither a flush nor a recovery.
+
+use std::sync::Mutex;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_launch::convert;
+use huddle_wire::dump::Entry;
+use redis::cmd;
+
+use super::layout::Layout;
+use super::memory::Memory;
+use super::source::Source;
+use crate::clock::Clock;
+
+/// A flush takes the first keys too, so later ones add little. Guessed.
+const SAMPLES_MAX: usize = 1 << 12;
+/// A key that expires so soon may be gone by the other cluster's clocks. Guessed.
+const EXPIRY_MARGIN_MILLIS: i64 = 60_000;
+
+pub struct OtherHuddle {
+    generation: Option<serde_json::Value>,
+    /// For each database, the key of each page that lives longest.
+    samples: Mutex<[Vec<(UnixMillis, Bytes)>; 16]>,
+}
+
+impl OtherHuddle {
+    pub fn find(layout: &Layout) -> anyhow::Result<Option<Self>> {
+        let source = layout.connect_unchanged(0)?;
+        if !Memory::ask(source.connection())?.is_some_and(|it| it.is_of_huddle) {
+            return Ok(None);
+        }
+        Ok(Some(Self { generation: generation(&source)?, samples: Mutex::default() }))
+    }
+
+    /// Each of these keys is there already, or is about to be written.
+    pub fn note(&self, database: usize, page: &[Entry]) {
+        let ends = page.iter().map(|it| (it.item.expires_at.unwrap_or(UnixMillis::NEVER), &it.key));
+        let samples = &mut self.samples.lock().expect("no thread panics")[database];
+        let last = ends.max().filter(|_| samples.len() < SAMPLES_MAX);
+        samples.extend(last.map(|(end, key)| (end, Bytes::copy_from_slice(key))));
+    }
+
+    pub fn check(&self, layout: &Layout, clock: Clock) -> anyhow::Result<()> {
+        let source = layout.connect_unchanged(0)?;
+        let soon = UnixMillis(clock.earliest().0 + EXPIRY_MARGIN_MILLIS);
+        for (database, samples) in self.samples.lock().expect("no thread panics").iter().enumerate()
+        {
+            let keys = Vec::from_iter(samples.iter().filter(|it| it.0 > soon).map(|it| &it.1[..]));
+            if !keys.is_empty() {
+                source.connection().call::<()>(cmd("SELECT").arg(database))?;
+                let found: usize = source.connection().call(cmd("EXISTS").arg(&keys))?;
+                ensure!(found == keys.len(), "keys have gone from it meanwhile, as in a flush");
+            }
+        }
+        ensure!(generation(&source)? == self.generation, "it was recovered meanwhile");
+        Ok(())
+    }
+}
+
+/// None if the user may not ask.
+fn generation(source: &Source) -> anyhow::Result<Option<serde_json::Value>> {
+    let reply = source.connection().pipeline([cmd("HUDDLE.CLUSTER")])?.remove(0);
+    let Ok(text) = convert::<String>(reply) else { return Ok(None) };
+    let identity: serde_json::Value = serde_json::from_str(&text).context("a bad identity")?;
+    Ok(identity.get("generation").cloned())
+}
