@@ -102,7 +102,7 @@ impl fmt::Display for Obstacle {
             Self::Refuses(address) => write!(
                 formatter,
                 "the server at {address} runs, and its disk may be sound, but it refuses the call. \
-                 Give it and this command the same certificates or password, or stop it"
+                 Mend that, as by giving it and this command the same certificates, or stop it"
             ),
             Self::OthersMayRun => write!(
                 formatter,

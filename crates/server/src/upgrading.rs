@@ -54,6 +54,8 @@ enum Awaited {
 struct Wait {
     awaited: RefCell<Awaited>,
     has_met_own_release: Cell<bool>,
+    /// The hosts of `--coordinators` that aren't waited for.
+    retired: BTreeSet<ServerId>,
 }
 
 /// Returns once the folder may be written to.
@@ -64,11 +66,14 @@ pub async fn wait_for_earlier_release(
     ports: Ports<'_>,
 ) {
     let server = config.server.id;
+    // A host that the map lacks may have been retired, and its machine given to another cluster.
+    let is_retired = |id: &ServerId| map.as_ref().is_some_and(|map| map.server(*id).is_none());
+    let retired = config.coordinators.iter().map(|host| host.id).filter(is_retired).collect();
     let in_map = map.into_iter().flat_map(|map| map.servers);
     let hosts = config.coordinators.iter().map(|host| (host.id, host.peer_address.clone()));
     let others = in_map.map(|it| (it.id, it.peer_address)).chain(hosts).filter(|it| it.0 != server);
 
-    let wait = Rc::<Wait>::default();
+    let wait = Rc::new(Wait { retired, ..Wait::default() });
     let (cluster, versions) = (accept_config.cluster.clone(), Versions::of_this_build());
     let me =
         Welcome { cluster, cluster_id: None, server, versions, generation: Default::default() };
@@ -116,7 +121,9 @@ async fn find_earlier(
     }
     while let Some(call) = calls.join_next().await {
         match call.expect("a call doesn't panic") {
-            (Err(Error::EarlierRelease(_)), peer) => return Some(peer),
+            (Err(Error::EarlierRelease(_)), peer) if !wait.retired.contains(&peer.0) => {
+                return Some(peer);
+            }
             (Ok(()) | Err(Error::Refused(_)), _) => wait.has_met_own_release.set(true),
             (Err(_), _) => {}
         }
