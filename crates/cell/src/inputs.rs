@@ -238,6 +238,11 @@ impl Cell {
         self.context.replica.note_backed_up_links(is_backed_up);
     }
 
+    /// Nobody listens at that server's peer port.
+    pub fn handle_closed_port(&mut self, server: ServerId) {
+        self.copies.grantor.iter_mut().for_each(|grantor| grantor.handle_ended_process(server));
+    }
+
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         self.copies.handle_closed(now, connection);

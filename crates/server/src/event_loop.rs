@@ -200,6 +200,9 @@ impl Server {
         self.node.set_backed_up_routers(self.inbound.totals.unsent.backed_up());
         self.node.check_replies(now, || self.inbound.totals.loses_replies());
         self.node.check_links(now, |server| self.outbound.take_packets(server));
+        while let Some(server) = self.outbound.poll_closed_port() {
+            self.node.handle_closed_port(server);
+        }
         self.node.advance(now);
         if let Some(version) = self.node.unsupported_version() {
             tracing::error!(%version, "stopping: the cluster's format version needs a newer release");

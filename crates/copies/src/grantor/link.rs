@@ -32,6 +32,8 @@ pub(super) struct Link {
     pub session: Session,
     /// None until a router has called, and once its connection has closed.
     pub address: Option<Address>,
+    /// Whether its process has seemed to end since it last spoke. That may be wrong, so it only hastens a fence.
+    pub seems_dead: bool,
     pub stage: Stage,
     /// Whether the log has the entry that ends that stage.
     pub is_proposed: bool,
@@ -70,10 +72,11 @@ impl Question {
 impl Link {
     /// For a session that holds nothing.
     pub fn new(now: Time, session: Session, stage: Stage, tag: Tag) -> Self {
-        let (address, is_proposed, listing, revocations) = Default::default();
+        let (address, seems_dead, is_proposed, listing, revocations) = Default::default();
         Self {
             session,
             address,
+            seems_dead,
             stage,
             is_proposed,
             tag,

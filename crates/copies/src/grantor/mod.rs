@@ -141,6 +141,10 @@ impl Grantor {
         fences: &Fences,
     ) {
         let ToGrantor { session, body, .. } = message;
+        if let (Address::Server(server), HolderSays::Hello) = (from, &body) {
+            // That holds for all its processes but the speaker, which is acquitted below.
+            self.handle_ended_process(server);
+        }
         if let Some(fence) = fences.covering(session.fence()) {
             self.outbox.tell(Some(from), session, self.outbox.last, GrantorSays::Ended(fence));
         } else {
@@ -150,6 +154,7 @@ impl Grantor {
         else {
             return;
         };
+        link.seems_dead = false;
         if link.address.replace(from) != Some(from) {
             link.repeat(&mut self.outbox, |_| true);
         }
@@ -191,11 +196,17 @@ impl Grantor {
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         let address = Some(Address::Router(connection));
         for link in self.links.values_mut().filter(|link| link.address == address) {
-            link.address = None;
+            (link.address, link.seems_dead) = (None, true);
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
             self.busy.insert(link.session.holder);
             self.tick_at = self.tick_at.min(now + TICK);
         }
+    }
+
+    /// The processes that have held that server's bundles seem to have ended.
+    pub fn handle_ended_process(&mut self, server: ServerId) {
+        let links = self.links.values_mut().filter(|link| link.server() == Some(server));
+        links.for_each(|link| link.seems_dead = true);
     }
 
     /// Revokes every copy of the items, and tells `count` of each session that may have had any.

@@ -3,6 +3,7 @@
 //! A fence costs every owner two log entries, and the holder all its copies. That work makes other holders late, so
 //! fences for short silences would breed more. Only a few are therefore given so soon. Once many holders are silent,
 //! either the listener or the cluster is slow, and they will answer, or many have died, and a second tells.
+//! A holder that has hung up, or whose port is closed or has a new process, isn't merely slow, and gets no longer.
 //!
 //! An owner applies this to the sessions that it reports, and a herald to all owners' reports together.
 
@@ -62,6 +63,7 @@ impl Link {
         match self.revocations.front().map_or(0, |it| it.0.ticks) {
             _ if list_ticks >= LIST_TICKS => Some(Silence::Long),
             ..SHORT_TICKS => None,
+            _ if self.seems_dead => Some(Silence::Long),
             ticks if ticks.max(list_ticks) < LONG_TICKS => Some(Silence::Short),
             _ => Some(Silence::Long),
         }

@@ -55,10 +55,11 @@ impl<K: Keeper> Copies<K> {
     pub fn handle_message(&mut self, now: Time, message: ToHolder) -> Vec<ToGrantor> {
         let ToHolder { cell, session, place, body } = message;
         let answers = match body {
-            // That process may only be frozen, so nothing is said in its name.
+            // That process may only be frozen, so nothing is said in its name. A greeting shows the leader who is here now.
             _ if session.holder != self.session.holder => {
                 probe::hit("holder: ignored a message for an earlier incarnation");
-                Vec::new()
+                let is_awaited = matches!(body, GrantorSays::Revoke(_)) && !self.is_closed;
+                Vec::from_iter(is_awaited.then_some(HolderSays::Hello))
             }
             _ if self.is_closed => {
                 let is_asked = matches!(body, GrantorSays::Revoke(_) | GrantorSays::List(_));

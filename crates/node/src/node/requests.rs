@@ -119,6 +119,13 @@ impl Node {
         }
     }
 
+    /// A call has found nobody listening at that server's peer port.
+    pub fn handle_closed_port(&mut self, server: ServerId) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_closed_port(server);
+        }
+    }
+
     /// The next server whose data port the coordinator wants called. Every call must get its result.
     pub fn poll_data_port_call(&mut self) -> Option<ServerEntry> {
         self.replicas.coordinator.as_mut()?.poll_data_port_call()

@@ -54,7 +54,7 @@ fn holding(servers: u32, settings: Settings) -> (Shop, u32) {
 }
 
 /// Returns how many copies were paid for.
-fn bundle(shop: &mut Shop, items: Range<u32>, holder: u32) -> u32 {
+pub fn bundle(shop: &mut Shop, items: Range<u32>, holder: u32) -> u32 {
     let cells = shop.map().cells.len();
     for cell in 0..cells {
         let (leader, keys) =

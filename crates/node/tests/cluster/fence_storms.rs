@@ -10,7 +10,8 @@ use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, ServerId};
 
-use crate::harness::Packet;
+use crate::bundles::bundle;
+use crate::harness::{Cluster, Packet};
 use crate::holders::{confirm_revocations, fenced, fill, is_grant, revoked, say, session};
 use crate::seconds;
 use crate::sessions::{time_to_write, watch};
@@ -93,6 +94,50 @@ fn the_death_of_many_holders_costs_each_cell_a_few_frames_and_links() {
     assert!(count <= 16 * cells && links <= 5 * cells, "{count} frames on {links} links");
 }
 
+#[test]
+fn many_killed_gateways_delay_a_write_no_longer_than_one() {
+    let mut shop = with_dead_holders(32);
+    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
+    shop.node(leader).handle_closed(Cluster::operator(leader));
+    let waited = time_to_write(&mut shop, item..item + 1);
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
+}
+
+/// A server of each of 20 cells holds a copy of an item, and is killed. Returns how long its write waits.
+fn wait_beside_killed_servers(then: fn(&mut Shop, u32, u32)) -> Duration {
+    let mut shop = large_shop();
+    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
+    let follower = |cell: u16| {
+        let leader = shop.leader_of(CellId(cell)).unwrap();
+        leader / 3 * 3 + (leader + 1) % 3
+    };
+    let holders = Vec::from_iter((10..30).map(follower));
+    holders.iter().for_each(|&holder| assert_eq!(bundle(&mut shop, item..item + 1, holder), 1));
+    for holder in holders {
+        shop.kill(holder);
+        then(&mut shop, leader, holder);
+    }
+    time_to_write(&mut shop, item..item + 1)
+}
+
+#[test]
+fn nor_do_many_servers_whose_ports_are_closed() {
+    let waited = wait_beside_killed_servers(|shop, leader, holder| {
+        shop.node(leader).handle_closed_port(ServerId(holder));
+    });
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
+}
+
+#[test]
+fn nor_do_many_servers_that_have_been_started_again() {
+    let waited = wait_beside_killed_servers(|shop, _, holder| {
+        shop.start(holder);
+        shop.wait_until_ready();
+    });
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
+}
+
+// Expected to fail: these holders are paused, or their machines are lost.
 #[test]
 #[should_panic(expected = "bug 420")]
 fn many_dead_holders_delay_a_write_no_longer_than_one() {

@@ -1,7 +1,9 @@
 //! The task of one link: it connects, writes what is queued, and reads what comes back.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
@@ -9,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, LossMeter, Outbox, Security};
+use huddle_wire::ServerId;
 use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
 use tokio::time::{sleep, timeout};
@@ -27,6 +30,9 @@ const RETRY_MAX: Duration = Duration::from_millis(160);
 
 /// Takes a frame that the called server has sent back on a link.
 pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
+
+/// The servers at whose address a call has just found nobody listening.
+pub(super) type ClosedPorts = Rc<RefCell<BTreeSet<ServerId>>>;
 
 /// What the event loop and a link's task share.
 #[derive(Default)]
@@ -61,11 +67,12 @@ pub(super) struct Call {
     pub security: Security,
     pub hello: Hello,
     pub deliver: Deliver,
+    pub closed_ports: ClosedPorts,
 }
 
 /// Calls whenever there is something to send and no connection. It never returns.
 pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
-    let Call { address, security, hello, deliver } = call;
+    let Call { address, security, hello, deliver, closed_ports } = call;
     let mut retry = RETRY_MIN;
     let mut connect_timeout = CONNECT_TIMEOUT_MIN;
     // Whether the last failure that was logged was a refusal.
@@ -87,6 +94,9 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
                 tracing::debug!(address, %error, "a link broke");
             }
             Err(error) => {
+                if matches!(&error, Error::Io(it) if it.kind() == ErrorKind::ConnectionRefused) {
+                    closed_ports.borrow_mut().extend(hello.server);
+                }
                 // A server that is merely down is logged only if that lasts. A refusal is logged at
                 // once.
                 let is_refusal = error.is_refusal();

@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 
 pub use self::link::Deliver;
-use self::link::{Call, Queue};
+use self::link::{Call, ClosedPorts, Queue};
 
 /// Messages for a server that has this much unsent are dropped. Derived: short ones still follow the longest.
 const QUEUED_BYTES_MAX: usize = huddle_wire::limits::FRAME_BYTES_MAX;
@@ -59,6 +59,7 @@ pub struct Outbound {
     deliver: Deliver,
     open: FxHashMap<ServerId, Link>,
     ways_back: FxHashMap<ServerId, WayBack>,
+    closed_ports: ClosedPorts,
     /// Messages handed over, ever.
     pub sent: u64,
     /// Those of them that found a full queue.
@@ -68,8 +69,8 @@ pub struct Outbound {
 impl Outbound {
     /// No links yet, for the server `me` of the cluster called `cluster`.
     pub fn new(cluster: String, me: Sender, security: Security, deliver: Deliver) -> Self {
-        let (open, ways_back) = Default::default();
-        Self { cluster, me, security, deliver, open, ways_back, sent: 0, dropped: 0 }
+        let (open, ways_back, closed_ports) = Default::default();
+        Self { cluster, me, security, deliver, open, ways_back, closed_ports, sent: 0, dropped: 0 }
     }
 
     /// Closes every link if the handshakes that opened them no longer describe this server.
@@ -147,6 +148,11 @@ impl Outbound {
         self.open.get(&to).and_then(take).unwrap_or_default()
     }
 
+    /// The next server at whose address a call has found nobody listening.
+    pub fn poll_closed_port(&self) -> Option<ServerId> {
+        self.closed_ports.borrow_mut().pop_first()
+    }
+
     /// Calls `server`'s data port as a router would, only to see that it answers there.
     pub fn try_data_port(
         &self,
@@ -220,7 +226,8 @@ impl Outbound {
             proof: None,
         };
         let (security, deliver) = (self.security.clone(), self.deliver.clone());
-        let call = Call { address: address.to_owned(), security, hello, deliver };
+        let closed_ports = self.closed_ports.clone();
+        let call = Call { address: address.to_owned(), security, hello, deliver, closed_ports };
         let queue = Rc::<RefCell<Queue>>::default();
         let task = spawn_local(link::run(call, queue.clone()));
         Link { address: address.to_owned(), queue, task, shares: None }
