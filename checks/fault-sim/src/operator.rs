@@ -82,6 +82,9 @@ impl World {
     fn tell_coordinator(&mut self, order: Order) -> Checked {
         let id = self.checks.settings.note_order(&order);
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
+        if self.awake(leads).is_empty() {
+            self.checks.settings.withdraw(id);
+        }
         self.tell(leads, Control::Order { id, order })
     }
 
@@ -123,10 +126,14 @@ impl World {
     }
 
     /// Sends to any one running server that `suits`.
-    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: Control) -> Checked {
+    fn awake(&self, suits: impl Fn(&Node) -> bool) -> Vec<usize> {
         let awake =
             self.nodes().filter(|&(server, _)| self.servers[server].paused_until <= self.now);
-        let suitable: Vec<_> = awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect();
+        awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect()
+    }
+
+    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: Control) -> Checked {
+        let suitable = self.awake(suits);
         let Some(server) = suitable.into_iter().choose(&mut self.random) else { return Ok(()) };
         self.note(format_args!("operator -> server {server}: {control:?}"));
         self.step_server(server, |node, now| node.handle_control(now, CONNECTION, control))

@@ -48,7 +48,15 @@ impl Settings {
         id
     }
 
+    /// The order has had no effect, and so can't excuse the loss of another.
+    pub fn withdraw(&mut self, id: RequestId) {
+        self.given.retain(|it| it.id != id);
+    }
+
     pub fn hear(&mut self, answer: &Notice) {
+        if let Notice::Ordered { id, result: Err(_) } = *answer {
+            return self.withdraw(id);
+        }
         let Notice::Ordered { id, result: Ok(effect @ (Effect::Done | Effect::Pending)) } = *answer
         else {
             return;
