@@ -37,21 +37,36 @@ fn a_capture_is_played_by_its_own_clock_with_a_clusters_defaults() {
     says(&simulate(pages(1500), 0.04, "--rate 5000"), &["Verdict: can't tell yet"]);
 }
 
+/// The fan-out of pages that are read with the command that `read` gives for their number.
+fn fan_out_of_pages(read: impl Fn(u32) -> &'static str, options: &str) -> f64 {
+    // Each product is on three pages, and no two pages share more than one.
+    let page = |number: u32| {
+        let (slope, start, read) = (number / 23 % 3, number % 23, read(number));
+        let reads = (0..23).map(move |x| format!("{read} {x}:{}", (start + slope * x) % 23));
+        ["MULTI".into()].into_iter().chain(reads).chain(["EXEC".into()])
+    };
+    let report = simulate((0..6000).flat_map(page), 0.01, options);
+    let line = report.lines().find_map(|line| line.trim().strip_prefix("fan-out")).unwrap();
+    line.split_whitespace().next().unwrap().parse().unwrap()
+}
+
 #[test]
 fn only_strings_gain_from_copies() {
-    let fan_out = |read: &'static str| {
-        // Each product is on three pages, and no two pages share more than one.
-        let page = move |number: u32| {
-            let (slope, start) = (number / 23 % 3, number % 23);
-            let reads = (0..23).map(move |x| format!("{read} {x}:{}", (start + slope * x) % 23));
-            ["MULTI".into()].into_iter().chain(reads).chain(["EXEC".into()])
-        };
-        let report = simulate((0..6000).flat_map(page), 0.01, "");
-        let line = report.lines().find_map(|line| line.trim().strip_prefix("fan-out")).unwrap();
-        line.split_whitespace().next().unwrap().parse::<f64>().unwrap()
-    };
-    let (of_strings, of_hashes) = (fan_out("GET"), fan_out("HGETALL"));
+    let (of_strings, of_hashes) =
+        (fan_out_of_pages(|_| "GET", ""), fan_out_of_pages(|_| "HGETALL", ""));
     assert!(of_strings < 1.5 && of_hashes > 2.0, "{of_strings} and {of_hashes}");
+}
+
+#[test]
+fn hashes_are_moved_as_if_there_were_no_bundles() {
+    let fan_outs = ["", "--no-bundles"].map(|it| fan_out_of_pages(|_| "HGETALL", it));
+    assert_eq!(fan_outs[0], fan_outs[1]);
+}
+
+#[test]
+fn strings_gain_from_copies_though_they_are_now_and_then_read_otherwise() {
+    let fan_out = fan_out_of_pages(|number| if number < 23 { "STRLEN" } else { "GET" }, "");
+    assert!(fan_out < 1.5, "{fan_out}");
 }
 
 #[test]

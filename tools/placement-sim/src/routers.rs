@@ -117,9 +117,15 @@ impl Routers {
         let leaders = self.read_own_copies(router, policy);
         policy.prices().inspect(|prices| self.planner.set_prices(prices));
 
+        // As in a live router, one such read keeps its whole query away from bundles, and from buying any.
+        let may_borrow = !self.unread.iter().any(|(_, place)| self.uncopied.contains(&place.hash));
         let mut route = Route::new(self.rounds);
         loop {
             self.look_up(router);
+            if !may_borrow {
+                self.signs.clear();
+                break;
+            }
             let queue =
                 |seat| self.cores.as_ref().map_or(0, |it| it.free_at_micros(seat).max(now.micros));
             let Some(seat) = self.planner.probe(&mut route, &self.keys, &self.signs, queue) else {
@@ -136,7 +142,7 @@ impl Routers {
         for position in (0..is_covered.len()).filter(|&position| !is_covered[position]) {
             self.ask_owner(router, position, &leaders, policy);
         }
-        self.end_round(now, Some(&route), policy);
+        self.end_round(now, may_borrow.then_some(&route), policy);
         // A sign may have outlived its copy.
         self.look_up(router);
         (0..self.keys.len()).for_each(|position| self.ask_owner(router, position, &[], policy));
@@ -251,8 +257,7 @@ impl Routers {
             None => self.planner.summarize(&self.round.asked),
         };
         let Some(summary) = summary else { return };
-        let mut purchases = policy.round(now, &summary, &self.round);
-        purchases.retain(|purchase| !self.uncopied.contains(&purchase.hash));
+        let purchases = policy.round(now, &summary, &self.round);
         for (seat, visit) in self.round.visits() {
             self.asked.push(seat);
             self.served[usize::from(seat.0)] += visit.items();

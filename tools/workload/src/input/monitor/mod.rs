@@ -40,7 +40,7 @@ const NAMED_COMMANDS_MAX: usize = 200;
 pub struct Capture {
     /// When each query came, counted from the first.
     pub query_micros: Vec<u64>,
-    /// The items of which some read can't be answered by a copy.
+    /// The items of which over a third of the reads can't be answered by a copy.
     pub uncopied: FxHashSet<Item>,
     /// The machines that clients ran on.
     pub hosts: usize,
@@ -230,7 +230,9 @@ impl Recording {
             events.joined_commands, events.joined_queries,
         );
         let lacking = self.lacking.into_counts();
-        let (uncopied, hosts, doubts) = (self.uncopied, self.hosts.len(), events.doubts);
+        let uncopied = self.reads.into_iter().filter(|&(_, [plain, other])| other > plain / 2);
+        let uncopied = uncopied.map(|(item, _)| item).collect();
+        let (hosts, doubts) = (self.hosts.len(), events.doubts);
         let capture = Some(Capture { query_micros, uncopied, hosts, commands, lacking, doubts });
         Input { trace: self.builder.finish(), understood_as, capture }
     }

@@ -9,7 +9,7 @@ use huddle_redis::table::{Action, Own, Spec};
 use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 use huddle_wire::redis_cluster::redis_slot;
 use indexmap::{IndexMap, IndexSet};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::lacking::Lacking;
 use super::line::{Command, parse};
@@ -53,8 +53,8 @@ pub struct Recording {
     pub slots: Vec<u16>,
     /// Whether some command read keys of several slots, which Redis Cluster refuses.
     pub has_read_across_slots: bool,
-    /// The items that some command other than `GET` or `MGET` has read.
-    pub uncopied: FxHashSet<Item>,
+    /// How often each item has been read by `GET` or `MGET`, and how often otherwise.
+    pub reads: FxHashMap<Item, [u32; 2]>,
     pub commands: usize,
     pub lacking: Lacking,
     scripts_judge: Judge,
@@ -119,8 +119,9 @@ impl Recording {
                 .extend(items.into_iter().map(|item| (command.micros, item)));
         } else if matches!(spec.action, Action::Data(_) | Action::Own(Own::Fetch)) {
             let items = self.items(*database, keys)?;
-            if matches!(spec.action, Action::Data(row) if !row.is_plain_read()) {
-                self.uncopied.extend(&items);
+            let is_other = matches!(spec.action, Action::Data(row) if !row.is_plain_read());
+            for &item in &items {
+                self.reads.entry(item).or_default()[usize::from(is_other)] += 1;
             }
             self.add_read(index, command.micros, items);
         }
