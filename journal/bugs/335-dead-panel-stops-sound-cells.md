@@ -10,8 +10,17 @@
 The owner can't tell whether they are dead, or cut off together with a reader. If it takes the write, that reader hears just what it would have heard without the write, and returns the old value.
 So any cells that can vouch for a copy can also block its fence. Other panels would only change which cells those are.
 
-A lease would end the wait, but a frozen clock would then give old values. Asking each owner is what `huddle admin panels off` does, at the price of bundles.
+We weighed these cures by argument, and built none.
 
-One part could be mended, and wasn't tried. A new leader blocks all its writes because it doesn't know what the holder has. Logging the grants would tell it.
+| cure | why not |
+|---|---|
+| A lease ends the wait. | A frozen clock would then give old values. |
+| A refused connection shows that the panel or the holder is dead. | A firewall that rejects, or a proxy that has stopped, refuses too, while both serve a reader behind it. That is [good enough to begin a fence](420-many-silent-holders-delay-a-write.md), but not to skip one. |
+| Readers ask each owner. | A query of 100 keys among 133 cells would wait for 70 cells in place of 4, which is what bundles are there to avoid. `huddle admin panels off` does this for those who prefer it. |
+| Readers ask half of the cells, and a fence needs the other half. | That is 67 cells. |
+| No panel vouches for its own servers. | A dead panel alone would then block nothing, but one more dead holder still would. Queries would often need two panels, and each stored session a new field. |
+| A leader logs what a holder has. | That only spares the other keys after an election. Each grant would wait for the log, or else a leader that dies with the panel would have logged nothing. |
+
+It takes at least eight dead servers, in four particular cells. The manual had listed this among the costs of failures, and now calls it a bug.
 
 **Test.** `a_dead_panel_and_a_silent_holder_stop_no_write_to_a_sound_cell`, which is expected to fail.

@@ -1,12 +1,29 @@
 # 420. A write waits about a second if over 16 holders of copies fall silent together
 
-**Open.** [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
+**Partly fixed.** [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
 
 **How it shows.** 32 holders of a key's copies die at once. The next write of that key waits about a second, once.
 
-**Cause.** After 16 fences in 10 s, a holder must be silent for 0.9 s before it is fenced.
+**Cause.** After 16 fences in 10 s, a holder must be silent for 0.9 s before it is fenced, since it may only be late.
 
-**Why it stays.** After 0.5 s, a leader can't tell hundreds of dead holders from hundreds that are late because the cluster is busy. Fencing the late ones is what made 399 servers collapse, which is worse.
-A holder whose connection is refused is surely dead, and could be fenced sooner. That would help after killed processes, though not after lost machines, and hasn't been tried.
+**Fix.** A holder whose process has ended isn't late, and is fenced after 0.2 s however many there are. A leader has three signs of that: a gateway's connection has closed,
+a server's port refuses calls, or another process answers there. The mark goes as soon as the holder speaks.
 
-**Test.** `many_dead_holders_delay_a_write_no_longer_than_one`, in `crates/node/tests/cluster/fence_storms.rs`, is expected to fail.
+**Why no copy can be stale.** Each sign may be wrong, as behind a firewall that rejects. But it only decides when a fence begins, as a timer does. The write still waits until the
+fence is in every panel and in its own log. The new process greets in its own session's name, and confirms nothing for the old one.
+
+**Why no storm returns.** A busy server's port neither refuses calls nor changes its process. Gateways do hang up on a leader that is silent, but from eight cells on at most 64 of them hold copies.
+
+**Still open.** Holders that are paused or cut off, or whose machines are lost, give no sign. After 0.5 s a leader can't tell hundreds of those from hundreds that are late because the cluster is busy,
+and fencing the late ones is what made 399 servers collapse. We weighed three more cures, and built none.
+
+| cure | why not |
+|---|---|
+| Allow 32 early fences. | It would pass the test, and only move the limit. |
+| Take packets that no kernel acknowledges for a lost machine. | A full network looks the same, and that is when a storm begins. |
+| Fence the owner's grants, so that one fence serves for all holders. | That is a new rule of safety, in every router and panel. |
+
+**Tests.** `many_killed_gateways_delay_a_write_no_longer_than_one` and the two after it, in `crates/node/tests/cluster/fence_storms.rs`, and `bundles/many_killed_holders_delay_a_write` in `checks/finds`.
+`many_dead_holders_delay_a_write_no_longer_than_one` is expected to fail.
+
+**Cost.** A gateway that takes over 0.2 s to call again may lose its copies, as in 0.6.
