@@ -1,6 +1,6 @@
 # 189. A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back
 
-**Fixed.** Found by a tester of the core.
+**Partly fixed.** Found by a tester of the core.
 
 **How it showed.** No fault. Two cells with a capacity of 32 MiB, on disks of 96 MiB, held 260,000 items `u:N`: a tenth of their capacity. A drain was accepted and stalled.
 Every new key got `FULL`, also 90 s after a cancel, and `huddle status` named no wait.
@@ -22,6 +22,9 @@ In the setting above, the order now says that it needs 65 MB, and finds 17. It r
 On real disks, with 300,000 small items and at most 14 MB to spare, it was still short 30 s after a cancel. Now it was sound after 5 to 11 s, and refused its new keys until then.
 So the cancel had left the slots away for good, but in that setting had refused no key, since the other cell took them all. We didn't try it with both cells short.
 
-**Tests.** `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_drained_again` replaces an expected failure that asked for the cure which we undid.
+**Still open.** The source still grows by its two indexes. If that makes its disks short, a key that waits there can't grow, and gets `FULL` while other cells have room. Holding the slots back is what failed above.
+Moving each refused key first would help only as fast as the budget allows, and wasn't tried. Nor can the indexes go, since a cancel and old log entries rely on them.
+
+**Tests.** `drains::a_key_can_grow_while_it_waits_in_a_cell_that_its_drain_made_short_of_space` is expected to fail. `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_drained_again` replaces an expected failure that asked for the cure which we undid.
 
 **Cost.** During a drain, a status takes one more question for each server. At other times, only the coordinator's hosts show a short disk in the status; every server logs it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_commands::changes::Change;
+use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
@@ -322,6 +322,25 @@ fn a_cell_that_its_drain_made_short_of_space_takes_its_slots_back_and_can_be_dra
     assert!(is_accepted(&mut shop, Order::SetMoveBudget(1_000_000)));
     shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
     assert_present(&mut shop, keys);
+}
+
+// Expected to fail: bug 189.
+#[test]
+#[should_panic(expected = "the other cell has room")]
+fn a_key_can_grow_while_it_waits_in_a_cell_that_its_drain_made_short_of_space() {
+    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 600.into(), ..hashed() });
+    let keys = fill(&mut shop, CellId(1), 6000, 1);
+    assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
+    shop.wait_until("its slots have gone", |it| !is_home_to_any(it, CellId(1)));
+    set_short_of_space(&shop, CellId(1), true);
+    shop.run(seconds(2));
+    for key in &keys[..20] {
+        let written = shop.try_change(vec![Change::set(key.clone(), "longer")]);
+        assert!(
+            matches!(written[..], [Written::Applied { .. }]),
+            "{written:?}, though the other cell has room"
+        );
+    }
 }
 
 #[test]

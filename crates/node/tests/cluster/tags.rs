@@ -90,6 +90,19 @@ fn a_tag_can_outgrow_its_cell_in_a_bulk_load() {
 }
 
 #[test]
+fn it_can_do_so_as_fast_as_the_move_budget_allows() {
+    let mut shop = open(Settings { capacity_bytes: 40_000_000, ..Settings::default() });
+    let (keys, value) = (tagged(1, 52_000), "x".repeat(1000));
+    let (first, rest) = keys.split_at(32_000);
+    first.chunks(1000).for_each(|some| _ = shop.commit(on_all("set", some, &[&value])).unwrap());
+    for some in rest.chunks(80) {
+        let outcome = shop.commit(on_all("set", some, &[&value]));
+        assert!(outcome.is_ok(), "a key was refused, though the cluster has room");
+        shop.run(seconds(1) / 10);
+    }
+}
+
+#[test]
 fn a_large_tag_has_a_home_while_its_directory_travels() {
     let mut shop = open(Settings { move_budget: 3_000_000.into(), ..hashed() });
     let name = |number: usize| Bytes::from(format!("{{shop}}{number:200}"));
@@ -125,6 +138,26 @@ fn a_large_tag_has_a_home_while_its_directory_travels() {
     assert!(keys.chunks(1000).all(|some| !shop.values(some).contains(&"-".into())));
 }
 
+#[test]
+fn cells_rest_between_its_parts_for_about_as_long_as_they_work() {
+    let mut shop = open(hashed());
+    let keys = Vec::from_iter((0..40_000).map(|it| Bytes::from(format!("{{shop}}{it:200}"))));
+    keys.chunks(1000).for_each(|some| _ = shop.commit(on_all("set", some, &["x"])).unwrap());
+    let home = owners(&mut shop, &keys[..1]).pop_first().unwrap();
+    shop.order(Order::DrainCell(home)).unwrap();
+    shop.servers.iter_mut().for_each(|it| it.apply_time = seconds(1) / 20);
+    let await_part = |shop: &mut Shop, wanted: u32| {
+        let is_it =
+            |it: &MoveMessage| matches!(it, MoveMessage::Part { part, .. } if *part == wanted);
+        shop.wait_until("it is sent", |it| it.network.iter().any(|packet| carries(packet, is_it)));
+        shop.now
+    };
+    let began = await_part(&mut shop, 3);
+    let each = (await_part(&mut shop, 18) - began) / 15;
+    // Each of the two leaders takes 50 ms to apply it.
+    assert!((190..400).contains(&each.as_millis()), "a part came every {each:?}");
+}
+
 // Expected to fail: bug 208.
 #[test]
 #[should_panic(expected = "the cluster has room")]
@@ -137,15 +170,17 @@ fn so_can_a_tag_of_tiny_items() {
     }
 }
 
-/// Three cells are a little over half full. The one that is drained has only names, and all of one tag.
-fn drain_a_tag_beside(other_item_bytes: usize) {
-    let mut shop = open(Settings { capacity_bytes: 400_000, ..Settings::default() });
-    let keys = tagged(1, 6400);
+/// Drains a cell that has only `names` of one tag. Each of the two others has `other_bytes` in items of one size.
+fn drain_a_tag(settings: Settings, names: u32, (other_bytes, item_bytes): (usize, usize)) {
+    let mut shop = open(Settings { capacity_bytes: 400_000, ..settings });
+    let (keys, mut others) = (tagged(1, names), Vec::new());
     shop.commit(on_all("set", &keys, &["x"])).unwrap();
-    let home = owners(&mut shop, &keys[..1]).pop_first().unwrap();
+    let (home, value) =
+        (owners(&mut shop, &keys[..1]).pop_first().unwrap(), "x".repeat(item_bytes));
     for cell in (0..3).filter(|&it| it != home.0) {
-        let others = shop.keys_of(cell, 220_000 / (other_item_bytes + 30));
-        shop.commit(on_all("set", &others, &[&"x".repeat(other_item_bytes)])).unwrap();
+        let own = shop.keys_of(cell, other_bytes / (item_bytes + 30));
+        shop.commit(on_all("set", &own, &[&value])).unwrap();
+        others.extend(own);
     }
     shop.run(seconds(2));
     shop.order(Order::DrainCell(home)).unwrap();
@@ -155,17 +190,44 @@ fn drain_a_tag_beside(other_item_bytes: usize) {
         "the drain stands still: {:?}",
         [0, 1, 2].map(|it| shop.status_of(CellId(it)).bytes)
     );
-    assert_eq!(shop.values(&keys), ["x"; 6400]);
+    assert!(shop.values(&keys).iter().all(|it| it == "x"));
+    assert!(shop.values(&others).iter().all(|it| *it == value));
 }
 
 #[test]
 fn a_cell_makes_room_for_the_names_of_a_tag_that_is_drained() {
-    drain_a_tag_beside(4000);
+    drain_a_tag(Settings::default(), 6400, (220_000, 4000));
+}
+
+#[test]
+fn so_does_a_cell_of_tiny_items() {
+    drain_a_tag(Settings::default(), 6400, (220_000, 1));
+}
+
+#[test]
+fn so_does_a_cell_under_hash_placement() {
+    drain_a_tag(hashed(), 6400, (220_000, 4000));
 }
 
 // Expected to fail: bug 328.
 #[test]
 #[should_panic(expected = "the drain stands still")]
-fn so_does_a_cell_of_tiny_items() {
-    drain_a_tag_beside(1);
+fn a_drain_ends_though_every_cell_has_a_huge_tag() {
+    let (mut shop, mut filled) =
+        (open(Settings { capacity_bytes: 400_000, ..hashed() }), BTreeSet::new());
+    for keys in (0..20).map(|tag| tagged(tag, 7000)) {
+        shop.commit(on_all("set", &keys[..1], &["x"])).unwrap();
+        if filled.insert(owners(&mut shop, &keys[..1])) {
+            shop.commit(on_all("set", &keys, &["x"])).unwrap();
+        }
+    }
+    shop.run(seconds(2));
+    shop.order(Order::DrainCell(CellId(2))).unwrap();
+    shop.run(seconds(90));
+    assert!(shop.is_removed(CellId(2)), "the drain stands still");
+}
+
+#[test]
+fn a_tag_whose_names_nearly_fill_a_cell_can_be_drained() {
+    drain_a_tag(Settings::default(), 12_000, (50_000, 1));
 }

@@ -31,6 +31,8 @@ const HEADROOM_PART: u64 = 100;
 /// The room that it keeps under its share. Derived: enough to admit the largest move.
 const SHARE_HEADROOM_ITEMS: i64 = 64;
 const BATCH_ITEMS_MAX: u64 = 256;
+/// The same for a cell that is pressed. Derived: a second of the default budget of 16 servers.
+const PRESSED_BATCH_ITEMS_MAX: u64 = 2048;
 /// A cell holds cold items if more than one in this many of a sample are cold.
 const COLD_ONE_IN: usize = 8;
 /// To find cold items it samples this many for each that it wants, and this many more.
@@ -66,19 +68,30 @@ pub(super) struct Room {
     kept_bytes: u64,
 }
 
+impl Room {
+    fn asked_bytes(&self, now: Time) -> Option<u64> {
+        self.asked.filter(|&(bytes, at)| bytes > 0 && now - at < ASKED_FOR).map(|it| it.0)
+    }
+}
+
 impl Ledger {
     /// A draining cell has slots whose directory needs so much room, and can't be split.
     pub fn ask_for_room(&mut self, now: Time, bytes: u64) {
         self.room.asked = Some((bytes, now));
     }
 
+    /// That room, unless evictions are making it.
+    pub fn room_that_it_cannot_make(&self, now: Time) -> Option<u64> {
+        self.room.asked_bytes(now).filter(|_| self.evictions.is_idle())
+    }
+
     pub(super) fn foresee_room(&mut self, now: Time, holdings: &impl Holdings) {
-        let Room { asked, reported_bytes, kept_bytes, .. } = &mut self.room;
+        let asked_bytes = self.room.asked_bytes(now).unwrap_or(0);
+        let Room { reported_bytes, kept_bytes, .. } = &mut self.room;
         let earlier_bytes = reported_bytes.replace(holdings.bytes());
         let written_bytes = earlier_bytes.map_or(0, |it| holdings.bytes().saturating_sub(it));
-        asked.take_if(|(_, at)| now - *at >= ASKED_FOR);
-        *kept_bytes = (REPORTS_AHEAD * written_bytes).min(holdings.capacity_bytes() / 16)
-            + asked.map_or(0, |it| it.0);
+        *kept_bytes =
+            (REPORTS_AHEAD * written_bytes).min(holdings.capacity_bytes() / 16) + asked_bytes;
     }
 
     /// How many more items the cell could gather; less than zero if it is past that fill.
@@ -126,8 +139,10 @@ impl Ledger {
             0 => (owed.min(lacking.unsigned_abs()), headroom.min(SHARE_HEADROOM_ITEMS as u64)),
             _ => (wanted, headroom),
         };
-        if wanted > 0 && (self.room.holds_cold_items || self.is_pressed(holdings)) {
-            self.evict_cold(now, wanted.min(BATCH_ITEMS_MAX) as usize, headroom, holdings);
+        let is_pressed = self.is_pressed(holdings);
+        if wanted > 0 && (self.room.holds_cold_items || is_pressed) {
+            let items_max = if is_pressed { PRESSED_BATCH_ITEMS_MAX } else { BATCH_ITEMS_MAX };
+            self.evict_cold(now, wanted.min(items_max) as usize, headroom, holdings);
         }
     }
 
@@ -145,10 +160,16 @@ impl Ledger {
         // Cells that evict at once would all pick the emptiest, so each adds its own noise.
         let noisy = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
         let Some((1.., emptiest)) = noisy.zip(0..).max() else { return };
-        let mut cold = self.sample(holdings, wanted * SAMPLE_ITEMS.0 + SAMPLE_ITEMS.1);
+        // A larger batch is a pressed cell's, which finds nearly every item fit to go.
+        let sampled = (wanted.min(BATCH_ITEMS_MAX as usize) * SAMPLE_ITEMS.0).max(wanted);
+        let mut cold = self.sample(holdings, sampled + SAMPLE_ITEMS.1);
         let is_pressed = self.is_pressed(holdings);
         let frees_room = |held: &Held| held.home != self.me || held.bytes >= PRESSED_ITEM_BYTES_MIN;
-        cold.retain(|held| self.is_cold(now, held) || is_pressed && frees_room(held));
+        // A drain may need all the cluster's room, and a small item takes twice as much away from its home.
+        let takes_small = self.room.asked_bytes(now).is_none();
+        cold.retain(|held| {
+            takes_small && self.is_cold(now, held) || is_pressed && frees_room(held)
+        });
         cold.sort_by_key(|held| {
             (!self.is_cold(now, held)).then(|| MoveHistory::of(held.tag).recent_moves)
         });
