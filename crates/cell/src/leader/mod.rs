@@ -192,9 +192,7 @@ impl Leader {
             }
             Applied::Decided(id) => self.decided(now, context, id),
             Applied::Settled(number) => self.arrivals.settled(now, context, number),
-            Applied::PartKept { number, is_kept } => {
-                self.arrivals.part_kept(now, context, number, is_kept)
-            }
+            Applied::PartKept { number, is_kept } => self.arrivals.part_kept(now, number, is_kept),
             Applied::PartReleased(id, part) => outgoing::send_part(now, context, id, part),
             Applied::Repointed { source, keys, homes } => {
                 let pace = context.cleanup_pace(source);

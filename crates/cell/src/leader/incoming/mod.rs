@@ -12,6 +12,7 @@ mod clocks;
 mod invitations;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
@@ -29,6 +30,8 @@ pub(super) use admission::{Admission, share_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
 const EPOCH_MAX: u64 = u64::MAX / 2;
+/// The longest rest between two parts of a directory. Guessed: dozens of commits take as long.
+const REST_MAX: Duration = Duration::from_millis(250);
 
 /// The moves to this cell, from their admission to their Settle.
 #[derive(Debug)]
@@ -51,6 +54,8 @@ struct Arrival {
     retry: Option<Retry>,
     /// When its `clocks` let it settle, or keep a part. The first word of that says, since other keys go on expiring.
     settles_at: Option<Time>,
+    /// When the last rest between two parts ends.
+    rested_at: Option<Time>,
 }
 
 impl Arrival {
@@ -84,7 +89,14 @@ impl Arrivals {
             let (source, offer, retry) = (incoming.source, incoming.offer, Some(Retry::default()));
             arrivals.insert(
                 number,
-                Arrival { source, offer, pace: Pace::Ordered, retry, settles_at: None },
+                Arrival {
+                    source,
+                    offer,
+                    pace: Pace::Ordered,
+                    retry,
+                    settles_at: None,
+                    rested_at: None,
+                },
             );
             arrivals.retry_timer.fire_by(now);
         }
@@ -118,7 +130,10 @@ impl Arrivals {
             false => ask_for_release(now, context, number, &mut retry),
         }
         self.retry_timer.fire_by(retry.at);
-        self.insert(number, Arrival { source, offer, pace, retry: Some(retry), settles_at: None });
+        self.insert(
+            number,
+            Arrival { source, offer, pace, retry: Some(retry), settles_at: None, rested_at: None },
+        );
     }
 
     /// Takes a source's decision.
@@ -181,15 +196,18 @@ impl Arrivals {
         }
     }
 
-    /// A part has been applied. If no answer comes, asking for the decision starts the parts again.
-    pub fn part_kept(&mut self, now: Time, context: &mut Context, number: u64, is_kept: bool) {
+    /// A part has been applied. Asking for the decision starts the next, after a rest as long as this one took. A part
+    /// holds up both cells, and without rests a script's locks would lapse again and again.
+    pub fn part_kept(&mut self, now: Time, number: u64, is_kept: bool) {
         let Some(arrival) = self.staged.get_mut(&number) else { return };
         let retry = arrival.retry.insert(Retry::default());
-        retry.note_sent(now);
-        self.retry_timer.fire_by(retry.at);
         if is_kept {
-            ask_for_part(context, arrival.source, number);
+            let rest = arrival.rested_at.map_or(Duration::ZERO, |at| REST_MAX.min(now - at));
+            retry.put_off(*arrival.rested_at.insert(now + rest));
+        } else {
+            retry.note_sent(now);
         }
+        self.retry_timer.fire_by(retry.at);
     }
 
     /// The move's Settle has been applied.
