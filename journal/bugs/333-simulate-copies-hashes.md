@@ -6,9 +6,23 @@
 
 **Cause.** A capture kept only a read's keys, so the model could copy any item.
 
-**Fix.** A capture notes each item that a command other than `GET` or `MGET` reads, and the model copies none of those. In one run of the case it predicted 5.19, and the cluster had 4.65. That is 12% too cautious, and we didn't trace why.
-A capture doesn't show the length of a value that is only read, so the model still copies strings of over 64 KiB.
+**Fix.** A capture notes the items of which over a third of the reads are neither `GET` nor `MGET`. The model copies none of those. As in a router, a query that has one neither uses bundles nor asks for any.
 
-**Tests.** `record/simulate_copies_hashes` in `checks/finds`, which fails without the fix, and `only_strings_gain_from_copies` in `huddle/tests/cluster/what_if.rs`.
+**What failed.** At first the model's ledgers still bought such copies, and it threw them away. The rent that had paid for them then bought no move, so it was 12% too cautious.
 
-**Cost.** A string that is read both by `GET` and by `TTL`, say, is predicted to gain less than it will.
+| the live price of a move | live fan-out | predicted at first | predicted now |
+|---|---|---|---|
+| measured | 4.23 | 4.79 | 4.18, -1% |
+| measured | 4.61 | 4.89 | 4.47, -3% |
+| measured | 5.08 | 4.69 | 4.45, **-12%** |
+| set to 5, which the model assumes | 4.24 | 4.72 | 4.15, -2% |
+| set to 5 | 4.67 | 5.02 | 4.34, -7% |
+| set to 5 | 4.08 | 4.91 | 4.46, +9% |
+
+Each row is one run of the case on a very busy machine. At the same price the means are now 4.33 live and 4.32 predicted, where the prediction was 4.88.
+One run of six is still over 10% off. But all six had the same queries, and no one number is within 10% of both 4.08 and 5.08. Early moves settle which pages gather where, so a few milliseconds change the result,
+in the model as in the cluster. A capture doesn't show the length of a value that is only read, so the model still copies strings of over 64 KiB.
+
+**Tests.** `record/simulate_copies_hashes` in `checks/finds`. `only_strings_gain_from_copies` and the two after it, in `huddle/tests/cluster/what_if.rs`.
+
+**Cost.** Reading a capture takes two counters for each key.

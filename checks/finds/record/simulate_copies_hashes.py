@@ -3,14 +3,12 @@
 
 One client reads 150 overlapping pages of 60 products from Redis, each page as one MULTI of HGETALLs, while MONITOR
 captures it. `simulate` predicts the second half's fan-out on 24 servers. The same queries go at the same pace to 24
-real servers. Exits with 1 if the live fan-out is over 1.5 times the prediction. With `--close` it does so if they are 10%
-apart, which takes an idle machine, since moves cost more on a busy one. `--control` stores the products as strings. It
-takes 90 s.
+real servers. Exits with 1 if the live fan-out is over 1.5 times the prediction. `--control` stores the products as
+strings. It takes 90 s.
 """
 
 import random
 import re
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -52,8 +50,6 @@ def case(lab):
     half = live.result()[QUERIES // 2 :]
     text = f"simulate predicted a fan-out of {predicted:.2f}, and the cluster had {sum(half) / len(half):.2f}"
     print(text)
-    if "--close" in sys.argv and abs(predicted * len(half) / sum(half) - 1) > 0.1:
-        return text
     return text if sum(half) / len(half) > 1.5 * predicted else None
 
 

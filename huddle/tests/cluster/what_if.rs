@@ -4,8 +4,16 @@ use std::fmt::Write;
 
 use crate::support::{huddle, succeeds};
 
-/// The report on a capture of these commands, `gap_seconds` apart.
 fn simulate(commands: impl Iterator<Item = String>, gap_seconds: f64, options: &str) -> String {
+    simulate_with(commands, gap_seconds, &format!("--servers 18 {options}"))
+}
+
+/// The report on a capture of these commands, `gap_seconds` apart.
+fn simulate_with(
+    commands: impl Iterator<Item = String>,
+    gap_seconds: f64,
+    options: &str,
+) -> String {
     let (folder, mut text) = (tempfile::tempdir().unwrap(), String::new());
     for (command, number) in commands.zip(0..) {
         let (seconds, words) =
@@ -14,7 +22,7 @@ fn simulate(commands: impl Iterator<Item = String>, gap_seconds: f64, options: &
     }
     let path = folder.path().join("capture");
     std::fs::write(&path, text).unwrap();
-    succeeds(huddle(&format!("simulate {} --servers 18 {options}", path.display())))
+    succeeds(huddle(&format!("simulate {} {options}", path.display())))
 }
 
 /// Reads of 50 fixed pages of 40 keys.
@@ -37,36 +45,40 @@ fn a_capture_is_played_by_its_own_clock_with_a_clusters_defaults() {
     says(&simulate(pages(1500), 0.04, "--rate 5000"), &["Verdict: can't tell yet"]);
 }
 
-/// The fan-out of pages that are read with the command that `read` gives for their number.
-fn fan_out_of_pages(read: impl Fn(u32) -> &'static str, options: &str) -> f64 {
-    // Each product is on three pages, and no two pages share more than one.
-    let page = |number: u32| {
+/// Pages that are read with the command that `read` gives for their number. Each product is on three pages, and no
+/// two pages share more than one.
+fn overlapping_pages(read: impl Fn(u32) -> &'static str) -> impl Iterator<Item = String> {
+    (0..6000).flat_map(move |number: u32| {
         let (slope, start, read) = (number / 23 % 3, number % 23, read(number));
         let reads = (0..23).map(move |x| format!("{read} {x}:{}", (start + slope * x) % 23));
         ["MULTI".into()].into_iter().chain(reads).chain(["EXEC".into()])
-    };
-    let report = simulate((0..6000).flat_map(page), 0.01, options);
+    })
+}
+
+fn fan_out_of_pages(read: impl Fn(u32) -> &'static str) -> f64 {
+    let report = simulate(overlapping_pages(read), 0.01, "");
     let line = report.lines().find_map(|line| line.trim().strip_prefix("fan-out")).unwrap();
     line.split_whitespace().next().unwrap().parse().unwrap()
 }
 
 #[test]
 fn only_strings_gain_from_copies() {
-    let (of_strings, of_hashes) =
-        (fan_out_of_pages(|_| "GET", ""), fan_out_of_pages(|_| "HGETALL", ""));
+    let (of_strings, of_hashes) = (fan_out_of_pages(|_| "GET"), fan_out_of_pages(|_| "HGETALL"));
     assert!(of_strings < 1.5 && of_hashes > 2.0, "{of_strings} and {of_hashes}");
 }
 
 #[test]
-fn hashes_are_moved_as_if_there_were_no_bundles() {
-    let fan_outs = ["", "--no-bundles"].map(|it| fan_out_of_pages(|_| "HGETALL", it));
-    assert_eq!(fan_outs[0], fan_outs[1]);
+fn they_do_though_they_are_now_and_then_read_otherwise() {
+    let fan_out = fan_out_of_pages(|number| if number < 23 { "STRLEN" } else { "GET" });
+    assert!(fan_out < 1.5, "{fan_out}");
 }
 
 #[test]
-fn strings_gain_from_copies_though_they_are_now_and_then_read_otherwise() {
-    let fan_out = fan_out_of_pages(|number| if number < 23 { "STRLEN" } else { "GET" }, "");
-    assert!(fan_out < 1.5, "{fan_out}");
+fn nothing_is_spent_on_bundles_of_hashes() {
+    let report = simulate_with(overlapping_pages(|_| "HGETALL"), 0.0002, "--servers 24 --json");
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert!(report["moves"].as_u64() > Some(0));
+    assert_eq!(report["peak_moves_per_minute"], report["moves"], "permits went to copies");
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn a_large_tag_has_a_home_while_its_directory_travels() {
 
 #[test]
 fn cells_rest_between_its_parts_for_about_as_long_as_they_work() {
-    let mut shop = open(hashed());
+    let mut shop = open(Settings { move_budget: 0.into(), ..hashed() });
     let keys = Vec::from_iter((0..40_000).map(|it| Bytes::from(format!("{{shop}}{it:200}"))));
     keys.chunks(1000).for_each(|some| _ = shop.commit(on_all("set", some, &["x"])).unwrap());
     let home = owners(&mut shop, &keys[..1]).pop_first().unwrap();
