@@ -164,7 +164,7 @@ impl Leader {
                 self.arrivals.settle(now, context, from, number, decision, used)
             }
             MoveMessage::WantPart { number, part } => {
-                outgoing::send_part(now, context, MoveId { target: from, number }, part)
+                self.deciding.send_part(now, context, MoveId { target: from, number }, part)
             }
             MoveMessage::Part { number, part, pointers, epoch_floor, used } => self
                 .arrivals
@@ -193,7 +193,7 @@ impl Leader {
             Applied::Decided(id) => self.decided(now, context, id),
             Applied::Settled(number) => self.arrivals.settled(now, context, number),
             Applied::PartKept { number, is_kept } => self.arrivals.part_kept(now, number, is_kept),
-            Applied::PartReleased(id, part) => outgoing::send_part(now, context, id, part),
+            Applied::PartReleased(id, part) => self.deciding.send_part(now, context, id, part),
             Applied::Repointed { source, keys, homes } => {
                 let pace = context.cleanup_pace(source);
                 context.outbox.confirm(now, source, MoveMessage::Repointed { keys }, pace);

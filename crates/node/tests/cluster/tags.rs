@@ -150,12 +150,13 @@ fn cells_rest_between_its_parts_for_about_as_long_as_they_work() {
         let is_it =
             |it: &MoveMessage| matches!(it, MoveMessage::Part { part, .. } if *part == wanted);
         shop.wait_until("it is sent", |it| it.network.iter().any(|packet| carries(packet, is_it)));
-        shop.now
+        let leader = shop.leader_of(home).unwrap();
+        (shop.now, shop.node(leader).cell().unwrap().replica().applied())
     };
-    let began = await_part(&mut shop, 3);
-    let each = (await_part(&mut shop, 18) - began) / 15;
-    // Each of the two leaders takes 50 ms to apply it.
-    assert!((190..400).contains(&each.as_millis()), "a part came every {each:?}");
+    let (first, last) = (await_part(&mut shop, 3), await_part(&mut shop, 18));
+    let (each, entries) = ((last.0 - first.0) / 15, last.1 - first.1);
+    let is_rested = (100..150).contains(&each.as_millis());
+    assert!(is_rested && entries <= 17, "15 parts took {each:?} each, and {entries} entries");
 }
 
 // Expected to fail: bug 208.

@@ -196,8 +196,8 @@ impl Arrivals {
         }
     }
 
-    /// A part has been applied. Asking for the decision starts the next, after a rest as long as this one took. A part
-    /// holds up both cells, and without rests a script's locks would lapse again and again.
+    /// A part has been applied. The next is asked for after a rest as long as this one took, since a part holds up both
+    /// cells. If no answer comes, asking for the decision starts the parts again.
     pub fn part_kept(&mut self, now: Time, number: u64, is_kept: bool) {
         let Some(arrival) = self.staged.get_mut(&number) else { return };
         let retry = arrival.retry.insert(Retry::default());
@@ -236,6 +236,9 @@ impl Arrivals {
                 arrival.retry = None;
                 let step = Step::Settle { number, decision: Decision::CANCELLED };
                 context.add_step(now, step, Pace::Ordered);
+            } else if arrival.rested_at == Some(retry.at) {
+                retry.note_sent(now);
+                ask_for_part(context, arrival.source, number);
             } else {
                 if !retry.is_put_off {
                     context.outbox.try_next_seat(&context.map, arrival.source, retry.sent);

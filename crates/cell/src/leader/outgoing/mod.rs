@@ -22,4 +22,3 @@ pub(super) use closing::Closing;
 pub(crate) use in_flight::InFlight;
 pub(super) use offers::Offers;
 pub(crate) use releases::Deciding;
-pub(super) use releases::send_part;

@@ -5,6 +5,7 @@
 //! it, is cancelled through the log like any other decision.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, probe};
@@ -21,6 +22,9 @@ use crate::proposal::Purpose;
 use crate::round::Pace;
 use crate::state::{Command, NO_VERSION, State, Step};
 
+/// A request for a part comes by several ways, and within this span gets one entry. Derived: shorter than a retry.
+const REPEAT_SPAN: Duration = Duration::from_millis(300);
+
 /// The moves whose Release is on its way through the log, each with the offer that it answers.
 #[derive(Debug, Default)]
 pub(crate) struct Deciding {
@@ -28,6 +32,8 @@ pub(crate) struct Deciding {
     /// The items of those offers.
     items: SeededSet<KeyHash>,
     new_releases: Vec<(Vec<KeyHash>, Step, Pace)>,
+    /// The last part of a directory whose release it has proposed, and when.
+    released_part: Option<((MoveId, u32), Time)>,
 }
 
 impl Deciding {
@@ -141,24 +147,31 @@ impl Leader {
     }
 }
 
-/// Answers a target that wants a part of a directory. After the last one comes the decision.
-pub(in crate::leader) fn send_part(now: Time, context: &mut Context, id: MoveId, part: u32) {
-    if context.is_marked() {
-        return;
-    }
-    if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
-        context.outbox.add_detour(id.target);
-        let (epoch_floor, used) = (context.state.totals.epoch_floor, context.state.used_times());
-        context.outbox.send(
-            id.target,
-            MoveMessage::Part { number: id.number, part, pointers, epoch_floor, used },
-        );
-    } else if let Some(next) = context.state.next_part(id) {
-        if part == next && context.may_add_steps() {
-            context.add_step(now, Step::ReleasePart { id, part }, Pace::Now);
+impl Deciding {
+    /// Answers a target that wants a part of a directory. After the last one comes the decision.
+    pub fn send_part(&mut self, now: Time, context: &mut Context, id: MoveId, part: u32) {
+        if context.is_marked() {
+            return;
         }
-    } else if let Some(decision) = context.state.decision(id) {
-        send_decision(context, id, decision);
+        if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
+            context.outbox.add_detour(id.target);
+            let (epoch_floor, used) =
+                (context.state.totals.epoch_floor, context.state.used_times());
+            context.outbox.send(
+                id.target,
+                MoveMessage::Part { number: id.number, part, pointers, epoch_floor, used },
+            );
+        } else if let Some(next) = context.state.next_part(id) {
+            let is_repeat = self
+                .released_part
+                .is_some_and(|(last, at)| last == (id, part) && now - at < REPEAT_SPAN);
+            if part == next && !is_repeat && context.may_add_steps() {
+                self.released_part = Some(((id, part), now));
+                context.add_step(now, Step::ReleasePart { id, part }, Pace::Now);
+            }
+        } else if let Some(decision) = context.state.decision(id) {
+            send_decision(context, id, decision);
+        }
     }
 }
 
