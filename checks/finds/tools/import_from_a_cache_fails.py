@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`import` and `verify` always fail if their source is a Huddle with any policy for eviction: "INFO lacks evicted_keys".
+"""`import` and `verify` always fail if their source is a Huddle that may evict: "INFO lacks evicted_keys".
 
 Nothing is evicted, and no key could be. `--control` sets no policy.
 """

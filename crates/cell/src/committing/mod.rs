@@ -27,7 +27,6 @@ use self::reserving::Wanted;
 pub(crate) use self::reserving::pooled;
 pub(crate) use self::snapshots::{LockRequest, Snapshots};
 use self::verdicts::Verdicts;
-pub(crate) use self::verdicts::orphaned_verdicts;
 use crate::backlog::Settles;
 use crate::context::Context;
 use crate::proposal::{Asker, Requester};

@@ -250,7 +250,7 @@ impl Committing {
 
     fn pass_on_verdicts(&mut self, context: &mut Context, through: u64) {
         let mut unsettled = Vec::from_iter(context.state.outcomes.unsettled(through));
-        unsettled.extend(orphaned_verdicts(context).flat_map(HeardVerdict::verdicts));
+        unsettled.extend(context.orphaned_verdicts().flat_map(HeardVerdict::verdicts));
         // Those for a cell that is down must not keep the others from their turn.
         let first = (self.verdicts.tidyings as usize * VERDICTS_AT_ONCE) % unsettled.len().max(1);
         unsettled.rotate_left(first);
@@ -282,15 +282,6 @@ fn forget_heard(context: &mut Context, decider: CellId, through: u64) {
         let forget = CommitCommand::ForgetHeard { decider, through };
         let _it_is_asked_again = context.propose_untracked(&Command::Commit(forget));
     }
-}
-
-/// The verdicts from before this mend that their deciding cell may no longer have.
-pub(crate) fn orphaned_verdicts(context: &Context) -> impl Iterator<Item = &HeardVerdict> {
-    context.state.heard_verdicts.iter().filter(|heard| {
-        let salvaged_at = context.map.ancestry.salvaged.get(&heard.id.decider);
-        heard.serial < context.state.totals.recovery.serial
-            && (context.state.is_lost(heard.id.decider) || salvaged_at > Some(&heard.serial))
-    })
 }
 
 fn are_verdicts_on_their_way(context: &Context) -> bool {

@@ -10,7 +10,7 @@ use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, CellStage, SlotRange};
 
 use crate::context::Context;
-use crate::state::{Header, ItemKey, ReconcileCommand, State, plan_rebuild};
+use crate::state::{Header, HeardVerdict, ItemKey, ReconcileCommand, State, plan_rebuild};
 
 impl Context {
     /// Whether the cell may have forgotten moves, and has yet to skip their numbers.
@@ -30,6 +30,15 @@ impl Context {
     /// Whether the cell has been salvaged, and the mend has yet to end.
     pub fn is_reconciling(&self) -> bool {
         self.is_marked() || self.state.reconciling.is_under_way()
+    }
+
+    /// The verdicts from before this mend that their deciding cell may no longer have.
+    pub fn orphaned_verdicts(&self) -> impl Iterator<Item = &HeardVerdict> {
+        self.state.heard_verdicts.iter().filter(|heard| {
+            let salvaged_at = self.map.ancestry.salvaged.get(&heard.id.decider);
+            heard.serial < self.state.totals.recovery.serial
+                && (self.state.is_lost(heard.id.decider) || salvaged_at > Some(&heard.serial))
+        })
     }
 
     /// Only this leader can tell that another had its term, until its log says so.

@@ -14,7 +14,6 @@ use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
 
 use super::reconciling;
-use crate::committing::orphaned_verdicts;
 use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{
@@ -178,7 +177,7 @@ impl Recovering {
             _ if finished >= asked => None,
             RecoveryStep::Stop => {
                 let is_done = context.state.incoming.is_empty()
-                    && orphaned_verdicts(context).next().is_none();
+                    && context.orphaned_verdicts().next().is_none();
                 is_done.then(|| finish(RecoveryStep::Settle))
             }
             // It announces only the items that are listed as displaced.
