@@ -11,6 +11,7 @@ mod dialer;
 mod driver;
 mod dump;
 mod flush;
+mod heavy;
 mod keyspace;
 mod link;
 pub mod peer_calls;

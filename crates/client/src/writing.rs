@@ -16,7 +16,8 @@ impl Client {
     pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
         let keys = changes.iter().map(|change| change.key.clone()).collect();
         let changes = self.checked(changes)?;
-        unsaved::check(keys, written(&changes, ending(self.commit(commit_of(&changes)).await)?))
+        let ended = self.commit_however_heavy(|| commit_of(&changes)).await;
+        unsaved::check(keys, written(&changes, ending(ended)?))
     }
 
     /// Like [`Self::write`], but each change succeeds or fails alone, and there may be any number. `Ok`

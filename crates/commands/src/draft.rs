@@ -10,6 +10,7 @@ use huddle_wire::item::Kind;
 
 use crate::error::Error;
 use crate::fields::Fields;
+use crate::limits::VALUE_BYTES_MAX;
 use crate::names::{Names, tree_of};
 use crate::stored::{Layout, Stored};
 use crate::tree::{Entries, Pages, Tree};
@@ -137,6 +138,21 @@ impl Draft {
             Body::Fields(_, fields) => fields.encoded_bytes(),
             Body::Trees(_, trees) => trees.whole_bytes(),
         }
+    }
+
+    /// Whether it is a collection whose elements take more than a string may. The answer is the same for an item that
+    /// has been rebuilt from those elements, so a backup of one that fits can be restored.
+    pub fn is_overfull(&mut self, pages: Pages<'_>) -> bool {
+        let lengths =
+            |fields: &Fields| fields.pairs().map(|(name, value)| name.len() + value.len()).sum();
+        self.payload_bytes() > VALUE_BYTES_MAX
+            && VALUE_BYTES_MAX
+                < match &mut self.body {
+                    Body::Absent | Body::Payload(Kind::String, _) => 0,
+                    Body::Payload(_, payload) => lengths(&Fields::parse(payload)),
+                    Body::Fields(_, fields) => lengths(fields),
+                    Body::Trees(_, trees) => trees.element_bytes(pages),
+                }
     }
 
     /// The string; none if the key doesn't exist.

@@ -123,7 +123,10 @@ pub fn stored_of(item: &Item) -> Vec<u8> {
 /// Whether an entry is within the limits, with all that storing it adds.
 pub fn can_be_stored(entry: &Entry) -> bool {
     let is_string = matches!(entry.item.contents, Contents::String(_));
-    let fits = || Stored::parse(&stored_of(&entry.item)).payload.len() <= COLLECTION_BYTES_MAX;
+    let fits = || {
+        let mut item = Draft::new(Some(stored_of(&entry.item).into()));
+        item.payload_bytes() <= COLLECTION_BYTES_MAX && !item.is_overfull(NO_PAGES)
+    };
     entry.is_within_limits() && (is_string || fits())
 }
 

@@ -53,7 +53,7 @@ impl Join {
     /// If a step failed, so does the command. A list of members that would take more than `reply_bytes_max` is refused.
     pub fn run(&self, reply_bytes_max: usize) -> Reply {
         let mut keys = Keys::new(UnixMillis(0), 0, reply_bytes_max);
-        keys.context.meter.work_bytes_max = usize::MAX / 2;
+        keys.allow_any_work();
         for (item, name) in self.items.iter().zip(self.command.keys()) {
             match item {
                 Reply::Bulk(stored) => keys.load(name.clone(), Some(stored.clone())),

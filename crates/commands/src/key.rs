@@ -112,6 +112,8 @@ impl Key<'_> {
         self.item.is_changed |= is_changed;
         if self.item.body.count() == Some(0) {
             self.item.delete();
+        } else if is_changed && self.item.is_overfull(self.pages) {
+            return Err(Limit::Collection);
         } else if is_changed && let Body::Trees(kind, trees) = &mut self.item.body {
             if trees.count() > ELEMENTS_MAX {
                 return Err(Limit::Collection);

@@ -113,6 +113,11 @@ impl Keys {
         self.context.meter.allowance.bytes = bytes;
     }
 
+    /// Lifts the limit on work, for a caller that holds up no server.
+    pub fn allow_any_work(&mut self) {
+        self.context.meter.work_bytes_max = usize::MAX / 2;
+    }
+
     /// If that has stopped them, the least that they need.
     pub fn wanted_bytes(&self) -> Option<usize> {
         self.context.meter.allowance.wanted_bytes

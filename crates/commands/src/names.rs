@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::tree::{Entries, Tree, put_string, take_string};
 
 const HASH_BYTES: usize = size_of::<u32>();
+/// What an entry takes in its leaf beside its name and value. Derived: its hash, and two short lengths.
+pub(crate) const OVERHEAD_BYTES_MIN: usize = HASH_BYTES + 2;
 
 pub(crate) struct Names<'a>(pub Entries<'a>);
 

@@ -15,6 +15,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::names;
 use crate::stored::{Layout, Stored};
 use crate::tree::{Entries, Pages, Tree, put_string, take_string};
 
@@ -71,6 +72,15 @@ impl Trees {
 
     pub fn whole_bytes(&self) -> usize {
         self.ordered.whole_bytes() + self.named.whole_bytes()
+    }
+
+    /// The lengths of its elements, with a few bytes more for some. A member of a sorted set is in both trees.
+    pub fn element_bytes(&mut self, pages: Pages<'_>) -> usize {
+        let bytes = |tree, overhead_bytes| {
+            let mut entries = Entries { tree, pages };
+            entries.bytes().saturating_sub(entries.count() * overhead_bytes)
+        };
+        bytes(&mut self.ordered, 1) + bytes(&mut self.named, names::OVERHEAD_BYTES_MIN)
     }
 
     pub fn has_pages(&self) -> bool {

@@ -304,11 +304,13 @@ fn a_hash_with_an_index_behaves_as_one_without() {
 }
 
 #[test]
-#[should_panic(expected = "bug 421")]
 fn no_more_than_the_longest_string_fits_in_a_collection() {
     let half = "x".repeat(VALUE_BYTES_MAX / 2 + 1);
     let stored = Store::default().run(&[format!("HSET h a {half} b {half}")]);
-    assert_eq!(stored, Err(Limit::Collection), "bug 421");
+    assert_eq!(stored, Err(Limit::Collection));
+    let pair = |more| format!("HSET h a {}", "x".repeat(VALUE_BYTES_MAX - 1 + more));
+    assert!(Store::default().run(&[pair(0)]).is_ok());
+    assert_eq!(Store::default().run(&[pair(1)]), Err(Limit::Collection));
 }
 
 #[test]

@@ -85,8 +85,8 @@ fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
     assert_eq!(pipe().atomic().del("a").query(redis), Ok(None::<(u8,)>));
     assert!(redis.get_del("a") == Ok(one) && redis.get("b") == Ok(two));
 
-    // A hash has nearly the same limit.
-    let value = vec![7_u8; huddle_wire::limits::COLLECTION_BYTES_MAX];
+    // A hash has the same limit.
+    let value = vec![7_u8; huddle_wire::limits::VALUE_BYTES_MAX];
     let error = redis.hset::<_, _, _, ()>("hash", "field", &value).unwrap_err();
     assert!(error.to_string().contains("16 MiB"), "{error}");
     let () = redis.hset("hash", "field", &value[100..]).unwrap();

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use huddle_wire::limits::{COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_workload::{Input, InputOptions};
 use redis::{Commands, RedisResult, Value, cmd};
 
@@ -53,7 +53,7 @@ fn near_limits() -> Vec<String> {
             format!("EVAL return 1 {}", long(KEY_BYTES_MAX + more)),
             format!("SET a {}", long(VALUE_BYTES_MAX + more)),
             format!("SETRANGE a {} b", VALUE_BYTES_MAX - 1 + more),
-            format!("HSET a f {}", long(COLLECTION_BYTES_MAX - 5 + more)),
+            format!("HSET a f {}", long(VALUE_BYTES_MAX - 1 + more)),
             format!("HMGET a {}", long((2 + 2 * more) << 20)),
             format!("KEYS {}", long(1024 + more)),
             format!("MGET{}", numbers(COMMAND_KEYS_MAX + more)),

@@ -133,6 +133,11 @@ impl Entries<'_> {
         self.tree.root.read_all(self.tree.height, self.pages);
     }
 
+    /// What they take with their lengths, however they are spread over nodes. It reads every branch.
+    pub fn bytes(&mut self) -> usize {
+        self.tree.root.leaf_bytes(self.tree.height, self.pages)
+    }
+
     pub fn get(&mut self, rank: usize) -> Option<Bytes> {
         get(&mut self.tree.root, self.tree.height, rank, self.pages)
     }

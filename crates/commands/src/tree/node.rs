@@ -121,6 +121,16 @@ impl Node {
         }
     }
 
+    /// What the leaves below it take. It reads none of them.
+    pub fn leaf_bytes(&mut self, height: u8, pages: Pages<'_>) -> usize {
+        let (bytes, Some(below)) = (self.bytes, height.checked_sub(1)) else { return self.bytes };
+        let children = self.children(pages);
+        match below {
+            0 => bytes.saturating_sub(1 + DESCRIPTION_BYTES * children.len()),
+            _ => children.iter_mut().map(|it| it.leaf_bytes(below, pages)).sum(),
+        }
+    }
+
     /// Lists its page, and those below it. It reads no leaf.
     pub fn list_pages(&mut self, height: u8, pages: Pages<'_>, list: &mut Vec<u64>) {
         if height > 0 && (self.page != 0 || self.children.is_some()) {
