@@ -1,6 +1,6 @@
 # 391. Many transactions that publish on one key get `UNAVAILABLE`
 
-**Partly fixed.** The model that fixed bug 320 found it. That fix caused it.
+**Fixed.** The model that fixed bug 320 found it. That fix caused it.
 
 **How it shows.** On a busy machine, 400 clients repeated `MULTI`, `INCR`, `PUBLISH` and `EXEC` on one key. Of 1,319 transactions, 857 waited out their deadlines and did nothing.
 
@@ -12,4 +12,5 @@
 
 **Cost.** Transactions that share a commit also share its `UNKNOWN`. One that needs a cell which has just died still holds up those behind it once, for up to a deadline.
 
-**What is left.** If a script needs a dead cell for a key that it doesn't declare, the transactions that were joined with it fail at first: 8 of 144 in 15 s. No test shows that yet.
+**Scripts that need a dead cell** for an undeclared key failed the transactions that were joined with them, or waited behind them. Such a transaction now gives up its turn after 200 ms, awaits that key, and asks for another turn, as in [bug 424](424-script-fails-for-anothers-dead-key.md).
+The case is `record/publishing_script_needs_a_dead_cell`.

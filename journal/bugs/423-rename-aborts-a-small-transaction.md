@@ -1,11 +1,15 @@
 # 423. One `RENAME` aborts a transaction that only gives large keys an expiry
 
-**Open.** A model testing clients and connectors found it.
+**Fixed.** A model testing clients and connectors found it.
 
 **How it shows.** A transaction gave 70 strings of 1 MB a time to live, and renamed a key of one byte. It was aborted for a limit, and changed nothing. With a `SET` in the place of the `RENAME`, it ran.
 
 **Cause,** as the finder read it in the code. The `RENAME` makes all of the transaction run beside the gateway, on whole items, under a script's limit of 64 MiB.
 
-**What to try.** In a transaction without scripts, send the cells the plain steps of keys that no such command touches. No fix has been tried.
+**Fix.** A transaction without scripts that passes that limit goes again. Only the keys of `RENAME` and its like then come to the gateway. The steps on all other keys are passed to their cells, in the same commit (`crates/script/src/passing.rs`).
+Splitting every such transaction at once would save that first try. It lost because it changes the path of all that work today.
 
-**Test.** `transactions/rename_aborts_a_small_transaction` in `checks/finds`, which is expected to fail.
+**Tests.** `a_rename_leaves_the_other_keys_of_its_transaction_in_their_cells`, and the case `transactions/rename_aborts_a_small_transaction`.
+
+**Cost.** Such a transaction first reads up to 64 MiB in vain. The items that do come to the gateway still have that bound, which the manual now gives.
+If the transaction shows or compares the expiry of one of those, the passed steps would see a later time of day. It is then refused as before.

@@ -57,7 +57,7 @@ pub struct TurnWish {
 }
 
 /// What is to be done for a batch.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Work {
     /// These queries, side by side. It ends as [`Outcome::Answered`].
     Queries(Vec<Asked>),

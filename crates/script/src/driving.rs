@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -25,9 +25,10 @@ use crate::cache::Cache;
 use crate::lock;
 use crate::performing::perform_if_light;
 use crate::runners::{Caller, Runners};
+use crate::seeking::{Driven, Lacks};
 use crate::slow_runs::{guard, patience_with};
 use crate::slowest_clock::SlowestClock;
-use crate::work::{Ending, Ran, Stop, Task, Work};
+use crate::work::{Ending, Ran, Stop, Task, Work, too_much};
 
 /// The most that the records of one attempt may take. Derived: it may write them all back.
 const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
@@ -49,6 +50,9 @@ pub enum Unrun {
         /// Its reply.
         error: Error,
     },
+    /// Nothing was done, because these parts keep the others waiting for keys that they didn't declare. Only a call
+    /// that was given a patience ends so.
+    Stalled(Lacks),
     /// As for any commit. A step is named by the place of its part.
     Commit(CommitError),
 }
@@ -76,6 +80,8 @@ pub(crate) struct Call {
     /// No run begins after this, since its outcome would most likely be unknown.
     pub last_start: Instant,
     pub deadline: Instant,
+    /// If others wait behind its caller, how long a fetch of undeclared keys may take.
+    pub patience: Option<Duration>,
 }
 
 /// What a gateway's threads share.
@@ -107,12 +113,8 @@ impl Driver {
         }
     }
 
-    /// Also says whether another writer got in its way. `seeks` is told before each step whether that fetches undeclared keys.
-    pub async fn drive(
-        &self,
-        call: &Call,
-        seeks: &(dyn Fn(bool) + Sync),
-    ) -> (Result<Vec<Reply>, Unrun>, bool) {
+    /// `seeks` is told what is lacking when a fetch of undeclared keys begins, and that nothing is when it has ended.
+    pub async fn drive(&self, call: &Call, seeks: &(dyn Fn(Lacks) + Sync)) -> Driven {
         let count = call.tasks.len().min(999) as u64;
         let micros = (self.tasks.fetch_add(count, Relaxed) % (1001 - count)) as u16;
         let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -136,7 +138,7 @@ impl Driver {
         attempt: &mut Attempt,
         mut next: Next,
         last_run: &mut Option<Ran>,
-        seeks: &(dyn Fn(bool) + Sync),
+        seeks: &(dyn Fn(Lacks) + Sync),
     ) -> Result<Vec<Reply>, Unrun> {
         let (mut clock, mut room) = (SlowestClock::default(), None);
         let mut is_after_guesses = false;
@@ -148,7 +150,9 @@ impl Driver {
                 None => {}
             }
             let has_guessed = std::mem::take(&mut is_after_guesses);
-            seeks(has_guessed);
+            if !matches!(next, Next::Read(_) | Next::Lock(_)) {
+                seeks(Lacks::new());
+            }
             next = match next {
                 Next::Read(keys) if has_guessed && keys.len() > 1 => {
                     let mut seen = read_guesses(client, &keys, tasks.len() - 1, *deadline).await?;
@@ -211,7 +215,10 @@ impl Driver {
                     }
                     drop(work);
                     if let Some(ran) = ran.filter(|_| self.extend_room(&mut room, bytes)) {
-                        is_after_guesses = matches!(ran.ending, Ending::Wants { .. });
+                        if let Ending::Wants { lacks, .. } = &ran.ending {
+                            is_after_guesses = true;
+                            seeks(lacks.clone());
+                        }
                         attempt.ran(last_run.insert(ran).ending.clone())
                     } else {
                         // It keeps nothing while it waits, so it waits for nobody who waits for it.
@@ -357,8 +364,7 @@ fn bytes_of(ending: &Ending) -> usize {
 }
 
 fn too_large(part: usize) -> Unrun {
-    let error = format!("ERR the commands would read more than {} MiB", RECORD_BYTES_MAX >> 20);
-    Unrun::Stopped { part, error: error.into() }
+    Unrun::Stopped { part, error: too_much("read") }
 }
 
 fn stopped(Stop { task, error }: Stop) -> Unrun {

@@ -12,6 +12,8 @@
 //! | `lua` | the sandbox and its libraries |
 //! | `runners`, `runner` | the child processes that run Lua, and one such process |
 //! | `scripts`, `queues`, `driving`, `slow_runs` | a gateway's side: scripts on one key share a commit, and the loop's I/O |
+//! | `seeking` | keeps a call that waits for an undeclared key from holding up others |
+//! | `passing` | leaves the large items of a transaction in their cells, where it can |
 //!
 //! Invariants: the parts of a call take effect together, at one instant, and at most once. A run may
 //! see records that never existed together, but nothing that it gave reaches a client, not even an error.
@@ -23,11 +25,13 @@ mod driving;
 mod eval;
 mod lua;
 mod overlay;
+mod passing;
 mod performing;
 mod queues;
 mod runner;
 mod runners;
 mod scripts;
+mod seeking;
 mod slow_runs;
 mod slowest_clock;
 mod stand_ins;
@@ -40,6 +44,7 @@ pub use lua::may_call;
 pub use performing::perform;
 pub use runner::serve_scripts;
 pub use scripts::Scripts;
+pub use seeking::{FIRST_PATIENCE, Lacks, await_key, first_lack};
 pub use work::{Ending, Ran, Script, Stop, Task, Work};
 
 /// The version of Redis whose commands and scripts Huddle follows.

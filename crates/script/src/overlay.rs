@@ -8,12 +8,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use huddle_base::Seeded;
+use huddle_base::{Seeded, SeededSet};
 use huddle_commands::limits::COMMAND_KEYS_MAX;
-use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse, growth_bytes_max};
+use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
 use huddle_wire::step::Step;
 use indexmap::IndexMap;
 
+use crate::seeking::Lacks;
 use crate::stand_ins::StandIns;
 use crate::work::{Ending, Work};
 
@@ -41,6 +42,9 @@ pub(crate) struct Overlay<'a> {
     ties: BTreeSet<(usize, usize)>,
     /// None until a key was missing.
     guessed_commands: Option<usize>,
+    /// The keys that it wasn't given, and the tasks that came to those.
+    missing: SeededSet<Bytes>,
+    lacks: Lacks,
     stand_ins: Option<StandIns<'a>>,
     scout: Option<Scout<'a>>,
     made_bytes: usize,
@@ -67,6 +71,8 @@ impl<'a> Overlay<'a> {
             stand_ins,
             scout,
             guessed_commands: None,
+            missing: SeededSet::default(),
+            lacks: Lacks::new(),
             made_bytes: 0,
             if_never_ending,
         }
@@ -78,6 +84,7 @@ impl<'a> Overlay<'a> {
         if self.touched.len() > COMMAND_KEYS_MAX && !self.is_guessing() {
             return Err(Limit::KeyCount.into());
         }
+        self.note_lack(command);
         if !command.keys().iter().all(|key| self.keys.is_loaded(key)) {
             if !self.is_guessing() {
                 (self.if_never_ending)(self.wants());
@@ -89,6 +96,7 @@ impl<'a> Overlay<'a> {
                 }
                 let record = self.stand_in(command, key).ok_or(GUESSED_ENOUGH)?;
                 self.keys.load(key.clone(), record);
+                self.missing.insert(key.clone());
             }
         }
         if !self.is_guessing()
@@ -113,6 +121,14 @@ impl<'a> Overlay<'a> {
         self.unless_too_much(reply)
     }
 
+    fn note_lack(&mut self, command: &Command) {
+        let is_missing = |key: &&Bytes| !self.keys.is_loaded(key) || self.missing.contains(*key);
+        if self.lacks.last().is_none_or(|(task, _)| *task != self.task) {
+            self.lacks
+                .extend(command.keys().iter().find(is_missing).map(|it| (self.task, it.clone())));
+        }
+    }
+
     fn stand_in(&mut self, command: &Command, key: &Bytes) -> Option<Option<Bytes>> {
         let Some(scout) = self.scout else {
             return Some(
@@ -128,8 +144,10 @@ impl<'a> Overlay<'a> {
     /// Like [`Self::execute`], for a step, whose key is always given.
     pub fn run(&mut self, step: &Step) -> Result<Reply, Error> {
         self.touch(&step.key);
-        self.made_bytes += growth_bytes_max(step);
+        let bytes_before = self.keys.item_bytes(&step.key);
         let reply = Reply::decode(self.keys.run(step)?);
+        let grown_bytes = self.keys.item_bytes(&step.key).saturating_sub(bytes_before);
+        self.made_bytes += grown_bytes.max(step.size_bytes());
         self.unless_too_much(reply)
     }
 
@@ -155,7 +173,8 @@ impl<'a> Overlay<'a> {
 
     pub fn wants(&self) -> Ending {
         let keys = self.touched.keys().take(COMMAND_KEYS_MAX).cloned().collect();
-        Ending::Wants { keys, has_read_clock: self.keys.time_use() == TimeUse::Clock }
+        let has_read_clock = self.keys.time_use() == TimeUse::Clock;
+        Ending::Wants { keys, lacks: self.lacks.clone(), has_read_clock }
     }
 
     pub fn done(self, replies: Vec<Bytes>) -> Ending {

@@ -4,8 +4,8 @@
 //! Without this, a busy key would take one script for each entry of its log.
 //!
 //! Invariants: a group is fixed before its records are read. No call fails for what another of its group
-//! did: it runs again alone. A group has the deadline of its oldest call, so each is answered by its own. One that waits for
-//! an undeclared key leaves the queue, since those behind it may not need that key's cell.
+//! did: it runs again alone. A group has the deadline of its oldest call, so each is answered by its own. A call that waits
+//! for an undeclared key does so outside the queue, as `seeking` explains.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -16,11 +16,14 @@ use bytes::Bytes;
 use huddle_base::SeededMap;
 use huddle_client::{CommitError, Contacts, Error as ClientError, Uncommitted};
 use huddle_commands::Reply;
-use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::driving::{Call, Driver, Unrun, failed, unreachable};
 use crate::lock;
+use crate::seeking::{
+    FIRST_PATIENCE, Lacks, Seeking, await_key, drive_alone, first_lack, is_unreachable,
+};
 
 /// The most tasks in a group of several calls. Guessed: running so many takes about as long as a slow sync.
 const GROUP_TASKS_MAX: usize = 64;
@@ -30,9 +33,6 @@ const GROUP_REPLY_BYTES_MAX: usize = 8 << 20;
 const QUICK_GROUP_TIME_MAX: Duration = Duration::from_millis(100);
 /// A group may be this many times as large as a quick one before it. Guessed.
 const GROWTH_FACTOR: usize = 4;
-/// A group leaves its queue once it has waited this long for undeclared keys. Derived: longer than a usual
-/// election, while two such waits still fit in a deadline.
-const SEEK_TIME_MAX: Duration = Duration::from_millis(1200);
 
 /// Some keys have a queue exactly while a task is draining it. Each connection adds at most one call.
 #[derive(Default)]
@@ -43,6 +43,8 @@ struct Job {
     answer: oneshot::Sender<Result<Vec<Reply>, Unrun>>,
     /// Whether it must have a group to itself.
     is_alone: bool,
+    /// How long its group may wait for undeclared keys.
+    patience: Duration,
 }
 
 impl Queues {
@@ -54,53 +56,101 @@ impl Queues {
         call: Call,
     ) -> Result<Vec<Reply>, Unrun> {
         let (answer, answered) = oneshot::channel();
-        let job = Job { call, answer, is_alone: false };
+        let patience = call.patience.unwrap_or(FIRST_PATIENCE);
+        self.enter(driver, keys, Job { call, answer, is_alone: false, patience });
+        answered.await.unwrap_or_else(|_| Err(failed(ClientError::Stopped)))
+    }
+
+    /// One that comes back goes first.
+    fn enter(self: &Arc<Self>, driver: &Arc<Driver>, keys: Vec<Bytes>, job: Job) {
         match lock(&self.0).entry(keys) {
+            Entry::Occupied(mut queue) if job.patience > FIRST_PATIENCE => {
+                queue.get_mut().push_front(job);
+            }
             Entry::Occupied(mut queue) => queue.get_mut().push_back(job),
             Entry::Vacant(place) => {
                 tokio::spawn(self.clone().drain(driver.clone(), place.key().clone()));
                 place.insert([job].into());
             }
         }
-        answered.await.unwrap_or_else(|_| Err(failed(ClientError::Stopped)))
     }
 
     async fn drain(self: Arc<Self>, driver: Arc<Driver>, keys: Vec<Bytes>) {
         let (mut tasks_max, mut is_contended) = (GROWTH_FACTOR, false);
         while let Some(group) = self.take_group(&keys, tasks_max) {
-            let (mut call, began) = (joined(&group), Instant::now());
+            let (mut call, began, contacts) = (joined(&group), Instant::now(), Contacts::default());
             call.given.is_contended = is_contended;
-            let (tasks, (seeking, seeks)) = (call.tasks.len(), watch::channel(false));
-            let (contacts, own_driver) = (Contacts::default(), driver.clone());
             if group.len() > 1 {
                 call.client = call.client.noting(&contacts);
             }
-            let mut driving = Box::pin(async move {
-                own_driver.drive(&call, &|seeks| _ = seeking.send_replace(seeks)).await
-            });
-            let ended = tokio::select! { biased; ended = &mut driving => Some(ended), () = stall(seeks) => None };
+            let patience = group.iter().map(|job| job.patience).max().expect("a group has a call");
+            let (tasks, mut seeking) = (call.tasks.len(), Seeking::begin(&driver, call));
+            let (result, has_conflicted) = match &group[..] {
+                [job] if job.call.patience.is_none() => {
+                    let Some(driven) = seeking.unless_stalled(patience).await else {
+                        // It holds up nobody else, so it needn't begin again.
+                        tokio::spawn(async move { answer(group, seeking.driving.await.0) });
+                        tasks_max = GROUP_TASKS_MAX.min(tasks_max * GROWTH_FACTOR);
+                        continue;
+                    };
+                    driven
+                }
+                _ => seeking.within(patience).await,
+            };
             let contacts = contacts.take();
             group.iter().for_each(|job| job.call.client.note_contacts(contacts.clone()));
-            let Some((result, has_conflicted)) =
-                ended.filter(|it| group.len() == 1 || !is_unreachable(&it.0))
-            else {
-                match group.len() == 1 {
-                    true => _ = tokio::spawn(async move { answer(group, driving.await.0) }),
-                    false => disperse(&driver, group),
-                }
-                tasks_max = GROUP_TASKS_MAX.min(tasks_max * GROWTH_FACTOR);
-                continue;
-            };
             is_contended |= has_conflicted;
-            tasks_max = match began.elapsed() <= QUICK_GROUP_TIME_MAX {
+            let is_stalled = matches!(result, Err(Unrun::Stalled(_)));
+            tasks_max = match is_stalled || began.elapsed() <= QUICK_GROUP_TIME_MAX {
                 true => tasks_max.max(tasks * GROWTH_FACTOR).min(GROUP_TASKS_MAX),
                 false => tasks.div_ceil(2),
             };
-            let again = answer(group, result);
+            let again = match result {
+                Err(Unrun::Stalled(lacks)) => self.send_out(&driver, &keys, group, &lacks),
+                result if group.len() > 1 && is_unreachable(&result) => {
+                    disperse(&driver, group);
+                    continue;
+                }
+                result => answer(group, result),
+            };
             let mut queues = lock(&self.0);
             let queue = queues.get_mut(&keys).expect("only this task removes its queue");
             again.into_iter().rev().for_each(|job| queue.push_front(job));
         }
+    }
+
+    /// Each call that lacks a key awaits that by itself, and then comes back. Gives the others.
+    fn send_out(
+        self: &Arc<Self>,
+        driver: &Arc<Driver>,
+        keys: &[Bytes],
+        group: Vec<Job>,
+        lacks: &Lacks,
+    ) -> Vec<Job> {
+        let (mut others, mut start) = (Vec::new(), 0);
+        for mut job in group {
+            let own = start..start + job.call.tasks.len();
+            start = own.end;
+            match first_lack(lacks, own.clone()) {
+                None => others.push(job),
+                Some(_) if job.call.patience.is_some() => {
+                    let lacks = lacks.iter().filter(|(place, _)| own.contains(place));
+                    let lacks = lacks.map(|(place, key)| (place - own.start, key.clone()));
+                    job.end(Err(Unrun::Stalled(lacks.collect())));
+                }
+                Some(key) => {
+                    let (queues, driver, keys) = (self.clone(), driver.clone(), keys.to_vec());
+                    job.patience *= 2;
+                    tokio::spawn(async move {
+                        match await_key(&job.call.client, key).await {
+                            Ok(()) => queues.enter(&driver, keys, job),
+                            Err(unrun) => job.end(Err(unrun)),
+                        }
+                    });
+                }
+            }
+        }
+        others
     }
 
     fn take_group(&self, keys: &[Bytes], tasks_max: usize) -> Option<Vec<Job>> {
@@ -123,26 +173,12 @@ impl Queues {
     }
 }
 
-/// Ends once a fetch of undeclared keys has taken too long. No commit is under way then.
-async fn stall(mut seeks: watch::Receiver<bool>) {
-    while seeks.wait_for(|it| *it).await.is_ok() {
-        if timeout(SEEK_TIME_MAX, seeks.changed()).await.is_err() {
-            return;
-        }
-    }
-    std::future::pending().await
-}
-
-fn is_unreachable(result: &Result<Vec<Reply>, Unrun>) -> bool {
-    matches!(result, Err(Unrun::Commit(CommitError::Uncommitted(Uncommitted::Unreachable { .. }))))
-}
-
 /// Runs each call by itself, outside the queue.
 fn disperse(driver: &Arc<Driver>, group: Vec<Job>) {
     for job in group {
         let driver = driver.clone();
         tokio::spawn(async move {
-            let (result, _) = driver.drive(&job.call, &drop).await;
+            let result = drive_alone(&driver, job.call.clone()).await;
             job.end(result);
         });
     }
@@ -194,7 +230,7 @@ fn answer(mut group: Vec<Job>, result: Result<Vec<Reply>, Unrun>) -> Vec<Job> {
             None
         }
         // It may be any of them that grew its item, or touched a key that is out of reach.
-        Unrun::Commit(_) => Some(0..usize::MAX),
+        Unrun::Commit(_) | Unrun::Stalled(_) => Some(0..usize::MAX),
     };
     let Some(blamed) = blamed else {
         // No caller may learn the names of another's keys.

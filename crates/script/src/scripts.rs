@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_client::{Client, Error as ClientError};
@@ -14,7 +15,9 @@ use crate::cache::{Cache, Change, Origin, sha1};
 use crate::driving::{Call, Driver, Note, Unrun, failed};
 use crate::eval::{CacheRequest, Part};
 use crate::lock;
+use crate::passing::Passing;
 use crate::queues::Queues;
+use crate::seeking::drive_alone;
 use crate::work::{Ending, Task, Work};
 
 /// No run begins in the last one of this many parts of its call's time. Guessed.
@@ -39,11 +42,12 @@ impl Scripts {
     }
 
     /// Has all the parts take effect at one instant, if each `watched` key still has its version. The
-    /// calls of `client` must end by `deadline`. For `units`, see [`Circumstances`].
+    /// calls of `client` must end by `deadline`. For `units`, see [`Circumstances`]. With a `patience`, it may
+    /// end as [`Unrun::Stalled`].
     pub async fn run(
         &self,
         client: &Client,
-        deadline: Instant,
+        (deadline, patience): (Instant, Option<Duration>),
         (parts, units): (Vec<Part>, Vec<u32>),
         watched: Vec<(Bytes, Version)>,
         reply_bytes_max: usize,
@@ -53,13 +57,22 @@ impl Scripts {
         let (tasks, is_watched) = (tasks.into(), !watched.is_empty());
         let given = Circumstances { watched, units, reply_bytes_max, ..Circumstances::default() };
         let last_start = deadline - deadline.duration_since(Instant::now()) / LAST_START_DIVISOR;
-        let call = Call { client: client.clone(), tasks, given, last_start, deadline };
-        let replies = if is_watched || keys.is_empty() {
-            self.driver.drive(&call, &drop).await.0?
+        let call = Call { client: client.clone(), tasks, given, last_start, deadline, patience };
+        let result = if is_watched || keys.is_empty() {
+            drive_alone(&self.driver, call.clone()).await
         } else {
             keys.sort_unstable();
             keys.dedup();
-            self.queues.join(&self.driver, keys, call).await?
+            self.queues.join(&self.driver, keys, call.clone()).await
+        };
+        let replies = if let Err(Unrun::Stopped { .. }) = result
+            && let Some((passing, tasks, passed)) = Passing::of(&call.tasks)
+        {
+            let given = Circumstances { passed, units: Vec::new(), ..call.given };
+            let call = Call { tasks: tasks.into(), given, ..call };
+            passing.result(Box::pin(drive_alone(&self.driver, call)).await)?
+        } else {
+            result?
         };
         if !changes.is_empty() {
             let mut cache = lock(&self.driver.cache);

@@ -7,9 +7,12 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::{Access, Command, Error, TimeUse, only_reads};
+use huddle_wire::commit::COMMIT_BYTES_MAX;
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
 use serde::{Deserialize, Serialize};
+
+use crate::seeking::Lacks;
 
 /// One call of a script.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -104,6 +107,8 @@ pub enum Ending {
     Wants {
         /// All that it touched. It took the missing ones for absent and went on, so it may not need all.
         keys: Vec<Bytes>,
+        /// Which tasks missed some.
+        lacks: Lacks,
         /// Whether they may be named after the time.
         has_read_clock: bool,
     },
@@ -156,4 +161,9 @@ impl From<Ending> for Ran {
     fn from(ending: Ending) -> Self {
         Self { ending, lacks: BTreeSet::new(), invalid: Vec::new() }
     }
+}
+
+/// The error of commands that would `read` or `write` more than one commit may take.
+pub(crate) fn too_much(verb: &str) -> Error {
+    format!("ERR the commands would {verb} more than {} MiB", COMMIT_BYTES_MAX >> 20).into()
 }

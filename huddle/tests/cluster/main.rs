@@ -22,6 +22,7 @@ mod gateway_memory;
 mod gathering;
 mod hanging_up;
 mod joins;
+mod large_transactions;
 mod library;
 mod lifecycle;
 mod load;

@@ -6,7 +6,7 @@ use huddle_client::{CommitError, Contacts, Error, Pending, Questions, Resolution
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::{TurnWish, Work};
-use huddle_script::Unrun;
+use huddle_script::{FIRST_PATIENCE, Unrun, await_key};
 use huddle_wire::channels::{Audience, ToHub};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -47,14 +47,31 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         // So would they if it needs that cell only for a key that it doesn't declare.
         terms.is_hasty |= is_on_all_keys && channels.has_wasted_a_turn();
         let (due, overtime) = (clock::instant(terms.ends_by), overtime_ends - terms.ends_by);
-        let (writer, keys) = (worker.clone(), (!is_on_all_keys).then_some(keys));
-        let transaction =
-            Transaction { writer, work, terms, due, overtime, keys, audience: audience.clone() };
-        let committing = worker.gateway.turns.commit(channels, transaction);
-        let ((result, contacts), place) =
-            self.socket.attend(committing, &self.holding, other_bytes).await;
-        self.turn = place;
-        self.connection.note_contacts(&contacts);
+        let keys = (!is_on_all_keys).then_some(keys);
+        terms.patience = is_on_all_keys.then_some(FIRST_PATIENCE);
+        let result = loop {
+            let (writer, work, keys, audience) =
+                (worker.clone(), work.clone(), keys.clone(), audience.clone());
+            let transaction = Transaction { writer, work, terms, due, overtime, keys, audience };
+            let committing = worker.gateway.turns.commit(channels, transaction);
+            let ((result, contacts), place) =
+                self.socket.attend(committing, &self.holding, other_bytes).await;
+            self.turn = place;
+            self.connection.note_contacts(&contacts);
+            let Err(Unrun::Stalled(lacks)) = result else { break result };
+            let (contacts, key) = (Contacts::default(), lacks[0].1.clone());
+            let waiting = async {
+                let client = worker.client(terms.ends_by).await;
+                let client = client.map_err(|it| Unrun::Commit(it.into()))?;
+                await_key(&client.hasty(terms.is_hasty).noting(&contacts), key).await
+            };
+            let waited = self.socket.attend(waiting, &self.holding, other_bytes).await;
+            self.connection.note_contacts(&contacts.take());
+            if let Err(unrun) = waited {
+                break Err(unrun);
+            }
+            terms.patience = terms.patience.map(|it| it * 2);
+        };
         if let Err(Unrun::Commit(
             CommitError::Unknown { .. } | CommitError::Uncommitted(Uncommitted::Unreachable { .. }),
         )) = result

@@ -184,7 +184,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);
             }
             Work::Commit(_) | Work::Program { .. } => {
-                let terms = Terms { ends_by, is_hasty, reply_bytes };
+                let terms = Terms { ends_by, is_hasty, reply_bytes, patience: None };
                 if let Some(wish) = turn {
                     let replies = Box::pin(self.write_in_turn(work, terms, *wish)).await;
                     replies.map(|replies| (replies, Vec::new()))
@@ -214,6 +214,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let ended = ended.map(|(replies, versions)| Outcome::Committed { replies, versions });
         ended.unwrap_or_else(|unrun| match unrun {
             Unrun::Stopped { part, error } => Outcome::Stopped(part, error),
+            Unrun::Stalled(_) => unreachable!("only a turn has a patience, and it awaits the keys"),
             Unrun::Commit(CommitError::Uncommitted(uncommitted)) => {
                 Outcome::Uncommitted(uncommitted)
             }
@@ -326,7 +327,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
 pub(super) async fn write(
     worker: &Worker,
     work: Work,
-    Terms { ends_by, is_hasty, reply_bytes }: Terms,
+    Terms { ends_by, is_hasty, reply_bytes, patience }: Terms,
     contacts: &Contacts,
 ) -> Result<(Vec<Reply>, Vec<Version>), Unrun> {
     let began = Instant::now();
@@ -336,9 +337,9 @@ pub(super) async fn write(
         Work::Commit(commit) => (client.commit(commit).await.map_err(Unrun::Commit))
             .map(|it| (it.replies.into_iter().map(Reply::decode).collect(), it.versions)),
         Work::Program { parts, units, expected } => {
-            let (scripts, deadline) = (&worker.gateway.scripts, clock::instant(ends_by));
+            let (scripts, time) = (&worker.gateway.scripts, (clock::instant(ends_by), patience));
             let running =
-                Box::pin(scripts.run(&client, deadline, (parts, units), expected, reply_bytes));
+                Box::pin(scripts.run(&client, time, (parts, units), expected, reply_bytes));
             running.await.map(|replies| (replies, Vec::new()))
         }
         other => unreachable!("{other:?} writes nothing"),

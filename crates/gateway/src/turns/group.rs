@@ -1,8 +1,9 @@
 //! Commits the transactions of one turn, as many at a time as can share a commit.
 //!
 //! Invariants: their places are in the order in which they take effect. None is refused for what another did: a shared
-//! commit that has done nothing is tried again in halves.
+//! commit that has done nothing is tried again in halves, or without those that lack a key.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use huddle_client::{CommitError, Contact, Error, Uncommitted};
 use huddle_commands::only_reads;
 use huddle_net::clock;
 use huddle_redis::Work;
-use huddle_script::{Part, Unrun};
+use huddle_script::{Lacks, Part, Unrun, first_lack};
 use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::commit::{Commit, Version};
 use huddle_wire::step::Step;
@@ -56,7 +57,11 @@ impl<W: Writer> Group<W> {
             let Some(first) = jobs.first().map(|job| &job.transaction) else { return };
             let ((work, terms), began) = (joined(&jobs), Instant::now());
             let written = first.writer.write(work, terms).await;
-            if matches!(first.work, Work::Program { .. }) {
+            if let (Err(Unrun::Stalled(lacks)), contacts) = &written {
+                self.programs_max = self.programs_max.max(jobs.len() * GROWTH_FACTOR);
+                self.jobs.splice(..0, end_stalled(jobs, lacks, contacts));
+                continue;
+            } else if matches!(first.work, Work::Program { .. }) {
                 self.programs_max = match began.elapsed() <= QUICK_TIME_MAX {
                     true => self.programs_max.max(jobs.len() * GROWTH_FACTOR),
                     false => jobs.len().div_ceil(2),
@@ -154,6 +159,7 @@ fn joined<W: Writer>(jobs: &[Job<W>]) -> (Work, Terms) {
         ends_by: all.ends_by.min(own.ends_by),
         is_hasty: all.is_hasty || own.is_hasty,
         reply_bytes: (all.reply_bytes + own.reply_bytes).min(REPLY_BYTES_MAX),
+        patience: all.patience.max(own.patience),
     };
     let terms = jobs.iter().map(Job::terms).reduce(add).expect("there is a job");
     let expected = jobs.iter().flat_map(Job::expected).cloned().collect();
@@ -183,6 +189,29 @@ fn has_done_nothing(unrun: &Unrun) -> bool {
     )
 }
 
+/// Answers those that lack a key, and gives the others.
+fn end_stalled<W: Writer>(jobs: Vec<Job<W>>, lacks: &Lacks, contacts: &[Contact]) -> Vec<Job<W>> {
+    let mut start = 0;
+    let unless_lacking = |job: Job<W>| {
+        let own = start..start + job.parts().len();
+        start = own.end;
+        let Some(key) = first_lack(lacks, own.clone()) else { return Some(job) };
+        job.end((Err(Unrun::Stalled(vec![(0, key)])), narrowed(contacts, own)), None);
+        None
+    };
+    jobs.into_iter().filter_map(unless_lacking).collect()
+}
+
+/// The requests as one transaction sees them, whose steps or parts are at `own`.
+fn narrowed(contacts: &[Contact], own: Range<usize>) -> Vec<Contact> {
+    let own = own.start as u32..own.end as u32;
+    let narrow = |Contact { server, positions }: &Contact| {
+        let positions = positions.iter().filter(|it| own.contains(it)).map(|it| it - own.start);
+        Contact { server: *server, positions: positions.collect() }
+    };
+    contacts.iter().map(narrow).collect()
+}
+
 /// Gives each its own part of what they have written.
 fn answer<W: Writer>(jobs: Vec<Job<W>>, (mut result, contacts): Written, turn: &Arc<Turn>) {
     // No client may learn the names of another's keys.
@@ -193,15 +222,10 @@ fn answer<W: Writer>(jobs: Vec<Job<W>>, (mut result, contacts): Written, turn: &
     let (mut replies, mut start) = (result.map(Vec::into_iter), 0);
     for job in jobs {
         let count = job.steps().len() + job.parts().len();
-        let own = start..start + count as u32;
-        let narrow = |Contact { server, positions }: &Contact| {
-            let positions = positions.iter().filter(|it| own.contains(it)).map(|it| it - own.start);
-            Contact { server: *server, positions: positions.collect() }
-        };
         let result = replies.as_mut().map(|it| it.take(count).collect()).map_err(|it| it.clone());
         let place = (!result.as_ref().is_err_and(has_done_nothing))
             .then(|| turn.next_place(job.transaction.audience.clone()));
-        job.end((result, contacts.iter().map(narrow).collect()), place);
-        start = own.end;
+        job.end((result, narrowed(&contacts, start..start + count)), place);
+        start += count;
     }
 }

@@ -43,12 +43,14 @@ pub trait Writer: Clone + Send + Sync + 'static {
 /// How a write has ended, and the requests that it sent.
 pub type Written = (Result<Vec<Reply>, Unrun>, Vec<Contact>);
 
-/// As in a [`Batch`](huddle_redis::Batch).
+/// The first three are as in a [`Batch`](huddle_redis::Batch).
 #[derive(Clone, Copy)]
 pub struct Terms {
     pub ends_by: Time,
     pub is_hasty: bool,
     pub reply_bytes: usize,
+    /// How long scripts may hold their turn while they wait for undeclared keys.
+    pub patience: Option<Duration>,
 }
 
 pub struct Transaction<W> {

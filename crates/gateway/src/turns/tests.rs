@@ -44,7 +44,8 @@ async fn errors_of(commits: impl Iterator<Item = Commit>) -> Vec<(usize, Uncommi
     let (turns, channels, log) = <(Arc<Turns<Log>>, Arc<Channels>, Log)>::default();
     let (due, mut heard) = (Instant::now() + 300 * SYNC, Vec::new());
     let run = async |(number, commit): (usize, Commit)| {
-        let terms = Terms { ends_by: clock::now(), is_hasty: false, reply_bytes: 0 };
+        let terms =
+            Terms { ends_by: clock::now(), is_hasty: false, reply_bytes: 0, patience: None };
         let (keys, work) = (Some(commit.keys().cloned().collect()), Work::Commit(commit));
         let own = Transaction {
             writer: log.clone(),

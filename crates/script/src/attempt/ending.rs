@@ -26,7 +26,7 @@ use indexmap::IndexMap;
 
 use super::units::units_of;
 use super::{Attempt, Next, Sent, ended};
-use crate::work::{Ending, Stop};
+use crate::work::{Ending, Stop, too_much};
 
 /// How often a run begins again because it read a key after the time. One that names its keys after the
 /// microsecond would never stop. Guessed.
@@ -37,7 +37,7 @@ impl Attempt {
     pub fn ran(&mut self, ending: Ending) -> Next {
         self.awaited_time = None;
         match ending {
-            Ending::Wants { keys, has_read_clock } => {
+            Ending::Wants { keys, has_read_clock, .. } => {
                 probe::hit("script: a run wanted more keys");
                 self.is_time_pinned |= has_read_clock;
                 self.keep_only(keys);
@@ -48,7 +48,13 @@ impl Attempt {
             Ending::Stopped(stop) => {
                 self.end(Err(stop), self.keys(), Vec::new(), Vec::new(), false)
             }
-            Ending::Done { replies, steps, touched, ties, time_use } => {
+            // The passed steps would see a later time than it has.
+            Ending::Done { time_use, .. }
+                if time_use != TimeUse::None && !self.given.passed.is_empty() =>
+            {
+                self.ran(Ending::stopped(self.tasks.len() - 1, too_much("read")))
+            }
+            Ending::Done { replies, mut steps, touched, ties, time_use } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -65,7 +71,9 @@ impl Attempt {
                 let writers = steps
                     .iter()
                     .map(|step| last_tasks.get(&step.key).copied().unwrap_or(0))
+                    .chain((self.tasks.len()..).take(self.given.passed.len()))
                     .collect();
+                steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
                 if let Next::Commit { commit } = &mut next
                     && self.given.watched.is_empty()
@@ -138,12 +146,12 @@ impl Attempt {
         let version = |key: &Bytes| Some((key.clone(), self.keys.get(key)?.version()));
         let seen = touched.iter().filter_map(version);
         let expected = seen.chain(self.given.watched.iter().cloned()).collect();
-        let commit = Commit { expected, ..Commit::of(steps) };
+        let mut commit = Commit { expected, ..Commit::of(steps) };
+        if !self.given.passed.is_empty() {
+            commit.reply_bytes_max = self.given.reply_bytes_max;
+        }
         if commit.size_bytes() > COMMIT_BYTES_MAX && !commit.steps.is_empty() {
-            let error =
-                format!("ERR the commands would write more than {} MiB", COMMIT_BYTES_MAX >> 20)
-                    .into();
-            return self.ran(Ending::Stopped(Stop { task: self.tasks.len() - 1, error }));
+            return self.ran(Ending::stopped(self.tasks.len() - 1, too_much("write")));
         }
         self.keep_only(touched.clone());
         self.send(Sent::Ending { result, writers, touched }, commit)

@@ -17,7 +17,7 @@ use huddle_commands::Reply;
 use huddle_wire::commit::{
     COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
 };
-use huddle_wire::step::Limit;
+use huddle_wire::step::{Limit, Step};
 use indexmap::{IndexMap, IndexSet};
 
 use self::guessing::Guessing;
@@ -34,6 +34,8 @@ const HOLD_FACTOR: u32 = 4;
 pub struct Circumstances {
     /// Nothing is done unless each of these keys has this version.
     pub watched: Vec<(Bytes, Version)>,
+    /// Steps on other keys than the tasks', for the commit that makes a run count. They count as further tasks.
+    pub passed: Vec<Step>,
     /// For each task, as in a [commit](Commit::units).
     pub units: Vec<u32>,
     /// The most that all replies may take.
@@ -212,7 +214,11 @@ impl Attempt {
     /// The commit has taken effect.
     pub fn committed(&mut self, committed: Committed) -> Next {
         match std::mem::replace(&mut self.sent, Sent::Nothing) {
-            Sent::Ending { result, touched, .. } => {
+            Sent::Ending { mut result, touched, .. } => {
+                if let Ok(replies) = &mut result {
+                    let own = committed.replies.len().saturating_sub(self.given.passed.len());
+                    replies.extend(committed.replies.into_iter().skip(own));
+                }
                 touched.iter().for_each(|key| _ = self.locked.swap_remove(key));
                 return ended(result);
             }

@@ -421,7 +421,10 @@ fn one_run_finds_all_the_keys_that_a_loop_lacks() {
         "for i = 1, 3 do redis.call('INCR', 'n' .. i) end redis.call('SELECT', 1) redis.call('GET', 'k')",
     );
     let keys = [&b"n1"[..], b"n2", b"n3", b"\xff\x01k"].map(Bytes::from_static).into();
-    assert_eq!(ending, Ending::Wants { keys, has_read_clock: false });
+    assert_eq!(
+        ending,
+        Ending::Wants { keys, lacks: vec![(0, "n1".into())], has_read_clock: false }
+    );
     let endless = run("while not redis.call('GET', 'other') do end");
     assert!(matches!(endless, Ending::Wants { .. }), "{endless:?}");
 }
