@@ -47,7 +47,7 @@ A large commit is cut into shares of 1,024 steps even within one cell, since an 
 The design said wait-die: the older waits, and the younger aborts. Under steady contention every newcomer is the youngest, so nearly all would abort, again and again.
 *Wound-wait* does the opposite. Newcomers queue, every leader serves its queue in the same order, and only an inversion aborts anybody. A wound is the same question to the deciding cell that a silent router causes, so it cost no new message.
 
-Ages are Lamport clocks, carried on replies. With times of day, a gateway whose clock was an hour ahead would starve. The highest cell decides, so commits on two cells take their locks in one order and never deadlock.
+Ages are Lamport clocks, carried on replies. With times of day, a gateway whose clock was an hour ahead would starve. The highest cell decides, [but for some pipelines](bugs/392-pipelined-get-locks-a-sound-key.md), so commits on two cells take their locks in one order and never deadlock.
 
 Locks alone would make pipelines over the same keys take turns, at two or three entries each. But plain `SET`s depend on nothing that their keys hold, and if one cell decides them all, its log orders them.
 So such shares hold keys together. A share that is settled while others still hold its keys leaves a note, by which an earlier decision that is settled later skips those keys.

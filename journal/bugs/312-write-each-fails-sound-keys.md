@@ -11,6 +11,7 @@
 Splitting only after the failure, as the finder suggested, was not built. The sound keys would have waited out a deadline. And if the other cell had died as it decided, they would have been locked in doubt.
 
 **Test.** `library::write_each_fails_only_the_key_that_has_moved_to_a_dead_cell` in `huddle/tests/cluster`, and `leads/write_each_fails_sound_keys` in `checks/finds`.
+The first used to pass without the fix, since the sound keys were saved after one deadline. Its client now has a deadline that outlasts the test.
 
 **Cost.** A client without hints asks the home once more for each halving. A model testing the fix timed `restore --replace` over moved keys, on a very busy machine with syncs of 200 ms, once each.
 With `--hint-bytes 0`, 12,000 keys on three cells took 93 s, against 35 s at `30f53588`, and 600 keys on six cells took 27 s against 17 s. With hints it took 15 s against 13 s. This fix is the likely cause.

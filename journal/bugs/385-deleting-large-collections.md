@@ -14,4 +14,7 @@
 
 One command still holds its cell for as long as it runs, within the limit on work. With a release build, a write waited 0.67 s behind an `SPOP` of 100,000 members of a million.
 
-By the code, a commit that meets many large collections which have already expired still deletes them in one entry. No test shows that yet, nor the wait behind `SPOP`.
+We left that: the command is one instant, and doing it beside the gateway would write the whole set back in one entry too. `popping_many_members_of_a_full_set_is_refused_or_little_work` is expected to fail.
+
+A commit that met many large collections which had expired, or which a flush had doomed, deleted them all in one entry. It now ends as busy once it has dropped 16 MiB, and its next attempt gets further. Cutting it smaller lost, since all its shares would then be in the log together.
+The test is `so_it_does_if_a_commit_finds_them_expired`. Such a commit takes an attempt for each 16 MiB.

@@ -14,4 +14,13 @@
 
 **Cost.** Of several pipelined commands that all got `UNKNOWN`, a later one may now be applied without an earlier one. The keys stay locked for one deadline. A pipeline that mixes lone commands with ones of several cells takes up to two shares in each cell.
 
-**What is left.** An `MSET` or a transaction on several *sound* cells stays locked if it shares its batch with a command of the dead one. Dropping its shares isn't safe, since one of their cells may have heard the verdict by another path. Those cells would first have to log that they will take no verdict, and agree that none has. That hasn't been built. `nor_for_a_command_of_several_sound_cells` is expected to fail.
+**Choosing the deciding cell.** The cell that the most commands of several cells need now decides, where the highest did. So a pipeline with one `MSET` or transaction, or with several that have a cell in common, locks nothing for a cell that those don't need.
+Such commits no longer take their locks in the cells' order, and rely on their ranks, as those of three cells do. The test is `nor_for_its_only_command_of_several_cells`.
+
+**What is left.** If those commands have no cell in common, one on *sound* cells stays locked when the deciding cell dies. Dropping its shares isn't safe, since one of their cells may have heard the verdict by another path.
+Those cells would first have to log that they will take no verdict, and agree that none has. Ending the batch at such a command would be safe, but a pipeline of `MSET`s on a large cluster would then wait for two syncs each. Neither was built. `nor_for_a_command_of_several_sound_cells` is expected to fail.
+
+The reads between the writes of that one batch fail too. Asking again could show what followed a later write of the pipeline. The prepared shares have their values, but those aren't passed on with an unknown outcome.
+`a_pipelined_read_of_a_sound_key_does_not_wait_for_a_dead_cell` is expected to fail.
+
+**What 0.6 promised.** Its manual called consecutive writes "one commit, so they wait for the disks once". They were never atomic: a batch ended wherever a packet did, and a command failed alone. Each write is still whole or absent, and none takes effect after a later one.

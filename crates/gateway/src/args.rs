@@ -201,6 +201,7 @@ impl Args {
             // Each connection waits for its batch, and the budget bounds what batches ask for.
             sheds_backlog: false,
             keys_in_flight_max: usize::MAX,
+            write_bytes_max: usize::MAX,
         }
     }
 }

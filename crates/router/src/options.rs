@@ -23,6 +23,8 @@ pub struct Options {
     pub sign_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
     pub keys_in_flight_max: usize,
+    /// The most bytes in all unfinished writes, likewise.
+    pub write_bytes_max: usize,
     /// The most bytes of values that unfinished queries may hold. A query that passes it fails.
     pub value_bytes_max: usize,
     /// Whether to refuse the oldest waiting queries while new ones keep coming faster than they
@@ -41,6 +43,7 @@ impl Default for Options {
             hint_bytes_max: 64 << 20,
             sign_bytes_max: 128 << 20,
             keys_in_flight_max: 1 << 18,
+            write_bytes_max: 512 << 20,
             value_bytes_max: 512 << 20,
             sheds_backlog: true,
         }

@@ -358,12 +358,50 @@ fn write_each_fails_only_the_key_that_has_moved_to_a_dead_cell() {
     });
     mover.map().cells[2].seats.servers.iter().for_each(|it| cluster.kill(Process::Server(it.0)));
 
-    let client =
-        connect(&cluster, &runtime, RouterOptions { hint_bytes_max: 0, ..Default::default() });
     let changes = Vec::from_iter(keys.iter().map(|key| Change::set(key.clone(), "new")));
-    wait_until("the others are saved", || {
+    let options = |deadline| RouterOptions { hint_bytes_max: 0, deadline, ..Default::default() };
+    let (patient, own) = (connect(&cluster, &runtime, options(2 * PATIENCE)), changes.clone());
+    let writing = runtime.spawn(async move { patient.write_each(own).await });
+    wait_until("the others don't wait for it", || {
+        let values = runtime.block_on(mover.mget(keys[1..].to_vec()));
+        values.is_ok_and(|all| all.iter().all(|it| it.as_deref() == Some(b"new")))
+    });
+    assert!(!writing.is_finished());
+
+    wait_until("the others are reported as saved", || {
+        let client = connect(&cluster, &runtime, options(RouterOptions::default().deadline));
         let written = runtime.block_on(client.write_each(changes.clone())).unwrap();
         assert!(!matches!(written[0], Written::Applied { .. }));
         written[1..].iter().all(|it| matches!(it, Written::Applied { .. }))
     });
+}
+
+#[test]
+fn a_write_that_is_too_much_work_for_its_cell_is_made_all_the_same() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client =
+        connect(&cluster, &runtime, RouterOptions { deadline: PATIENCE, ..Default::default() });
+    let fields = |numbers: std::ops::Range<u32>| numbers.map(|it| (it.to_string(), "v"));
+    assert_eq!(runtime.block_on(client.hset("wide", fields(0..300_000))).unwrap(), 300_000);
+    assert!(runtime.block_on(client.expire("wide", 10 * PATIENCE)).unwrap());
+    assert_eq!(runtime.block_on(client.hset("wide", fields(1..300_002))).unwrap(), 2);
+    assert_eq!(runtime.block_on(client.hget("wide", "0")).unwrap(), Some("v".into()));
+    assert!(redis::cmd("TTL").arg("wide").query::<i64>(&mut cluster.redis()).unwrap() > 0);
+}
+
+#[test]
+fn unfinished_writes_hold_no_more_bytes_than_their_bound() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let options = RouterOptions { write_bytes_max: 2500, deadline: PATIENCE, ..Default::default() };
+    let client = connect(&cluster, &runtime, options);
+    for _ in 0..2 {
+        (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
+        std::thread::sleep(Duration::from_secs(1));
+        let write = |client: Client| runtime.spawn(async move { client.set("k", [0; 1000]).await });
+        let writes = Vec::from_iter((0..5).map(|_| write(client.clone())));
+        wait_until("some are refused", || writes.iter().filter(|it| it.is_finished()).count() >= 3);
+        (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
+        let ends = writes.into_iter().map(|it| runtime.block_on(it).unwrap());
+        assert_eq!(ends.filter(Result::is_ok).count(), 2);
+    }
 }

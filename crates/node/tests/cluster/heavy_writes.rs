@@ -241,6 +241,20 @@ fn expiring_many_large_collections_takes_several_entries() {
 }
 
 #[test]
+fn so_it_does_if_a_commit_finds_them_expired() {
+    let (mut shop, keys) = with_large_lists();
+    shop.commit(on_all("pexpire", &keys, &["500"])).unwrap();
+    let bytes = |shop: &Shop| shop.status_of(CellId(0)).bytes;
+    let (bytes_before, mut tickets) = (bytes(&shop), Vec::new());
+    while bytes(&shop) == bytes_before {
+        tickets.push(shop.begin(on_all("llen", &keys, &[])));
+        shop.step();
+    }
+    assert!(bytes(&shop) > bytes_before / 2, "one entry deleted most of them");
+    tickets.into_iter().for_each(|ticket| _ = shop.end(ticket).unwrap());
+}
+
+#[test]
 fn deleting_many_large_collections_takes_several_entries() {
     let (mut shop, keys) = with_large_lists();
     let ticket = shop.begin(on_all("del", &keys, &[]));

@@ -56,6 +56,7 @@ pub struct Router {
     to_advance: Vec<Ticket>,
     last_ticket: Ticket,
     keys_in_flight: usize,
+    write_bytes: usize,
     advanced_at: Time,
     sweep_at: Time,
     /// When an operation last ended.
@@ -106,6 +107,7 @@ impl Router {
             to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
+            write_bytes: 0,
             advanced_at: Time::ZERO,
             sweep_at: Time::NEVER,
             ended_at: Time::ZERO,
@@ -282,6 +284,9 @@ impl Router {
 
     fn end(&mut self, now: Time, ticket: Ticket, operation: Operation) {
         self.keys_in_flight -= operation.len();
+        if let Operation::Commit(commit) = &operation {
+            self.write_bytes -= commit.bytes();
+        }
         self.ended_at = now;
         self.shared.guard.end(ticket);
         self.held.forget(ticket);

@@ -157,7 +157,10 @@ impl Router {
         self.map().mark_tags(commit.keys_mut());
         let commit =
             Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, terms, &mut self.shared)?;
-        let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
+        let bytes = self.write_bytes + commit.bytes();
+        let is_full = self.write_bytes > 0 && bytes > self.shared.options.write_bytes_max;
+        let ticket = self.take_ticket(commit.len(), is_full || self.shared.closings.is_full())?;
+        self.write_bytes = bytes;
         let (begins_by, cells) = (commit.begins_by(), commit.cells());
         let turn = Turn {
             ticket,

@@ -211,7 +211,13 @@ impl Applier<'_> {
         wall_time: UnixMillis,
     ) -> Result<Vec<RunKey<'s>>, Outcome> {
         let (mut keys, mut redirects) = (Vec::with_capacity(firsts.len()), Vec::new());
+        let earlier_bytes = self.state.work_bytes;
         for &position in firsts {
+            // The items that have gone so far stay gone, so the next attempt gets further.
+            if self.has_dropped_much(earlier_bytes) {
+                probe::hit("cell: a share met many large items that were due");
+                return Err(Outcome::Busy);
+            }
             let name = share.commit.key(position as usize);
             let proof = share.proofs.iter().find(|it| it.0 == position).map(|it| it.1);
             let key = ItemKey::new(name);
@@ -373,12 +379,17 @@ impl Applier<'_> {
         self.find_for_change(key, None, wall_time)
     }
 
-    /// Once it has dropped many pages, it leaves the rest to the next sweep. Entries of format 8 go on all the same.
+    /// Whether it is to go on to no further item. Entries of format 8 go on all the same.
+    fn has_dropped_much(&self, earlier_work_bytes: usize) -> bool {
+        drop_work_bytes(self.state.work_bytes - earlier_work_bytes) >= DROP_WORK_BYTES_MAX
+            && self.state.time.is_some()
+    }
+
+    /// Once it has dropped many pages, it leaves the rest to the next sweep.
     pub(super) fn expire_keys(&mut self, keys: &[(Bytes, Option<MoveId>)], wall_time: UnixMillis) {
         let earlier_bytes = self.state.work_bytes;
         for (key, proof) in keys {
-            let work_bytes = drop_work_bytes(self.state.work_bytes - earlier_bytes);
-            if work_bytes >= DROP_WORK_BYTES_MAX && self.state.time.is_some() {
+            if self.has_dropped_much(earlier_bytes) {
                 break;
             }
             let _it_may_have_moved = self.find_for_change(ItemKey::new(key), *proof, wall_time);

@@ -171,11 +171,29 @@ fn a_pipeline_leaves_no_key_locked_for_a_command_of_one_sound_cell() {
     assert_eq!(sound_keys_after_a_pipeline([0, 1, 2, 3, 1, 5]), ["-", "?", "-", "-"]);
 }
 
-/// Bug 392.
+/// A cell that the command needs decides, so the other cell's death leaves nothing in doubt there.
+#[test]
+fn nor_for_its_only_command_of_several_cells() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    let ticket = shop.begin(Commit { units: [0, 0, 2].into(), ..on_all("set", &keys, &["new"]) });
+    let decide = shop.intercept(is_decide);
+    shop.kill_cell(2);
+    assert_ne!(decide.cell, CellId(2), "its keys are locked");
+    shop.deliver_late(decide);
+    shop.end(ticket).unwrap();
+    assert_eq!(shop.values(&keys[..2]), ["new"; 2]);
+}
+
+// Expected to fail: bug 392. No cell is in all three units.
 #[test]
 #[should_panic(expected = "its keys are locked")]
 fn nor_for_a_command_of_several_sound_cells() {
-    assert_eq!(sound_keys_after_a_pipeline([0, 1, 1, 3, 4, 5]), ["-"; 4], "its keys are locked");
+    assert_eq!(
+        sound_keys_after_a_pipeline([0, 1, 1, 3, 0, 3])[1..3],
+        ["-"; 2],
+        "its keys are locked"
+    );
 }
 
 /// What the keys hold after their deciding cell has died with the outcome, and has come back.

@@ -84,8 +84,8 @@ impl Cutter {
         (0..self.loads.len()).filter(|&position| self.loads[position].weight > 0)
     }
 
-    /// `keys` has each key's cell and first position, sorted. So the highest cell decides: commits
-    /// on two cells then take their locks in one order, and pipelines can share theirs.
+    /// `keys` has each key's cell and first position, sorted. So the highest cell usually decides:
+    /// commits on two cells then take their locks in one order, and pipelines can share theirs.
     pub fn cut(&self, keys: &[(CellId, u32)]) -> Vec<Cut> {
         let (mut cuts, mut places) = (Vec::<Cut>::new(), vec![0; self.loads.len()]);
         let (mut bytes, mut weight, mut was_tied) = (0, 0, false);
@@ -110,23 +110,32 @@ impl Cutter {
         cuts
     }
 
-    /// A unit of several cells keeps its shares locked until it is decided. If there is one, keys that are tied to
-    /// others by any unit are prepared apart from the rest.
+    /// A unit of several cells keeps its shares locked until it is decided. If there is one, a cell that it needs
+    /// anyway decides, and keys that are tied to others by any unit are prepared apart from the rest.
     fn set_tied_keys_apart(&self, keys: &[(CellId, u32)]) -> Vec<(CellId, bool, u32)> {
         let mut sorted = Vec::from_iter(keys.iter().map(|&(cell, first)| (cell, false, first)));
-        let [(lowest, _), .., (decider, _)] = *keys else { return sorted };
-        if lowest == decider || self.commit.units.is_empty() {
+        let [(lowest, _), .., (highest, _)] = *keys else { return sorted };
+        if lowest == highest || self.commit.units.is_empty() {
             return sorted;
         }
-        let mut cells = vec![decider; self.loads.len()];
+        let mut cells = vec![highest; self.loads.len()];
         keys.iter().for_each(|&(cell, first)| cells[first as usize] = cell);
-        if self.in_split_units(|at| cells[self.first(at)]).next().is_some() {
+        if let Some(decider) = self.most_needed_cell(|at| cells[self.first(at)]) {
             let mut are_tied = vec![false; self.loads.len()];
             self.in_split_units(|at| self.first(at)).for_each(|at| are_tied[self.first(at)] = true);
             sorted.iter_mut().for_each(|it| it.1 = it.0 != decider && are_tied[it.2 as usize]);
-            sorted.sort_unstable();
+            sorted.sort_unstable_by_key(|&it| (it.0 == decider, it));
         }
         sorted
+    }
+
+    /// The cell that the most units of several cells have a key in, and of those the highest.
+    fn most_needed_cell(&self, cell: impl Fn(u32) -> CellId) -> Option<CellId> {
+        let need = |at: u32| (cell(at), self.commit.units[at as usize]);
+        let mut needs = Vec::from_iter(self.in_split_units(&cell).map(need));
+        needs.sort_unstable();
+        needs.dedup();
+        needs.chunk_by(|left, right| left.0 == right.0).max_by_key(|it| it.len()).map(|it| it[0].0)
     }
 
     /// For each of an attempt's shares, whether it holds a part of some unit that another has the rest of.

@@ -124,6 +124,11 @@ impl Committing {
         self.cutter.key_count
     }
 
+    /// What it was given to write.
+    pub fn bytes(&self) -> usize {
+        self.cutter.bytes
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
         self.result.is_some() || self.search.deadline <= now
     }
