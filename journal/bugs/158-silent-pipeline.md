@@ -1,6 +1,6 @@
 # 158. A pipeline gets no reply for many deadlines, so its client sends it again
 
-**Fixed:** see [the end](#notices-for-redis-py). Found by a tester of the clients.
+**Partly fixed:** see [the end](#resp2-and-a-gateway-that-is-paused). Found by a tester of the clients.
 
 **How it showed.** On a healthy cluster, six default redis-py clients each sent 1,000 pairs of `HINCRBY` and `HGET` on hashes of 30,000 fields. They send a pipeline again after 5 s without a byte, and increments were applied up to 11 times.
 
@@ -81,3 +81,27 @@ Refusing the long command whenever that client had written would have been simpl
 **Tests.** `clients/redis_py_repeats_a_pipeline --late` in `checks/finds`, and `nor_does_one_that_arrives_after_the_write_was_answered`, which now expects the notices.
 
 **Cost.** A timeout of over 2 s that the user chose no longer ends such a command. A gateway that is killed or paused still makes that client resend, as Redis does.
+
+## RESP2, and a gateway that is paused
+
+**A paused gateway** ran what redis-py had sent meanwhile, although that client had long timed out, closed the connection and sent it again. That much a server can mend.
+Before each batch of that client, the gateway now looks whether it has hung up, and then drops its commands (`is_given_up`). The client never closes only its sending half.
+
+| `clients/redis_py_repeats_after_a_pause` | runs that applied the `INCR` twice |
+|---|---|
+| Redis 7.0 | 1 of 1 |
+| Huddle before | 1 of 3 |
+| Huddle now | 0 of 3 |
+
+`a_paused_gateway_drops_the_write_that_redis_py_has_given_up` is the test. It costs one `poll` for each batch of that client.
+
+**No server can mend the rest.**
+
+- A gateway may be paused or killed between a write's commit and its reply. The client then sends the same bytes on a new connection as a second caller would, whose write must be applied. `nor_is_a_write_applied_twice_whose_reply_that_client_never_read` is expected to fail.
+- With `protocol=2`, a long command may arrive only after its pipeline's writes were answered. Those are the bytes of a patient client whose `KEYS` must take as long as it needs. `redis.asyncio` times the whole of a reply, and RESP2 has nothing that it doesn't take for one.
+  So the server must either fail the patient client or let the other repeat its write. `nor_does_it_in_resp2` is expected to fail. Redis 7.0 repeats that write even if the two arrive together: we ran it with `protocol=2` and a `KEYS` of over 5 s, and the `INCR` was applied 11 times.
+
+| what else we weighed for RESP2 | why not |
+|---|---|
+| Send the reply's head a byte at a time, with leading zeros | It helps only the synchronous parser, and hiredis refuses such a number. Nor could an error follow. |
+| Refuse a long command for 5 s after a write | It fails a `DBSIZE` after a bulk load for every user who follows the manual, and turns retries and the timeout off. Those gain nothing by it. |

@@ -27,4 +27,7 @@ We ran the same clients against Redis, as a cluster of one primary and one repli
 **What is left.** The last two ask for the slots again only if a live primary redirects them, and the second row above says why there is no other primary. Every client still stays with a gateway that is cut off.
 To redirect safely, that gateway must ask another whether it serves, and gateways have no link to each other. That wasn't built.
 
+By its source, phpredis tries every other *primary* once its own has failed. So naming a standby as the primary of a single slot would move it. But its `_masters()` would then list both, and the usual loop over those would count each key twice.
+That trades an outage for a wrong answer, so we didn't build it.
+
 **Test.** `library/cluster_client_stays_with_dead_gateway` in `checks/finds`. It passes with `--without-php`, and its other forms are expected to fail.

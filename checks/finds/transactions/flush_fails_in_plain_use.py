@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A FLUSHDB of 400,000 keys, whose client waits, ends with UNKNOWN and leaves old keys.
+"""A FLUSHDB that takes over 2.5 s, whose client waits, ends with UNKNOWN and leaves old keys.
 
 By default nobody writes, and another client only reads groups of keys, which are therefore gathered.
 With `--gateway` there is no other client, and the gateway is paused for 2.2 s, 0.9 s into the flush.
@@ -20,9 +20,9 @@ import rig
 MODE = next((it[2:] for it in sys.argv if it.startswith("--")), "reader")
 
 
-def case(cluster):
-    client = cluster.found(6)
-    keys = [f"k{i}" for i in range(400_000)]
+def flush(cluster, client, count):
+    """None if it was right, but too quick to show anything."""
+    keys = [f"k{i}" for i in range(count)]
     client.fill(keys, "v" * 100)
     counters, sums = [f"n{i}" for i in range(2000)], {}
     client.fill(counters, "5")
@@ -55,11 +55,22 @@ def case(cluster):
     done.set()
     thread.join()
     left = case_rig.existing(client, keys)
-    assert MODE == "counter" or reply != "OK" or took > 2.5, f"the flush took only {took:.1f} s"
     judged = [it for it in counters if isinstance(sums.get(it, 0), int)]
     expected = [b"1" if sums.get(it) == 1 else None for it in judged]
     left += sum(found != wanted for found, wanted in zip(client("MGET", *judged), expected, strict=True))
-    return reply != "OK" or left, f"after {took:.1f} s: {reply}; {left} old keys are left"
+    is_conclusive = took > 2.5 and (MODE != "counter" or list(sums.values()).count(1) >= 10)
+    if reply != "OK" or left or is_conclusive:
+        return reply != "OK" or left, f"after {took:.1f} s: {reply}; {left} old keys are left"
+    return None
+
+
+def case(cluster):
+    client = cluster.found(6)
+    # A leader can fail only once.
+    for count in [1_200_000] if MODE in ("kill", "pause") else [400_000, 1_200_000, 3_600_000]:
+        if result := flush(cluster, client, count):
+            return result
+    raise AssertionError("every flush was too quick")
 
 
 case_rig.main(case)

@@ -145,15 +145,29 @@ async fn ask(
     // A removed cell has no keys.
     while !client.is_removed(cell) {
         let left = client.inner.deadline.checked_sub(heard_at.elapsed())?;
-        let asking = client.ask_leader(Group::Cell(cell), &control, ANSWER_TIMEOUT);
-        match timeout(left, asking).await {
-            Ok(Ok(Notice::Flush { reply: FlushReply::NotYet, .. })) => heard_at = Instant::now(),
-            Ok(Ok(Notice::Flush { reply, .. })) => return Some(reply),
+        match timeout(left, ask_present_servers(client, cell, &control)).await {
+            Ok(Some(Notice::Flush { reply: FlushReply::NotYet, .. })) => heard_at = Instant::now(),
+            Ok(Some(Notice::Flush { reply, .. })) => return Some(reply),
             _ => {}
         }
         sleep(ASK_AGAIN_AFTER).await;
     }
     Some(FlushReply::Swept)
+}
+
+/// Gives up once the cell has other servers, or none: its leader needn't be among those that were being asked.
+async fn ask_present_servers(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
+    let servers = || client.map().seats(Group::Cell(cell)).map(|seats| seats.servers);
+    let asked = servers();
+    let change = async {
+        while servers() == asked && !client.is_removed(cell) {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    };
+    tokio::select! {
+        notice = client.ask_leader(Group::Cell(cell), control, ANSWER_TIMEOUT) => notice.ok(),
+        () = change => None,
+    }
 }
 
 fn some_are_left(reason: impl std::fmt::Display) -> Error {

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
 use crate::resp::{ERROR_BYTES_MAX, Outbox, Protocol, Words, reply_bytes};
+use crate::session::aborted;
 use crate::settings::{Login, Settings};
 use crate::table::{ChannelVerb, TaskKind};
 
@@ -241,11 +242,11 @@ impl Request {
         self.error_with(failure, &[], reason)
     }
 
-    /// The same for a transaction whose step or part at `place` has passed a limit. None for any other request.
+    /// The error of a transaction whose step or part at `place` has passed a limit. None for any other request.
     pub fn limit_of_transaction(&self, place: usize, limit: Limit) -> Option<Error> {
         let Self::Unit(unit) = self else { return None };
         let reason = format!("command {}: {limit}", unit.command_at(place));
-        unit.is_transaction.then(|| self.error(Failure::Full, &reason).into())
+        unit.is_transaction.then(|| aborted(reason.into()))
     }
 
     /// Like [`Self::error`], with more keys after its own.

@@ -307,7 +307,7 @@ fn a_limit_fails_a_whole_transaction_that_only_reads() {
         MULTI                   -> +OK
         SCARD s                 -> +QUEUED
         SRANDMEMBER s -99999999 -> +QUEUED
-        EXEC                    -> -FULL s (command 2: ERR value is out of range...
+        EXEC                    -> -EXECABORT Transaction discarded because of: command 2: ERR value is out of range...
         ",
     );
 }

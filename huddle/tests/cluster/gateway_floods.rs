@@ -3,12 +3,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
 use huddle_launch::http_get;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{TestCluster, fill, keys, wait_until};
+use crate::support::{PATIENCE, TestCluster, fill, keys, wait_until};
 use crate::talk::Talk;
 
 const MEBIBYTE: usize = 1 << 20;
@@ -110,13 +111,18 @@ fn a_reply_of_repeated_random_members_is_refused_beyond_the_usual_limit() {
     }
     talk.script("SRANDMEMBER set -2 -> *2 $1 a $1 a");
 
-    let ask_and_never_read = |_| {
-        let mut socket = TcpStream::connect(cluster.address()).unwrap();
-        let _it_may_hang_up = socket.write_all(&b"SRANDMEMBER set -490000\r\n".repeat(20));
-        socket
-    };
-    let _greedy: Vec<_> = (0..30).map(ask_and_never_read).collect();
-    wait_until("some are closed", || metric(&cluster, "huddle_connections_refused_total") >= 10);
+    let mut greedy =
+        Vec::from_iter((0..30).map(|_| TcpStream::connect(cluster.address()).unwrap()));
+    let mut asked_at = None::<Instant>;
+    wait_until("some are closed", || {
+        // Reads that fail, as in an election, leave no large reply to be closed for.
+        if asked_at.is_none_or(|it| it.elapsed() > PATIENCE / 10) {
+            let reads = b"SRANDMEMBER set -490000\r\n".repeat(20);
+            greedy.iter_mut().for_each(|it| _ = it.write_all(&reads));
+            asked_at = Some(Instant::now());
+        }
+        metric(&cluster, "huddle_connections_refused_total") >= 10
+    });
     assert_serves(&cluster);
     assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
 }

@@ -1,6 +1,6 @@
 //! Clients that give up on slow commands: what keeps them waiting, and what is still run once they have left.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, Read, Write};
 use std::net::Shutdown;
 use std::ops::Range;
 use std::thread::sleep;
@@ -13,6 +13,8 @@ use crate::talk::Talk;
 
 /// Long enough for a batch to count as slow.
 const SLOW: Duration = Duration::from_secs(1);
+/// After so long without a byte, redis-py 8 sends its call again.
+const REDIS_PY_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn signal(cluster: &TestCluster, servers: &[u32], signal: Signal) {
     servers.iter().for_each(|&server| cluster.signal(Process::Server(server), signal));
@@ -267,20 +269,67 @@ fn open_as_redis_py(cluster: &TestCluster) -> Talk {
     talk
 }
 
+/// Sends `KEYS` once a write has been answered, and gives what it hears while that runs.
 /// The gateway can't know whether the client has read that answer.
+fn notices_for_a_late_and_long_command(protocol: u8) -> String {
+    let (cluster, _) = patient_cluster(3);
+    let mut talk = open_as_redis_py(&cluster);
+    talk.ask(&format!("HELLO {protocol}"));
+    assert_eq!(talk.ask("INCR n"), ":1");
+    freeze(&cluster, &[0, 1, 2]);
+    talk.send("KEYS none\r\n");
+    talk.0.get_ref().set_read_timeout(Some(REDIS_PY_TIMEOUT)).unwrap();
+    let mut words = Vec::new();
+    // Two rounds of notices, as one alone would only put the timeout off.
+    while words.len() < 14 && talk.0.fill_buf().is_ok() {
+        words.push(talk.reply());
+    }
+    signal(&cluster, &[0, 1, 2], Signal::CONT);
+    assert!(words.len() == 14, "it was left without a word: {words:?}");
+    words.join(" ")
+}
+
 #[test]
 fn nor_does_one_that_arrives_after_the_write_was_answered() {
-    let cluster = TestCluster::start(3);
+    let notices = [">3 $9 MIGRATING :0 :0 >2 $8 MIGRATED :0"; 2].join(" ");
+    assert_eq!(notices_for_a_late_and_long_command(3), notices);
+}
+
+// Expected to fail: bug 158. RESP2 has no notices.
+#[test]
+#[should_panic(expected = "it was left without a word")]
+fn nor_does_it_in_resp2() {
+    notices_for_a_late_and_long_command(2);
+}
+
+/// That client has timed out, and sends its write again.
+#[test]
+fn a_paused_gateway_drops_the_write_that_redis_py_has_given_up() {
+    let (cluster, mut other) = patient_cluster(3);
     let mut talk = open_as_redis_py(&cluster);
-    talk.ask("HELLO 3");
+    assert_eq!(talk.ask("CLIENT SETNAME leaver"), "+OK");
+    cluster.signal(Process::Gateway(0), Signal::STOP);
+    sleep(SLOW);
     talk.send("INCR n\r\n");
-    talk.0.get_ref().peek(&mut [0]).unwrap();
-    talk.send("HUDDLE.HOTKEYS 20 1\r\n");
-    talk.reply();
-    for _ in 0..2 {
-        let notices = Vec::from_iter((0..7).map(|_| talk.reply())).join(" ");
-        assert_eq!(notices, ">3 $9 MIGRATING :0 :0 >2 $8 MIGRATED :0");
-    }
+    drop(talk);
+    sleep(SLOW);
+    cluster.signal(Process::Gateway(0), Signal::CONT);
+    await_the_leavers_end(&mut other);
+    assert_eq!(other.ask("INCR n"), ":1");
+}
+
+// Expected to fail: bug 158. Nothing marks the second try as one.
+#[test]
+#[should_panic(expected = "it was applied twice")]
+fn nor_is_a_write_applied_twice_whose_reply_that_client_never_read() {
+    let (cluster, mut other) = patient_cluster(3);
+    let mut talk = open_as_redis_py(&cluster);
+    talk.send("INCR n\r\n");
+    wait_until("it is applied", || other.ask("GET n") == "$1 1");
+    drop(talk);
+    let mut again = Talk::open(cluster.address());
+    again.script("CLIENT SETINFO LIB-NAME redis-py -> +OK \n CLIENT SETINFO LIB-VER 8.2.1 -> +OK");
+    assert_eq!(again.ask("INCR n"), ":1", "it was applied twice");
 }
 
 #[test]
@@ -340,7 +389,7 @@ fn so_is_one_that_is_longer_than_the_gateway_reads_ahead() {
     let (cluster, _) = patient_cluster(3);
     let mut sender = open_as_redis_py(&cluster);
     let socket = sender.0.get_mut();
-    socket.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
+    socket.set_write_timeout(Some(REDIS_PY_TIMEOUT)).unwrap();
     freeze(&cluster, &[0, 1, 2]);
     let sent = socket.write_all("INCR n\r\n".repeat(20_000_000).as_bytes());
     signal(&cluster, &[0, 1, 2], Signal::CONT);

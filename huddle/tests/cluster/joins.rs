@@ -46,7 +46,7 @@ fn they_keep_their_place_among_other_commands() {
         MULTI                     -> +OK
         GET a                     -> +QUEUED
         SUNION large large large large large large large large large -> +QUEUED
-        EXEC                      -> -FULL large...
+        EXEC                      -> -EXECABORT...
         ",
     );
 }

@@ -84,7 +84,7 @@ fn a_transaction_whose_replies_are_too_large_does_nothing_and_shows_no_key_as_ab
     talk.script("SETRANGE large 1000000 x -> :1000001");
     talk.script(&format!("{} *2 :1 *5 $1000001...", transaction(5)));
     talk.script(&format!(
-        "{} -FULL n large (command 2: ERR the... \n GET n -> $1 1",
+        "{} -EXECABORT Transaction discarded because of: command 2: ERR the... \n GET n -> $1 1",
         transaction(300)
     ));
 }
@@ -113,7 +113,7 @@ fn a_write_beyond_our_own_limits_undoes_the_whole_transaction() {
         DEL cart                -> +QUEUED
         SETRANGE cart 200000000 x -> +QUEUED
         SET other 1             -> +QUEUED
-        EXEC                    -> -FULL cart other (command 2: ERR string exceeds maximum allowed size...
+        EXEC                    -> -EXECABORT Transaction discarded because of: command 2: ERR string exceeds maximum allowed size...
         HGET cart tea           -> $1 1
         GET other               -> $-1
         INCRBY other 2          -> :2
@@ -284,7 +284,10 @@ fn a_transaction_that_is_undone_takes_none_of_its_neighbours_in_a_pipeline_with_
     let pipeline = [
         "INCR n -> :1 \n".into(),
         transaction("INCR n", "*2 :2 :3"),
-        transaction("SETRANGE n 200000000 x", "-FULL n (command 2: ERR string exceeds..."),
+        transaction(
+            "SETRANGE n 200000000 x",
+            "-EXECABORT Transaction discarded because of: command 2: ERR string exceeds...",
+        ),
         "SETRANGE n 200000000 x -> -ERR string exceeds... \n INCR n -> :4 \n".into(),
         transaction("HSET n a b", "*2 :5 -WRONGTYPE..."),
         "DEL n -> :1 \n".into(),
@@ -320,7 +323,7 @@ fn a_transaction_that_gives_no_replies_leaves_its_connection_as_it_was() {
         MULTI           -> +OK
         DEL stock       -> +QUEUED
         SETRANGE stock 200000000 x -> +QUEUED {changes}
-        EXEC            -> -FULL stock... {unchanged}
+        EXEC            -> -EXECABORT... {unchanged}
         WATCH stock     -> +OK
         MULTI           -> +OK
         DECR stock      -> +QUEUED {changes}
@@ -349,7 +352,7 @@ fn a_transaction_that_fails_names_every_key_and_writes_none() {
         ["INCR text", "SET fine 1", "SETRANGE a 200000000 x", "SET lock mine", "DEL absent"];
     talk.script(&transaction(
         &commands,
-        "-FULL text fine a lock absent (command 3: ERR string exceeds...",
+        "-EXECABORT Transaction discarded because of: command 3: ERR string exceeds...",
     ));
     talk.script("MGET text fine a lock -> *4 $1 x $-1 $-1 $6 theirs");
 

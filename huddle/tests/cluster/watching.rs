@@ -65,7 +65,7 @@ fn a_watch_shows_no_key_and_outlasts_a_change_of_database() {
         MULTI           -> +OK
         DEL k           -> +QUEUED
         SETRANGE k 200000000 x -> +QUEUED
-        EXEC            -> -FULL k...
+        EXEC            -> -EXECABORT...
         GET k           -> $4 mine
         SELECT 0        -> +OK
         DBSIZE          -> :0

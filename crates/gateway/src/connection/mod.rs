@@ -260,7 +260,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             if self.are_rules_in_doubt() && !self.start.has_waited {
                 Box::pin(self.await_current_users()).await;
             }
-            if self.worker.gateway.is_stopping() {
+            if self.worker.gateway.is_stopping() || self.is_given_up() {
                 self.connection.end();
             }
             let (began, received_bytes) = (Instant::now(), self.socket.input.received_bytes);
@@ -279,6 +279,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether its client has timed out, as it does while a gateway is paused, and sends its commands again. That
+    /// client never closes only its sending half.
+    fn is_given_up(&self) -> bool {
+        self.socket.client_resends
+            && matches!(self.socket.presence(), Presence::Finished | Presence::Gone)
     }
 
     /// A client that has hung up looks like one that has only finished sending, until it is sent a byte: its machine

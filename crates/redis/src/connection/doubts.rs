@@ -28,8 +28,8 @@ pub(super) struct Doubts {
     /// By the key's hash. A collision only holds one command too many back.
     keys: SeededMap<u64, DoubtId>,
     all: Vec<(DoubtId, Reach)>,
-    /// The one that the client may not have heard of.
-    unheard: Option<DoubtId>,
+    /// Those that the client may not have heard of.
+    unheard: Vec<DoubtId>,
     /// Whether a command has waited for them in vain. No other then does, or all behind it would fall ever further back.
     pub are_overdue: bool,
 }
@@ -40,22 +40,22 @@ impl Doubts {
         while let Some(hash) = keys.next().filter(|_| !is_wide) {
             is_wide = *self.keys.entry(hash).or_insert(id) != id || self.keys.len() > KEYS_MAX;
         }
-        self.all.push((id, if is_wide { Reach::All } else { Reach::Named }));
-        (self.unheard, self.are_overdue) = (Some(id), false);
+        self.add_wide(id, if is_wide { Reach::All } else { Reach::Named });
     }
 
     pub fn add_wide(&mut self, id: DoubtId, reach: Reach) {
         self.all.push((id, reach));
+        self.unheard.push(id);
         self.are_overdue = false;
     }
 
     /// The client could now have every reply before it sends more.
     pub fn note_heard(&mut self) {
-        self.unheard = None;
+        self.unheard.clear();
     }
 
     pub fn resolve(&mut self, id: DoubtId) {
-        self.unheard.take_if(|unheard| *unheard == id);
+        self.unheard.retain(|unheard| *unheard != id);
         self.all.retain(|doubt| doubt.0 != id);
         self.keys.retain(|_, own| *own != id);
         self.keys.shrink_to_fit();
@@ -74,7 +74,7 @@ impl Doubts {
         };
         !self.is_empty()
             && (request.may_touch_any_key()
-                || self.unheard.is_some() && request.writes()
+                || !self.unheard.is_empty() && request.writes()
                 || request.touched_keys().any(is_doubted))
     }
 

@@ -14,9 +14,9 @@ use huddle_commands::{Combine, Error, Join, KeyPlaces, Limit, Reply};
 use huddle_wire::step::Action;
 
 use super::Connection;
-use crate::failure::Failure;
 use crate::request::{Data, Member, Request, Task};
 use crate::resp::encoded_bytes;
+use crate::session::aborted;
 use crate::settings::Settings;
 use crate::table::TaskKind;
 
@@ -93,7 +93,7 @@ impl Connection {
         }
         match reply {
             Reply::Error(Error::Limit(limit)) if unit.is_transaction && !unit.has_acted => {
-                self.fail(0, Failure::Full, &format!("command {}: {limit}", place + 1));
+                self.set_error(0, aborted(format!("command {}: {limit}", place + 1).into()));
             }
             reply => unit.members[place].1 = Member::Ready(reply),
         }

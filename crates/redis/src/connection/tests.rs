@@ -309,7 +309,11 @@ fn a_transaction_that_passes_a_limit_does_nothing_and_says_where() {
     let mut bench = Bench::new();
     let replies =
         bench.ask(&format!("MULTI, MSET a 1 b 1, SELECT 1, {TOO_LONG}, EXEC, SET c 1, MGET a b"));
-    assert!(replies.contains("-FULL a b big (command 3: ERR string exceeds"), "{replies}");
+    assert!(
+        replies
+            .contains("-EXECABORT Transaction discarded because of: command 3: ERR string exceeds"),
+        "{replies}"
+    );
     assert!(replies.ends_with("+OK *2 $-1 $-1"), "{replies}");
     assert!(bench.items.contains_key(&b"c"[..]), "its SELECT took effect");
 }
@@ -390,6 +394,31 @@ fn nothing_touches_the_keys_of_an_unknown_write_until_it_is_resolved() {
     assert_eq!(bench.longest_silence, DEADLINE);
     bench.connection.resolve(DoubtId(7));
     assert_eq!(bench.ask("GET a"), "$-1");
+}
+
+#[test]
+fn no_write_of_its_pipeline_overtakes_an_unknown_flush() {
+    let mut bench = Bench::new();
+    for command in ["FLUSHDB", "SELECT 1", "SET done 1"] {
+        let mut words = split_words(command.as_bytes()).unwrap();
+        bench.connection.push(Spec::find(&words[0]), words.remove(0), words.into(), false);
+    }
+    bench.connection.next_batch(bench.now, &mut bench.outbox).unwrap();
+    let unknown = Outcome::Replied(Reply::Error("UNKNOWN".into()), Some(DoubtId(7)));
+    bench.connection.finish(bench.now, unknown, &mut bench.outbox);
+    let held = "(an earlier write of this connection may yet be applied)";
+    assert_eq!(bench.ask("GET done"), format!("-UNKNOWN +OK -UNAVAILABLE done {held} $-1"));
+    assert_eq!(bench.ask("SET done 1"), "+OK");
+}
+
+// Expected to fail: bug 392.
+#[test]
+#[should_panic(expected = "the read is part of an undecided commit")]
+fn a_pipelined_read_of_a_sound_key_does_not_wait_for_a_dead_cell() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("SET page tea"), "+OK");
+    let replies = bench.ask("INCR lost, GET page, INCR lost");
+    assert!(replies.contains("$3 tea"), "the read is part of an undecided commit: {replies}");
 }
 
 #[test]
@@ -501,6 +530,27 @@ fn phpredis_gets_an_error_for_each_command_of_a_failed_transaction() {
         assert_eq!(Vec::from_iter(commands.split(", ").map(|it| bench.ask(it)))[3], alone);
         let replies = bench.ask(&format!("{commands}, PING"));
         assert_eq!(replies, format!("+OK +QUEUED +QUEUED {pipelined} +PONG"));
+    }
+}
+
+#[test]
+fn only_the_last_queued_of_a_failed_transaction_is_padded_and_only_if_phpredis_may_need_that() {
+    let padded = format!("+{:4093}*1*1 -UNAVAILABLE a down", "QUEUED");
+    for (greeting, key, end) in [
+        ("PING", "down", &*padded),
+        ("PING", "b", "+QUEUED *2 :1 :1"),
+        ("CLIENT SETINFO LIB-NAME other", "down", "+QUEUED -UNAVAILABLE a down"),
+        ("ECHO phpredis:1", "down", "+QUEUED *2 -UNAVAILABLE a down -UNAVAILABLE"),
+    ] {
+        let mut bench = Bench::new();
+        bench.ask(greeting);
+        for command in ["MULTI", "INCR a", &format!("INCR {key}")] {
+            let mut words = split_words(command.as_bytes()).unwrap();
+            bench.connection.push(Spec::find(&words[0]), words.remove(0), words.into(), false);
+            // The head of `EXEC` is also that of other commands.
+            bench.connection.note_next_input(b"*1");
+        }
+        assert_eq!(bench.ask("EXEC, PING"), format!("+OK +QUEUED {end} +PONG"));
     }
 }
 
