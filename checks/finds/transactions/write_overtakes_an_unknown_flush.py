@@ -19,7 +19,10 @@ def case(cluster):
     _, flush, _, write = client.pipeline([("SET", "x", 1), ("FLUSHDB",), ("SELECT", database), ("SET", "done", 1)])
     assert flush.startswith("UNKNOWN"), flush
     left = filler("EXISTS", *keys[:1000])
-    return write == "OK" and left > 0, f"the flush gave UNKNOWN, the SET gave {write}, and then {left} of 1000 old keys were left"
+    return (
+        write == "OK" and left > 0,
+        f"the flush gave UNKNOWN, the SET gave {write}, and then {left} of 1000 old keys were left",
+    )
 
 
 case_rig.main(case)

@@ -14,6 +14,8 @@ use std::fmt::Write;
 
 use huddle_base::SeededSet;
 
+use huddle_commands::Error;
+
 use crate::resp::{ERROR_BYTES_MAX, push_word};
 
 /// The bound on an error of `EXEC`. Measured: inside a pipeline, phpredis reads 253 bytes of one.
@@ -160,6 +162,13 @@ fn push_key(error: &mut String, key: &[u8]) {
     let is_word = WORDS.iter().any(|(_, word)| word.as_bytes() == key);
     error.push(' ');
     push_word(error, key, is_word || matches!(key.first(), Some(b'(' | b'+')));
+}
+
+/// The error of an `EXEC` that can never succeed as it is.
+pub(crate) fn aborted(reason: Error) -> Error {
+    let mut text = format!("EXECABORT Transaction discarded because of: {reason}");
+    text.truncate(text.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
+    text.into()
 }
 
 #[cfg(test)]

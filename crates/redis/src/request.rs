@@ -10,9 +10,8 @@ use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::step::Step;
 use smallvec::SmallVec;
 
-use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure};
+use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure, aborted};
 use crate::resp::{ERROR_BYTES_MAX, Outbox, Protocol, Words, reply_bytes};
-use crate::session::aborted;
 use crate::settings::{Login, Settings};
 use crate::table::{ChannelVerb, TaskKind};
 

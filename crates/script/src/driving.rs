@@ -25,10 +25,9 @@ use crate::cache::Cache;
 use crate::lock;
 use crate::performing::perform_if_light;
 use crate::runners::{Caller, Runners};
-use crate::seeking::{Driven, Lacks};
 use crate::slow_runs::{guard, patience_with};
 use crate::slowest_clock::SlowestClock;
-use crate::work::{Ending, Ran, Stop, Task, Work, too_much};
+use crate::work::{Ending, Lacks, Ran, Stop, Task, Work, too_much};
 
 /// The most that the records of one attempt may take. Derived: it may write them all back.
 const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
@@ -39,6 +38,9 @@ const GUESS_DIVISOR: u32 = 3;
 /// So many runs may scout at once. Guessed: a cell that is down then leaves most runners free.
 const SCOUTS_MAX: usize = 4;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
+
+/// An attempt's result, and whether another writer got in its way.
+pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
 
 /// Why some parts have no replies.
 #[derive(Clone, Debug)]

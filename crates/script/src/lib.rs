@@ -44,8 +44,8 @@ pub use lua::may_call;
 pub use performing::perform;
 pub use runner::serve_scripts;
 pub use scripts::Scripts;
-pub use seeking::{FIRST_PATIENCE, Lacks, await_key, first_lack};
-pub use work::{Ending, Ran, Script, Stop, Task, Work};
+pub use seeking::{FIRST_PATIENCE, await_key, first_lack};
+pub use work::{Ending, Lacks, Ran, Script, Stop, Task, Work};
 
 /// The version of Redis whose commands and scripts Huddle follows.
 pub const REDIS_VERSION: &str = "7.2.0";

@@ -14,9 +14,8 @@ use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
 use huddle_wire::step::Step;
 use indexmap::IndexMap;
 
-use crate::seeking::Lacks;
 use crate::stand_ins::StandIns;
-use crate::work::{Ending, Work};
+use crate::work::{Ending, Lacks, Work};
 
 /// How many commands may run on guesses. Guessed: a script runs so many in a few hundredths of a second.
 const GUESSED_COMMANDS_MAX: usize = 8192;

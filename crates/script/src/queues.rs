@@ -21,9 +21,8 @@ use tokio::time::Instant;
 
 use crate::driving::{Call, Driver, Unrun, failed, unreachable};
 use crate::lock;
-use crate::seeking::{
-    FIRST_PATIENCE, Lacks, Seeking, await_key, drive_alone, first_lack, is_unreachable,
-};
+use crate::seeking::{FIRST_PATIENCE, Seeking, await_key, drive_alone, first_lack, is_unreachable};
+use crate::work::Lacks;
 
 /// The most tasks in a group of several calls. Guessed: running so many takes about as long as a slow sync.
 const GROUP_TASKS_MAX: usize = 64;

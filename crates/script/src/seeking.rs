@@ -13,17 +13,12 @@ use huddle_commands::Reply;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::driving::{Call, Driver, Unrun, failed, unreachable};
+use crate::driving::{Call, Driven, Driver, Unrun, failed, unreachable};
+use crate::work::Lacks;
 
 /// How long a call may at first keep others waiting for its undeclared keys. That doubles each time that it comes
 /// back. Guessed: far longer than a read, while several such waits fit in a deadline.
 pub const FIRST_PATIENCE: Duration = Duration::from_millis(200);
-
-/// For each task that has missed a key, in order, its place and the first such key.
-pub type Lacks = Vec<(usize, Bytes)>;
-
-/// An attempt's result, and whether another writer got in its way.
-pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
 
 pub(crate) struct Seeking {
     pub driving: BoxFuture<'static, Driven>,

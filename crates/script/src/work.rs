@@ -12,7 +12,8 @@ use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::seeking::Lacks;
+/// For each task that has missed a key, in order, its place and the first such key.
+pub type Lacks = Vec<(usize, Bytes)>;
 
 /// One call of a script.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -14,10 +14,9 @@ use super::joins::LIGHT_JOIN_BYTES_MAX;
 use super::sizes::REPLY_BYTES_USUAL;
 use super::{Connection, LATE_DIVISOR, Running};
 use crate::batch::{DoubtId, Outcome, Refusal};
-use crate::failure::Failure;
+use crate::failure::{Failure, aborted};
 use crate::request::{Form, Request};
 use crate::resp::reply_bytes;
-use crate::session::aborted;
 
 /// Replies that didn't fit get this many times what they are known to take. Guessed: few tries reach the most.
 const ROOM_GROWTH: usize = 4;

@@ -14,9 +14,9 @@ use huddle_commands::{Combine, Error, Join, KeyPlaces, Limit, Reply};
 use huddle_wire::step::Action;
 
 use super::Connection;
+use crate::failure::aborted;
 use crate::request::{Data, Member, Request, Task};
 use crate::resp::encoded_bytes;
-use crate::session::aborted;
 use crate::settings::Settings;
 use crate::table::TaskKind;
 

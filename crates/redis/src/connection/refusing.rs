@@ -4,9 +4,8 @@ use huddle_commands::{Error, Reply};
 
 use super::{Connection, Running};
 use crate::batch::Refusal;
-use crate::failure::Failure;
+use crate::failure::{Failure, aborted};
 use crate::request::{Member, Request};
-use crate::session::aborted;
 
 impl Connection {
     /// The running batch did nothing, and no one command is to blame.

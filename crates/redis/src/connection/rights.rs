@@ -10,8 +10,8 @@ use huddle_script::Part;
 use huddle_wire::keyspace::unqualified;
 
 use super::{Connection, Entry};
+use crate::failure::aborted;
 use crate::request::{Data, Request};
-use crate::session::aborted;
 use crate::settings::Login;
 use crate::table::Spec;
 use crate::users::{self, Users};

@@ -29,7 +29,7 @@ use crate::table::{Action, ChannelVerb, Own, Spec, TaskKind};
 pub use judging::{Judge, Refused};
 pub use login::Logins;
 use transaction::Queued;
-pub(crate) use transaction::{TRANSACTION_BYTES_MAX, aborted, held_bytes_of};
+pub(crate) use transaction::{TRANSACTION_BYTES_MAX, held_bytes_of};
 use watching::Watching;
 
 /// Derived: room for an `MSET` of the most keys, or for the largest value.

@@ -21,7 +21,7 @@ use huddle_wire::limits::COMMAND_KEYS_MAX;
 use super::subcommands::check_subcommand;
 use super::watching::{Guard, in_order};
 use super::{Meaning, NO_DATABASE, Session};
-use crate::failure::EXEC_ERROR_BYTES_MAX;
+use crate::failure::aborted;
 use crate::request::{Data, Member, Request, Task, Unit};
 use crate::resp::{Protocol, Words, reply_bytes};
 use crate::settings::Login;
@@ -282,12 +282,6 @@ fn check_flushes(meanings: &[(Protocol, Meaning)]) -> Result<(), Error> {
         }
     }
     Ok(())
-}
-
-pub(crate) fn aborted(reason: Error) -> Error {
-    let mut text = format!("EXECABORT Transaction discarded because of: {reason}");
-    text.truncate(text.floor_char_boundary(EXEC_ERROR_BYTES_MAX));
-    text.into()
 }
 
 fn check_size(held_bytes: usize) -> Result<(), Error> {
