@@ -53,7 +53,7 @@ impl Channels {
                 Ok(Ok(Some(answer))) if answer.is_full => return None,
                 Ok(Ok(Some(_))) => match timeout_at(deadline, granted).await {
                     Ok(Err(_)) => {}
-                    Err(_) if is_within(lock(&self.state).answered_at, 2 * CHECK_INTERVAL) => {
+                    Err(_) if self.has_heard_within(2 * CHECK_INTERVAL) => {
                         return None;
                     }
                     _ => return Some(turn),
@@ -62,6 +62,10 @@ impl Channels {
                 _ => return Some(turn),
             }
         }
+    }
+
+    pub(super) fn has_heard_within(&self, span: Duration) -> bool {
+        is_within(lock(&self.state).answered_at, span)
     }
 
     /// A transaction that publishes has failed for want of a cell.

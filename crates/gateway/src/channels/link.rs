@@ -43,13 +43,7 @@ pub async fn keep_linked(
         while !has_no_hub && lock(&channels.state).unsent.is_empty() {
             channels.has_requests.notified().await;
         }
-        let search = async {
-            let client = client.wait().await;
-            let map = client.map();
-            let hosts =
-                map.coordinator.servers.into_iter().filter_map(|id| map.server(id).cloned());
-            Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host)))).await?.0)
-        };
+        let search = async { find_hub(client.wait().await).await };
         let found = timeout(search_span, search).await.context("no host leads").flatten();
         let was_missing = std::mem::replace(&mut has_no_hub, found.is_err());
         lock(&channels.state).has_no_hub = has_no_hub;
@@ -74,7 +68,7 @@ struct Link {
     first: HubAnswer,
 }
 
-/// Ends once the hub has failed, has left its term, or has been silent for `patience`.
+/// Ends once the hub has failed, has left its term, has been replaced, or has been silent for `patience`.
 async fn follow(
     channels: &Channels,
     (client, security): (&Client, &Security),
@@ -82,7 +76,7 @@ async fn follow(
     patience: Duration,
 ) -> Result<()> {
     loop {
-        let host = link.host.clone();
+        let (host, term) = (link.host.clone(), link.first.term);
         let successor = async {
             sleep(RENEWAL_INTERVAL).await;
             while !security.is_changing_authority() {
@@ -90,8 +84,30 @@ async fn follow(
             }
             await_leader(client, host).await
         };
-        link = serve(channels, link, successor, patience).await?;
+        link = tokio::select! {
+            next = serve(channels, link, successor, patience) => next?,
+            () = await_replacement(channels, client, term) => bail!("another host leads"),
+        };
     }
+}
+
+/// A hub that is paused can't say that it has lost its term, so the other hosts are asked while it is silent.
+async fn await_replacement(channels: &Channels, client: &Client, term: u64) {
+    loop {
+        sleep(SEARCH_PAUSE).await;
+        if !channels.has_heard_within(CHECK_INTERVAL + SEARCH_PAUSE)
+            && let Ok(Ok(found)) = timeout(CHECK_INTERVAL, find_hub(client)).await
+            && found.first.term > term
+        {
+            return;
+        }
+    }
+}
+
+async fn find_hub(client: &Client) -> Result<Link> {
+    let map = client.map();
+    let hosts = map.coordinator.servers.into_iter().filter_map(|id| map.server(id).cloned());
+    Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host)))).await?.0)
 }
 
 async fn await_leader(client: &Client, host: ServerEntry) -> Result<Link> {
