@@ -56,6 +56,46 @@ Three clocks can't tell two wrong ones from one. So each server also asks the si
 
 Their last readings first counted for ever. Three stopped spares then kept a cell in doubt once its clocks were set right, as a model testing the change showed. A silent one is now forgotten if it agreed until the step.
 
+## All clocks of a large cluster
+
+Nine clocks are too few if neighbouring cells are wrong together, as machines that were added together may be. In a cluster of fifteen, six fast clocks deleted a key two hours early. These were weighed by argument.
+
+| option | verdict |
+|---|---|
+| Spread the six outsiders over the cluster | It costs nothing, but some minority still outvotes the rest. |
+| Ask every server, at a start or after a leap | A thousand servers would open a million connections, and a drift would go unnoticed. |
+| Doubt whenever the median of all differs | As above, clocks that are each wrong in their own way would stop every cell. |
+| **The coordinator's servers count all clocks, and two of them must report a majority for another time** | Chosen (`node/src/agreed_time/census.rs`). One isn't enough, since its count is behind after a freeze. |
+
+An idle cell of a cluster of 144 servers now sends 170 messages to others in 4 s, of which about 50 are for this.
+
+## The foremost time
+
+A cell that is ahead shows an expiry while a slower one still takes the twin to be alive (bugs [260](bugs/260-snapshot-misses-a-commit-before-expiry.md) and [426](bugs/426-reads-in-turn-miss-a-commit.md)).
+
+| option | verdict |
+|---|---|
+| Heed notes of an expiry for as long as clocks differ | Keys without an expiry would wait, and two reads in turn would still be misled. |
+| Delete by the slowest cell's time | One slow cell would keep all keys late. |
+| Put cells in doubt that are over 2 s apart | No time to live could be set there, and smaller differences would be left. |
+| **A commit on several keys relies on no item that the fastest cell would have deleted** | Chosen. Only commands that depend on the difference wait. |
+
+Each answer about the time of day carries the time by which its server deletes, and the coordinator's servers pass on the latest. That is an agreed time, so one wrong clock doesn't move it. A first draft learned of a step only at the next question, up to 4 s later. A server now tells of a leap at once.
+
+## Notices
+
+An entry that found a key alive can reach both followers after the expiry, and they answer meanwhile ([bug 426](bugs/426-reads-in-turn-miss-a-commit.md)).
+
+| option | verdict |
+|---|---|
+| Locks near each expiry | We had built that. A rate limiter was 47 times slower. |
+| Followers answer only after a fresh word from the leader | All reads would stop for each election. |
+| A router remembers the last expiry that it has shown | It misses a client with two gateways, and in a cache every query would need leaders. |
+| Followers refuse an entry that comes too late | It changes Raft, and the same leader could be elected again and again. |
+| **The first such entry only names its keys, and followers leave those to the leader for 2 s** | Chosen (`cell/src/state/commits/notices.rs`). A busy key pays once, and holds no lock. |
+
+It also mended [bug 390](bugs/390-expired-key-waits-for-an-election.md), since followers now know which keys a silent leader can't have written.
+
 ## A time to live in doubt, three times
 
 1. The commit waited with its keys locked, so such commits went one at a time ([bug 356](bugs/356-doubt-locks-plain-keys.md)).
@@ -87,15 +127,14 @@ The simulation's `--workload clocks` makes one server's clock a day off, step or
 At first it found none of 0.6's three losses. A transaction takes the latest time of its cells, so a sound cell hid a slow one, and chance seldom lined the faults up.
 Every other hundred seeds now run on one cell, with one of three plots (`transactions/clock_plots.rs`). A test plants each of 0.6's three rules, and requires that it is caught.
 
-The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key be read alone that no clock has shown as expired. All but one clock are then set right, and every key is read alone. Once the clocks are accepted, all are read together.
+The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key be read alone that no clock has shown as expired. All but one clock are then set right, and every key is read alone. Then all are read together. Only if that fails, and a cell reports a step back, are the clocks accepted first.
 
 The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic clock. A server takes that for a step of its time of day and serves nobody, so no planted bug showed. They now also stop both clocks.
 `frozen_leases` then caught `ReadWithoutCheck`, and `frozen_holders` caught `DismissWithoutFence`. It still passes with `UseUnconfirmedBundle`, probably since its gateways hear of the fence with other replies.
 
 ## What is left
 
-- The rest of bugs [258](bugs/258-two-fast-clocks.md) and [260](bugs/260-snapshot-misses-a-commit-before-expiry.md). Each takes most clocks to be wrong, and has a test that is expected to fail.
-- The rest of [bug 426](bugs/426-reads-in-turn-miss-a-commit.md).
-- Two waits: bugs [390](bugs/390-expired-key-waits-for-an-election.md) and [393](bugs/393-wide-reads-chase-expiries.md).
+- The rest of [bug 258](bugs/258-two-fast-clocks.md), which takes most clocks to be wrong.
+- The rest of bugs [260](bugs/260-snapshot-misses-a-commit-before-expiry.md) and [426](bugs/426-reads-in-turn-miss-a-commit.md), which takes cells whose clocks differ.
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

@@ -1,24 +1,26 @@
 # 258. Two fast clocks delete keys early, under a leader whose clock is right
 
-**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. Most of what is left can't be fixed.
+**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. What is left can't be fixed without letting a few wrong clocks stop all expiry.
 
 **Cause.** The median of a cell's three clocks won, whatever had happened before, and whatever other clocks showed.
 
-**Fix.** A time is in doubt, so that nothing is deleted which may be alive, in two cases.
+**Fix.** A time is in doubt, so that nothing is deleted which may be alive, in three cases.
 
 - *The clocks have leapt to it,* and the cell's third clock hasn't. If that one is silent, the time that the two remember stands in for it. Each server saves such a dispute in its folder, so a restart doesn't settle it.
 - *At least as many clocks agree on another.* Each server also asks six [outside its cell](../a-cells-time.md#clocks-outside-the-cell). That notices two or three clocks that were wrong at their start, or that drift together.
+- *Over half of the cluster's clocks agree on another.* In a cluster of over nine servers, [the coordinator's servers count them all](../a-cells-time.md#all-clocks-of-a-large-cluster). Six new machines with one wrong time make two neighbouring cells, and that was enough to outvote the nine clocks that a cell hears.
 
 **What failed.** The first fix let the silent server's last reading cast the doubt. That was dropped after 7 s, and when it was kept, after the next step of the reader's own clock. Models testing the fix showed both.
 
-**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. The case is `record/leapt_clocks_win_after_a_second_step`.
+**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step` and `record/neighbouring_cells_are_fast`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait 1.2 s for their count. If most clocks are wrong alike, the cells whose clocks are right are in doubt.
 
 ## What is left, and why no system could do better
 
-Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt.
+Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, half of all clocks must also be wrong or silent, or else two of the coordinator's servers must be silent.
 
 Take a cluster of three servers, which are switched off at noon with a key that expires at one. They start again, and two clocks show two o'clock while the third shows noon.
 
@@ -28,6 +30,8 @@ Take a cluster of three servers, which are switched off at noon with a key that 
 Every disk, clock reading and message is the same in both runs, so any program does the same in both. It could refuse in both, but one wrong clock would then stop all expiring keys, which the promises rule out.
 The same holds for a drift, since the monotonic clock drifts with the time of day. And if all clocks leap together, nothing tells that from a wrong time being set right.
 
-The argument doesn't cover a large cluster in which only three neighbouring cells are wrong together. Each could hear more clocks than nine, at a cost in messages, and we haven't tried that.
+The argument carries over to any size. A run in which most clocks are fast looks just like one in which that much time has passed, and the others are slow. A program that keeps the key in the first must refuse in the second, where a cell's own clocks and most others are right. So it would let a minority of wrong clocks stop expiry everywhere. A silent clock says nothing, and waiting for it would let a dead server do the same.
+
+One part is a choice, and not a proof. While two of the coordinator's servers are silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

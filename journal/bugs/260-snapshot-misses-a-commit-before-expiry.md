@@ -22,10 +22,10 @@ A snapshot may also be a transaction. So each cell stores the latest time of its
 We then deleted the second, and a model testing that showed two regressions. A snapshot can show an expiry by what others did about it, such as a lock's takeover. So that rule is back, but only between answers of different cells.
 And a quiet cell's time stood still, so its reads needed a leader. Hence the leader's clock.
 
-**Tests.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive` and those after it, in `crates/node/tests/cluster/commits/expiry.rs`.
+**Tests.** `a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive` and those after it, in `crates/node/tests/cluster/commits/last_moment.rs`.
 The cases are `mixes/snapshot_misses_a_commit_before_expiry` and `record/snapshot_misses_a_commit_on_a_new_expiry`.
 
-**Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has a write under way and none since the expiry. It also needs that cell's leader, if the key expired after that one's last heartbeat. For a second after the expiry it uses no copies.
+**Cost.** A query that finds a key expired takes another round and one sync, if another of its cells has a write under way and none since the expiry. For a second after the expiry it uses no copies.
 Each replica remembers the last 32,768 to 65,536 expired keys, in about 2 MB.
 
 ## Notes of an expiry
@@ -38,5 +38,10 @@ We had planned to let every reply name its cell's latest commit time. That would
 The tests are `nor_after_a_query_has_seen_a_note_of_the_expiry` and the next, and the case is `record/note_in_a_third_cell_misses_a_commit`.
 It costs up to 4 MB for each replica. For 2 s after an expiry, commits look each key up in memory, and so do reads after a note.
 
-**What is left.** The note is ignored if the cells are over 2 s apart. One of them is then in doubt, unless most of the cluster's clocks are wrong, as in [bug 258](258-two-fast-clocks.md).
-Heeding it for longer would keep keys without an expiry from being read together, for as long as the clocks differ. `or_one_from_a_cell_that_is_far_ahead_unnoticed` is expected to fail.
+## Cells that are far apart
+
+A note is ignored if the cells are over 2 s apart, which too few clocks may agree to show. Heeding it for longer would keep keys without an expiry from being read together, for as long as the clocks differ.
+So the commit waits, and not the reader. Each cell knows [the foremost time](../a-cells-time.md#the-foremost-time) of any other, and no commit on several keys relies on an item that has expired by that. The test is `or_one_from_a_cell_that_is_far_ahead_unnoticed`.
+
+**What is left.** The slower cell must have heard of the faster one's time, so this has [bug 426's remainder](426-reads-in-turn-miss-a-commit.md#what-is-left) and its test.
+And once the faster cell's clocks are set back, its early expiry counts only for commands that read the absent key itself ([bug 211](211-entry-dated-before-an-expiry.md)), not for those that read a note of it.

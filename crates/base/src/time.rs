@@ -92,12 +92,20 @@ pub struct CellClock {
     pub earliest: WallClock,
     /// It may be so much later. This is zero unless the clocks disagree, and none is known to be right.
     pub doubt_millis: i64,
+    /// How far ahead of `earliest` any other server is known to take keys for expired.
+    pub lead_millis: i64,
+    /// How many times an operator had accepted the clocks, before they were last compared.
+    pub clocks_accepted: u64,
 }
 
 impl CellClock {
     /// That of a server which has compared no clocks yet.
-    pub const UNKNOWN: Self =
-        Self { earliest: WallClock { offset_micros: 0 }, doubt_millis: 1 << 50 };
+    pub const UNKNOWN: Self = Self {
+        earliest: WallClock { offset_micros: 0 },
+        doubt_millis: 1 << 50,
+        lead_millis: 0,
+        clocks_accepted: 0,
+    };
 
     /// The time is no later than this shows.
     pub fn latest(self) -> WallClock {

@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub proposed_time: Option<(Position, CellTime)>,
     /// The latest time of day at which the leader is known to have had no entry that this table lacks.
     pub idle_through: UnixMillis,
+    /// What that will be, once this entry has been applied.
+    pub idle_after: Option<(u64, UnixMillis)>,
     pub outbox: Outbox,
     round: Round,
     outputs: VecDeque<Output>,
@@ -73,6 +75,7 @@ impl Context {
             clock: CellClock::UNKNOWN,
             proposed_time: None,
             idle_through: UnixMillis(0),
+            idle_after: None,
             outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),

@@ -276,7 +276,7 @@ impl Cell {
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
         let clock = self.context.clock;
-        self.context.idle_through = self.context.idle_through(now);
+        self.context.advance_idle_through(now);
         if self.leader.is_some() {
             self.context.follow_clocks_back(now);
             self.context.silence_followers_if_rolled_back();

@@ -1,13 +1,14 @@
 //! The items that a leader keeps still for queries that writes have overtaken again and again.
 //!
-//! No younger commit on such an item enters the log, and it is neither swept nor gathered. Queries are ranked
+//! No younger commit on such an item enters the log, and it is neither swept nor gathered. Nor is it deleted for a
+//! reader whose time of day is later than the query's, so the query with the earliest time waits for no other. Queries are ranked
 //! among commits, by when they began. So each waits only for those that were under way by then, and neither
 //! starves. A backup holds all items, for its cut. No answer depends on any of this.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_base::{SeededMap, Time, probe};
+use huddle_base::{SeededMap, Time, UnixMillis, probe};
 use huddle_wire::commit::Rank;
 use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold};
 use huddle_wire::{ConnectionId, KeyHash};
@@ -24,6 +25,8 @@ struct Holding {
     /// Each with whether it is held strictly.
     items: SeededMap<KeyHash, bool>,
     rank: Rank,
+    /// Its query's time of day.
+    time: UnixMillis,
     until: Time,
 }
 
@@ -55,6 +58,13 @@ impl ReadHolds {
         self.has_before(key, &[true], rank)
     }
 
+    /// Whether a query holds the key as of an earlier time of day.
+    pub fn keeps_alive(&self, key: &[u8], time: UnixMillis) -> bool {
+        let item = KeyHash::of(key);
+        let holds = self.by_item.range((item, false, Rank::default(), (ConnectionId(0), 0))..);
+        holds.take_while(|it| it.0 == item).any(|it| self.queries[&it.3].time < time)
+    }
+
     fn has_before(&self, key: &[u8], strictnesses: &[bool], end: Rank) -> bool {
         self.all_until.is_some()
             || !self.is_empty() && {
@@ -78,7 +88,7 @@ impl ReadHolds {
         now: Time,
         connection: ConnectionId,
         Hold { query, span, is_strict }: Hold,
-        rank: Rank,
+        (rank, time): (Rank, UnixMillis),
         items: impl Iterator<Item = KeyHash>,
     ) {
         let id = (connection, query);
@@ -89,9 +99,9 @@ impl ReadHolds {
         }
         for item in items.take(ITEMS_MAX - self.by_item.len()) {
             probe::hit("cell: an item was held for a query");
-            let new = || Holding { items: SeededMap::default(), rank, until: now };
+            let new = || Holding { items: SeededMap::default(), rank, time, until: now };
             let holding = self.queries.entry(id).or_insert_with(new);
-            holding.until = now + span.min(HOLD_SPAN_MAX);
+            (holding.time, holding.until) = (time, now + span.min(HOLD_SPAN_MAX));
             if let Some(was_strict) = holding.items.insert(item, is_strict) {
                 self.by_item.remove(&(item, was_strict, holding.rank, id));
             }

@@ -97,7 +97,7 @@ fn first_expiry(
     if commit.keys().any(|key| is_getting_expiry(key)) {
         return date;
     }
-    if state.totals.key_counts.iter().all(|count| count.expiring == 0) {
+    if !state.has_expiring_keys() {
         return UnixMillis::NEVER;
     }
     // This thread mustn't wait for the disk.

@@ -14,21 +14,44 @@ use crate::context::Context;
 use crate::state::{CellTime, Command, TimeCommand};
 
 impl Cell {
-    /// Its last applied entry, and a time of day before the date of every later one. So a quiet cell's readers
+    /// Its last entry, and a time of day before the date of every later one. So a quiet cell's readers
     /// need no entry to see time pass.
     pub fn idle_through(&self, now: Time) -> (u64, UnixMillis) {
-        (self.context.replica.applied(), self.context.idle_through(now))
+        let Context { replica, clock, .. } = &self.context;
+        match replica.may_read(now) {
+            true => (replica.last_index(), clock.at(now).earliest.plus(-1)),
+            false => (replica.applied(), self.context.idle_through(now)),
+        }
     }
 
     /// Takes that from a peer.
-    pub fn note_idle_through(&mut self, (applied, time): (u64, UnixMillis)) {
-        if applied <= self.context.replica.applied() {
+    pub fn note_idle_through(&mut self, (index, time): (u64, UnixMillis)) {
+        if index <= self.context.replica.applied() {
             self.context.idle_through = time.max(self.context.idle_through);
+        } else {
+            self.context.idle_after.get_or_insert((index, time));
         }
     }
 }
 
 impl Context {
+    /// Call it once entries have been applied.
+    pub fn advance_idle_through(&mut self, now: Time) {
+        let applied = self.replica.applied();
+        if let Some((_, time)) = self.idle_after.take_if(|it| it.0 <= applied) {
+            self.idle_through = time.max(self.idle_through);
+        }
+        self.idle_through = self.idle_through(now);
+    }
+
+    /// Spares a query the wait for this cell's clocks to pass an expiry. Only a leader may call it.
+    pub fn close_through(&mut self, expiry: UnixMillis) {
+        if self.time_in_log().is_none_or(|it| it.closed_through() < expiry) {
+            probe::hit("cell: a query put off the commits that rely on its expiry");
+            let _it_asks_again = self.change_time(TimeCommand::Queried(expiry));
+        }
+    }
+
     pub fn idle_through(&self, now: Time) -> UnixMillis {
         let (replica, past) = (&self.replica, self.clock.at(now).earliest.plus(-1));
         let is_idle =
@@ -59,7 +82,7 @@ impl Context {
             probe::hit("cell: its time was set back");
             let _it_is_tried_again = self.change_time(TimeCommand::SetBack(latest));
         }
-        let clocks_accepted = self.map.ordered.clocks_accepted;
+        let clocks_accepted = self.clock.clocks_accepted;
         // A step back may still be in doubt, and the order is meant for that too.
         let is_back =
             |it: &CellTime| it.reached.since(self.clock.at(now).earliest) <= STEP_BACK_MAX;
@@ -78,27 +101,28 @@ impl Context {
         }
     }
 
-    /// Keys are about to arrive from a cell that has `used` these times. If this cell's clocks are too far behind
-    /// to wait for, that is just as if they had been set back.
-    pub fn inherit_far_times(&mut self, now: Time, used: UsedTimes) -> Result<(), ProposeError> {
+    /// What to log before keys arrive from a cell that has `used` these times. If this cell's clocks are too far
+    /// behind to wait for, that is just as if they had been set back. Otherwise they may yet be.
+    pub fn inheritance(&self, now: Time, used: UsedTimes) -> Option<TimeCommand> {
         let (earliest, own) = (self.clock.at(now).earliest, self.time_in_log().unwrap_or_default());
-        let used = used.since(earliest);
-        match used.latest().since(earliest) >= STEP_BACK_MAX
-            && own.ahead.clocks_accepted <= used.clocks_accepted
-        {
-            true => self.change_time(TimeCommand::Ahead(used)),
-            false => Ok(()),
+        if used.latest().since(earliest) >= STEP_BACK_MAX {
+            let is_given_up = used.clocks_accepted < own.ahead.clocks_accepted;
+            return (!is_given_up).then(|| TimeCommand::Ahead(used.since(earliest)));
         }
+        let date = earliest.min(used.latest().plus(1));
+        (own.shown < used.shown || own.inherited < used.expired)
+            .then_some(TimeCommand::Inherited { used, date })
     }
 
-    /// The same for slots, which wait for less, and may be handed on at once.
+    /// Logs that for slots, which wait for less, and may be handed on at once.
     pub fn inherit_with_slots(&mut self, now: Time, used: UsedTimes) -> Result<(), ProposeError> {
+        self.inheritance(now, used).map(|it| self.change_time(it)).transpose()?;
         let (earliest, latest) = (self.clock.at(now).earliest, used.latest());
         // One that is a little ahead puts this cell in doubt, as a step back would.
-        match latest.0 > 0 && latest.since(earliest).max(earliest.since(latest)) < STEP_BACK_MAX {
-            true => self.change_time(TimeCommand::Expired(latest)),
-            false => self.inherit_far_times(now, used),
+        if latest.0 > 0 && latest.since(earliest).max(earliest.since(latest)) < STEP_BACK_MAX {
+            self.change_time(TimeCommand::Expired(latest))?;
         }
+        Ok(())
     }
 
     /// Keys may arrive that are notes of this expiry.

@@ -79,6 +79,10 @@ pub enum PeerMessage {
     Forwarded(Box<Forwarded>),
     /// From a cell's leader to the coordinator's, which publishes them.
     Events(crate::channels::Announcement),
+    /// The answer to a [`Tally`].
+    ClockVote(TimeOfDay),
+    /// The sender's [`TimeOfDay::foremost_micros`] has leapt ahead to this.
+    Foremost(i64),
 }
 
 /// What a host of the coordinator passes on for those who have no link to its leader.
@@ -108,6 +112,19 @@ pub struct TimeOfDay {
     pub own_micros: i64,
     /// The time that it last believed, carried forward by its monotonic clock: the least and the most.
     pub remembered_micros: Option<(i64, i64)>,
+    /// The time by which it takes keys for expired. With a tally, it is the latest of any server's.
+    pub foremost_micros: Option<i64>,
+    /// Only the coordinator's servers add this, and only in a large cluster.
+    pub tally: Option<Tally>,
+}
+
+/// What a server has heard of all the cluster's clocks. It also asks for the receiver's [`PeerMessage::ClockVote`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// By the sender's monotonic clock.
+    pub asked_at: Time,
+    /// The least and the most of the time on which over half of the seated servers' clocks agree.
+    pub majority_micros: Option<(i64, i64)>,
 }
 
 /// Where a message goes in a link's queue. That bears only on speed.
@@ -143,7 +160,9 @@ impl PeerMessage {
             | Self::CoordinatorReplica(_)
             | Self::Heartbeat(_)
             | Self::AskTimeOfDay { .. }
-            | Self::TimeOfDay(_) => Precedence::Urgent,
+            | Self::TimeOfDay(_)
+            | Self::ClockVote(_)
+            | Self::Foremost(_) => Precedence::Urgent,
             _ => Precedence::InOrder,
         }
     }

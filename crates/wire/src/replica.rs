@@ -43,7 +43,7 @@ pub enum ReplicaMessage {
     /// The receiver has no seat in these, the newest that the sender knows.
     Unseated(Seats),
     /// Everything else, with the receiver's token and the sender's term. Its node adds the time of day. A
-    /// leader's also adds an applied entry, and a time of day before the date of every later one.
+    /// leader's also adds its last entry, and a time of day before the date of every later one.
     Linked {
         token: Token,
         term: u64,

@@ -377,14 +377,24 @@ impl World {
             self.run_for(STEP_BACK_DOUBT)?;
             self.read_each(&all)?;
             // A key that went early is read beside one that may be its twin only after this.
-            self.give(huddle_wire::coordination::Order::AcceptClocks)?;
-            self.run_for(STEP_BACK_DOUBT)?;
-            self.can_read(&all)?;
+            if !self.can_read(&all)? && self.has_early_expiry() {
+                self.give(huddle_wire::coordination::Order::AcceptClocks)?;
+                self.run_for(STEP_BACK_DOUBT)?;
+                self.can_read(&all)?;
+            }
         }
         ensure(self.commands().has_read_all(), Promise::Rest, || {
             "some keys can't be read with everything up".into()
         })?;
         self.check_command_histories()
+    }
+
+    /// Whether a cell's status says that its clocks have yet to reach a time which it has used.
+    fn has_early_expiry(&self) -> bool {
+        let mut cells = self.nodes().filter_map(|(server, node)| Some((server, node.cell()?)));
+        cells.any(|(server, cell)| {
+            cell.status(self.servers[server].clock.read(self.now)).set_back_millis > 0
+        })
     }
 
     fn read_each(&mut self, keys: &[usize]) -> Checked {

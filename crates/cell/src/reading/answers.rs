@@ -89,11 +89,23 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
     pub relied: &'a ReliedExpiries,
+    pub has_expiring_keys: bool,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
+    Holdings {
+        id,
+        versions,
+        applied,
+        leads,
+        table,
+        slots,
+        staged,
+        changes,
+        relied,
+        has_expiring_keys,
+    }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -105,9 +117,21 @@ pub(super) fn look_up(
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
     let mut expiries = Times { from: UnixMillis(0), until: time.closed_through() };
+    let (complete, closed) = (time.complete_through(), time.closed_without_notice());
+    if !leads {
+        expiries.until = expiries.until.max(closed.min(time.span.earliest.plus(-1)));
+    }
+    // A follower may lack an entry that relies on an expiry which has passed.
+    let is_out_of_touch = has_expiring_keys && closed < time.span.earliest;
+    let may_lack_commit = |item| {
+        is_out_of_touch
+            || complete < time.of_cell.noticed && remembered.may_have_notice(item, complete)
+    };
     let mut expired_early = UnixMillis(0);
-    let mut note_date = |changed: u64| {
-        shows_table |= time.held_for != Some(changed);
+    let mut swept_through = UnixMillis(0);
+    let mut note_date = |changed: u64, expiry: Option<UnixMillis>| {
+        shows_table |= time.held_for != Some(changed) && expiry.is_none();
+        swept_through = swept_through.max(expiry.unwrap_or_default());
         age = age.and(Age { changed });
     };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
@@ -117,7 +141,7 @@ pub(super) fn look_up(
         let Some(record) = records.next().filter(|_| has_room) else {
             return Answer::Again;
         };
-        if is_pending(key) {
+        if is_pending(key) || !leads && may_lack_commit(key.hash) {
             probe::hit("cell: a follower sent a reader to the leader");
             return Answer::AskLeader;
         }
@@ -125,7 +149,7 @@ pub(super) fn look_up(
             Got::Framed { span, version, expires_at } => {
                 (reply_bytes, until) = (reply_bytes + span.value_bytes(), until.min(expires_at));
                 served.push(key.hash);
-                note_date(version);
+                note_date(version, None);
                 return Answer::Framed { span, copy: CopyOffer::None };
             }
             Got::Record(record) => record,
@@ -162,6 +186,7 @@ pub(super) fn look_up(
             due.push(position);
             return Answer::AskLeader;
         }
+        let mut last_expiry = None;
         if let Some(expires_at) = stored.as_deref().and_then(|it| Stored::parse(it).expires_at) {
             let asks_life =
                 asks.iter().any(|it| matches!(it, Ask::Call { needs_leader: true, .. }));
@@ -173,7 +198,8 @@ pub(super) fn look_up(
             }
             (until, tells_life) = (until.min(expires_at), tells_life || asks_life);
         } else if stored.is_none() {
-            expiries.from = expiries.from.max(remembered.expiry_of(key.hash, time.of_cell.expired));
+            last_expiry = Some(remembered.expiry_of(key.hash, time.of_cell.expired));
+            expiries.from = expiries.from.max(last_expiry.unwrap_or_default());
             if let Some(latest) = time.of_cell.expired_early() {
                 expired_early = expired_early.max(remembered.early_expiry_of(key.hash, latest));
             }
@@ -182,7 +208,10 @@ pub(super) fn look_up(
         if is_unchanged(Some(date), since) {
             return Answer::Unchanged;
         }
-        note_date(date);
+        // A later round isn't put off to the present by what other readers have had deleted.
+        let is_swept =
+            || since.is_some() && remembered.is_swept_by(key.hash, date, version.is_some());
+        note_date(date, last_expiry.filter(|_| is_swept()));
         let answer = match stored {
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
@@ -211,12 +240,11 @@ pub(super) fn look_up(
     let first_expiry =
         if planted::is_on(Bug::ExpireInMidQuery) { UnixMillis::NEVER } else { until };
     let mut times = time.times(Reliance { shows_table, tells_life, first_expiry });
+    times.from = times.from.max(swept_through.plus(1).min(time.of_table));
     if let Some(noted) =
         remembered.expiry_noted_by(keys.iter().map(|it| it.hash), time.span.earliest)
     {
         (times.from, expiries.from) = (times.from.max(noted.plus(1)), expiries.from.max(noted));
-        // The note's own commit has put off this cell's later ones.
-        expiries.until = expiries.until.max(noted.min(time.of_cell.committed.plus(-1)));
     }
     expiries.from = expiries.from.min(times.from.plus(-1)).max(UnixMillis(0));
     let relied = keys

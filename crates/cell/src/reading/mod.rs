@@ -23,13 +23,13 @@ mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::commit::Rank;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
-use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Repeat};
+use huddle_wire::snapshot::Repeat;
 use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, Placement};
 
@@ -206,14 +206,15 @@ impl Reading<'_> {
     fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
-        if let Some(&Repeat { hold: Some(hold), rank_clock, .. }) = read.repeat.as_deref()
+        if let Some(&Repeat { hold: Some(hold), rank_clock, time, .. }) = read.repeat.as_deref()
             && admission.is_ok()
             && self.committing.is_some()
             && !planted::is_on(Bug::IgnoreHold)
         {
             let (items, rank) = (read.keys.iter().map(KeyHash::of), Rank::of_query(rank_clock));
+            let time = time.unwrap_or(UnixMillis::NEVER);
             self.context.rank_clock = self.context.rank_clock.max(rank.own_clock());
-            self.context.read_holds.set(now, requester.connection, hold, rank, items);
+            self.context.read_holds.set(now, requester.connection, hold, (rank, time), items);
         }
         if read.mode == ReadMode::Witnessed
             && (admission.is_err()
@@ -262,8 +263,7 @@ impl Reading<'_> {
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
-        // Another cell's clock may be a little ahead.
-        let time = self.context.time_of_day(now).latest.plus(CLOCK_TOLERANCE_MILLIS);
+        let time = self.read_time(now).overdue_before(self.context.clock);
         let overdue = self.pending.reliances.overdue(read.keys.iter(), time);
         if pending_keys == PendingKeys::AskLeader
             || !self.hold_if_locked(now, requester, read, overdue)
@@ -292,11 +292,16 @@ impl Reading<'_> {
         for position in self.positions_in_doubt(read) {
             results.answers[position] = Answer::InDoubt;
         }
-        let is_held = (!results.due.is_empty() || time.needs_entry(read))
+        let open_expiry = time.open_expiry(read).filter(|_| self.leader.is_some());
+        if let Some(expiry) = open_expiry.filter(|&it| !time.is_closed_by_date(read, it)) {
+            self.context.close_through(expiry);
+        }
+        let is_held = (!results.due.is_empty() || open_expiry.is_some())
             && self.leader.as_ref().is_some_and(|leader| {
                 let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
+                        && !self.context.read_holds.keeps_alive(key, time.arrived)
                         && self.copies.clear_for_expiry(now, self.context, key)
                 };
                 keys.filter(|key| !may_delete(key)).count() == 0
@@ -364,6 +369,7 @@ impl Reading<'_> {
             staged,
             changes: &state.changes,
             relied: &self.pending.reliances.expiries,
+            has_expiring_keys: state.has_expiring_keys(),
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
         lending::look_up(now, self.bundles.held(), read, own)

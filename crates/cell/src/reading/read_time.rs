@@ -1,11 +1,11 @@
 //! The time of day by which a read sees its items, and the times for which its reply holds.
 
-use huddle_base::{TimeSpan, UnixMillis};
+use huddle_base::{CellClock, TimeSpan, UnixMillis};
 use huddle_wire::commit::Times;
 use huddle_wire::data::Read;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 
-use crate::state::CellTime;
+use crate::state::{CellTime, NOTICE_MILLIS};
 
 #[derive(Clone, Copy)]
 pub(super) struct ReadTime {
@@ -51,11 +51,35 @@ impl ReadTime {
         self.of_cell.closed_through().max(self.idle_through.min(self.span.latest))
     }
 
-    /// Whether its query shows an expiry that the table's time hasn't passed, and that an entry's would.
-    pub fn needs_entry(self, read: &Read) -> bool {
-        let next = self.of_cell.reaching(self.for_query_of(read).arrived);
-        let newly_closed = |at| self.closed_through() < at && at <= next.closed_through();
-        read.repeat.as_ref().is_some_and(|it| newly_closed(it.expired))
+    /// Another cell may have passed any earlier expiry. Its clock may be a little further ahead than is known.
+    pub fn overdue_before(self, clock: CellClock) -> UnixMillis {
+        self.span
+            .latest
+            .max(self.span.earliest.plus(clock.lead_millis))
+            .plus(CLOCK_TOLERANCE_MILLIS)
+    }
+
+    /// The table has every entry with a date up to this.
+    pub fn complete_through(self) -> UnixMillis {
+        self.of_cell.reached.plus(-1).max(self.idle_through)
+    }
+
+    /// No entry that the table lacks relies on an expiry up to this, if it writes a key that has no notice.
+    pub fn closed_without_notice(self) -> UnixMillis {
+        self.complete_through().plus(NOTICE_MILLIS)
+    }
+
+    /// An expiry that its query shows and the table's time hasn't passed, if an entry can see to that.
+    pub fn open_expiry(self, read: &Read) -> Option<UnixMillis> {
+        let expired = read.repeat.as_ref()?.expired;
+        let is_near = expired.since(self.span.earliest) <= CLOCK_WAIT_MAX;
+        let is_open = self.closed_through() < expired;
+        (is_open && (is_near || self.is_closed_by_date(read, expired))).then_some(expired)
+    }
+
+    /// Whether any entry that the read is held for passes the expiry.
+    pub fn is_closed_by_date(self, read: &Read, expiry: UnixMillis) -> bool {
+        expiry <= self.of_cell.reaching(self.for_query_of(read).arrived).closed_through()
     }
 
     /// Whether its query would have to wait too long for an answer about an item with this expiry.

@@ -75,6 +75,7 @@ pub struct Reader {
     clock: CellClock,
     time: CellTime,
     idle_through: UnixMillis,
+    has_expiring_keys: bool,
     /// The server's own time of day, as it was when the cell's was agreed on.
     own_clock: WallClock,
     term: u64,
@@ -152,6 +153,7 @@ impl Cell {
             clock: self.context.clock,
             time: state.time.unwrap_or_default(),
             idle_through: self.context.idle_through,
+            has_expiring_keys: state.has_expiring_keys(),
             own_clock,
             term: replica.term(),
             leader: replica.leader(),
@@ -268,17 +270,16 @@ impl Reader {
             staged,
             changes: &self.changes,
             relied: &self.relied,
+            has_expiring_keys: self.has_expiring_keys,
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =
             lending::look_up(now, &self.copies, read, own);
-        let is_overdue = dates.relied.is_some_and(|it| {
-            it < time.span.latest.plus(huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS)
-        });
+        let is_overdue = dates.relied.is_some_and(|it| it < time.overdue_before(self.clock));
         if may_await
             || is_overdue
             || needs_staged.get()
-            || leads && (!due.is_empty() || time.needs_entry(read))
+            || leads && (!due.is_empty() || time.open_expiry(read).is_some())
         {
             return Attempt::ForCell;
         }

@@ -36,6 +36,10 @@ pub(crate) struct Kinds {
     noted: Remembered,
     /// The same for those commits' shares, by their entries.
     seen: Remembered<u64>,
+    /// The entries that did nothing but delete expired items.
+    sweeps: Remembered<u64>,
+    /// Notices of writes, dated by their ends.
+    noticed: Remembered,
 }
 
 #[derive(Debug, Default)]
@@ -106,6 +110,15 @@ impl Changes {
         }
     }
 
+    pub(super) fn note_sweep(&self, index: u64) {
+        self.write().sweeps.note(index, index);
+    }
+
+    pub(super) fn note_notices(&self, end: UnixMillis, items: impl Iterator<Item = KeyHash>) {
+        let noticed = &mut self.write().noticed;
+        items.for_each(|item| noticed.note(date(end), item));
+    }
+
     pub(super) fn note_all_noted(&self, expiry: UnixMillis) {
         self.write().noted.raise_floor(expiry);
     }
@@ -137,6 +150,27 @@ impl Kinds {
         let floor = Some(date(time.expired.max(time.noted)));
         self.noted = Remembered { floor, ..Default::default() };
         self.seen = Remembered { floor, ..Default::default() };
+        self.noticed = Remembered { floor: Some(date(time.noticed)), ..Default::default() };
+    }
+
+    /// Whether each of the items surely has a notice that lasts until `time`.
+    pub(super) fn have_notice(
+        &self,
+        mut items: impl Iterator<Item = KeyHash>,
+        time: UnixMillis,
+    ) -> bool {
+        items.all(|it| self.noticed.own_date(&it) >= Some(date(time)))
+    }
+
+    /// Whether the entry `changed` is surely the last change of an absent item, and was only its expiry.
+    pub fn is_swept_by(&self, item: KeyHash, changed: u64, has_record: bool) -> bool {
+        self.sweeps.own_date(&changed).is_some()
+            && (has_record || self.unrecorded.own_date(&item) == Some(changed))
+    }
+
+    /// Whether the item may have a notice that lasts beyond `time`.
+    pub fn may_have_notice(&self, item: KeyHash, time: UnixMillis) -> bool {
+        self.noticed.time_of(item).is_none_or(|end| time < end)
     }
 
     /// The latest expiry that the items' writers had seen, if a cell's clocks may not have passed it by `now`.
@@ -195,8 +229,11 @@ impl<K: Eq + Hash> Remembered<K> {
 
     /// For a key that the reader's table shows to have had no change after the entry `latest`.
     pub fn date_of(&self, item: K, latest: u64) -> u64 {
-        let own = self.newer.get(&item).or_else(|| self.older.get(&item)).copied();
-        self.floor.map_or(latest, |floor| floor.max(own.unwrap_or(0)).min(latest))
+        self.floor.map_or(latest, |floor| floor.max(self.own_date(&item).unwrap_or(0)).min(latest))
+    }
+
+    fn own_date(&self, item: &K) -> Option<u64> {
+        self.newer.get(item).or_else(|| self.older.get(item)).copied()
     }
 }
 

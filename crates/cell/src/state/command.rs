@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::flushes::FlushCommand;
 use super::old_writes::OldWrite;
 use super::parts::PART_KEYS_MAX;
-use super::{BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, RecoveryCommand};
+use super::{
+    BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, RecoveryCommand, TimeCommand,
+};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,8 @@ pub(crate) enum Step {
     KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)>, epoch_floor: u64 },
     /// At the source: gives up the next part of a directory.
     ReleasePart { id: MoveId, part: u32 },
+    /// At the target: takes over the times that the source of the next Stage has used.
+    Time(TimeCommand),
 }
 
 impl Step {
@@ -95,7 +99,7 @@ impl Step {
     pub fn items(&self) -> usize {
         match self {
             Self::Stage { payload: Payload::Items(offered_items), .. } => offered_items.len(),
-            Self::Stage { payload: Payload::Slots(_), .. } => 1,
+            Self::Stage { payload: Payload::Slots(_), .. } | Self::Time(_) => 1,
             Self::Release { items, .. } => items.len().max(1),
             Self::Settle { decision: Decision::Items(positions), .. } => positions.len().max(1),
             Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
@@ -123,6 +127,7 @@ impl Step {
             Self::Adopt(items) => items.iter().map(|(_, key)| key.len()).sum(),
             Self::Settle { .. }
             | Self::Close(_)
+            | Self::Time(_)
             | Self::ReleasePart { .. }
             | Self::OldReleasePart { .. } => 0,
         }

@@ -55,8 +55,8 @@ pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{
-    CommitCommand, HeardVerdict, Locks, Pool, SOUGHT_MILLIS, Setting, Sharing, distinct_keys,
-    expiry_behind,
+    CommitCommand, HeardVerdict, Locks, NOTICE_MILLIS, Pool, SOUGHT_MILLIS, Setting, Sharing,
+    distinct_keys, expiry_behind,
 };
 use commits::{HeardVerdicts, Outcomes, Shares};
 pub(crate) use flushes::FlushCommand;
@@ -332,6 +332,10 @@ impl Applier<'_> {
             }
             Step::ReleasePart { id, part } => self.release_part(id, part, true),
             Step::Adopt(items) => self.adopt_for_readers(&items),
+            Step::Time(command) => {
+                self.change_time(command);
+                Applied::Done
+            }
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));
                 Applied::Done

@@ -13,6 +13,7 @@ use huddle_wire::commit::UsedTimes;
 use huddle_wire::snapshot::{CELLS_APART_MAX, CLOCK_WAIT_MAX, STEP_BACK_MAX};
 use serde::{Deserialize, Serialize};
 
+use super::commits::NOTICE_MILLIS;
 use super::layout::{self, Section};
 use super::{Applier, State};
 
@@ -26,10 +27,14 @@ pub(crate) struct CellTime {
     pub shown: UnixMillis,
     /// The latest expiry for which one of its keys is absent.
     pub expired: UnixMillis,
-    /// The latest of a commit in which it had a share. Another cell's clock may have given that.
+    /// The same in the cells from which keys have come.
+    pub inherited: UnixMillis,
+    /// The latest of a commit in which it had a share, or of a query. Another cell's clock may have given that.
     pub committed: UnixMillis,
     /// The latest expiry in another cell of which one of its keys is a note (`commits::seen_expiries`).
     pub noted: UnixMillis,
+    /// The end of the latest notice (`commits::notices`).
+    pub noticed: UnixMillis,
     /// What was used before it was set back, or by a cell far ahead whose keys it has taken.
     pub ahead: UsedTimes,
 }
@@ -47,6 +52,10 @@ pub(crate) enum TimeCommand {
     Ahead(UsedTimes),
     /// Notes of this expiry are about to arrive.
     Noted(UnixMillis),
+    /// A query has seen this expiry in a faster cell, so no later commit on several keys may rely on it.
+    Queried(UnixMillis),
+    /// Keys are about to arrive from a cell that has used these times, which matter only after a `SetBack`.
+    Inherited { used: UsedTimes, date: UnixMillis },
 }
 
 impl CellTime {
@@ -58,12 +67,20 @@ impl CellTime {
                 reached,
                 shown: self.shown.min(reached),
                 expired: self.expired.min(reached),
+                inherited: self.inherited.min(reached),
                 committed: self.committed.min(reached),
                 noted: self.noted.min(reached),
+                noticed: self.noticed.min(reached.plus(NOTICE_MILLIS)),
                 ahead: self.used().since(reached),
                 ..self
             },
             TimeCommand::Noted(at) => Self { noted: self.noted.max(at), ..self },
+            TimeCommand::Queried(at) => Self { committed: self.committed.max(at.plus(1)), ..self },
+            TimeCommand::Inherited { used, date } => Self {
+                shown: self.shown.max(used.shown),
+                inherited: self.inherited.max(used.expired),
+                ..self.reaching(date)
+            },
             TimeCommand::Ahead(used) => Self { ahead: self.ahead.and(used), ..self },
             TimeCommand::Expired(at) => {
                 Self { expired: self.expired.max(at), ..self.reaching(at.plus(1)) }
@@ -72,7 +89,8 @@ impl CellTime {
     }
 
     fn used(self) -> UsedTimes {
-        self.ahead.and(UsedTimes { shown: self.shown, expired: self.expired, ..self.ahead })
+        let expired = self.expired.max(self.inherited);
+        self.ahead.and(UsedTimes { shown: self.shown, expired, ..self.ahead })
     }
 
     /// The latest expiry for which a key went early, as long as a twin of that may live.
@@ -80,9 +98,9 @@ impl CellTime {
         Some(self.ahead.expired).filter(|&it| it.0 > 0 && self.reached.since(it) < STEP_BACK_MAX)
     }
 
-    /// No later entry relies on an item that expires by then.
+    /// No later commit on several keys relies on an item that expires by then.
     pub fn closed_through(self) -> UnixMillis {
-        self.reached.plus(self.doubt_millis - 1).max(UnixMillis(0))
+        self.reached.plus(self.doubt_millis).max(self.committed).plus(-1).max(UnixMillis(0))
     }
 
     #[must_use]
@@ -96,6 +114,10 @@ impl State {
         self.time.unwrap_or_default().used()
     }
 
+    pub fn has_expiring_keys(&self) -> bool {
+        self.totals.key_counts.iter().any(|count| count.expiring > 0)
+    }
+
     /// The cell's time.
     pub fn time_reached(&self) -> UnixMillis {
         self.time.unwrap_or_default().reached
@@ -106,9 +128,11 @@ impl Applier<'_> {
     pub(super) fn change_time(&mut self, command: TimeCommand) {
         let before = self.state.time.unwrap_or_default();
         match command {
-            TimeCommand::Doubt { .. } => {}
+            TimeCommand::Doubt { .. } | TimeCommand::Queried(_) | TimeCommand::Inherited { .. } => {
+            }
             TimeCommand::SetBack(_) => {
-                self.state.changes.note_set_back(before.ahead.expired, before.after(command))
+                let earlier = before.ahead.expired.max(before.inherited);
+                self.state.changes.note_set_back(earlier, before.after(command))
             }
             TimeCommand::Noted(at) => self.state.changes.note_all_noted(at),
             TimeCommand::Ahead(used) => self.state.changes.note_all_expired_early(used.expired),
@@ -139,6 +163,15 @@ impl Applier<'_> {
             let is_near = expiry_seen.since(time.reached) < CELLS_APART_MAX;
             let noted = if is_near { time.noted.max(expiry_seen) } else { time.noted };
             self.set_time(CellTime { committed: time.committed.max(near), noted, ..time });
+        }
+    }
+
+    /// Followers get notice of these items, from the cell's time on.
+    pub(super) fn note_notices(&mut self, items: impl Iterator<Item = KeyHash>) {
+        if let Some(time) = self.state.time {
+            let end = time.reached.plus(NOTICE_MILLIS);
+            self.state.changes.note_notices(end, items);
+            self.set_time(CellTime { noticed: time.noticed.max(end), ..time });
         }
     }
 

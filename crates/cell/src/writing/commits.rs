@@ -176,6 +176,7 @@ impl Writing<'_> {
             allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
             wall_time: self.context.clock.at(now).earliest,
+            lead_millis: self.context.clock.lead_millis,
             ..Setting::default()
         };
         let rank = write.rank();
@@ -215,9 +216,13 @@ impl Writing<'_> {
             Role::Decide { id, prepared, expiry_seen } => (
                 CommitCommand::Decide {
                     id,
+                    setting: Setting {
+                        expiry_seen,
+                        lacks_notice: state.lacks_notice(&share.commit, setting.wall_time),
+                        ..setting
+                    },
                     share,
                     prepared,
-                    setting: Setting { expiry_seen, ..setting },
                 },
                 Asker::Router(requester),
                 None,
@@ -288,7 +293,7 @@ impl Writing<'_> {
         }
     }
 
-    /// The share at `index` was more work than its entry allowed, and so goes the whole way again.
+    /// The share at `index` was more work than its entry allowed, or lacked notice, and so goes the whole way again.
     pub fn weigh_again(
         &mut self,
         now: Time,

@@ -116,7 +116,7 @@ impl Writing<'_> {
         if commit.steps.iter().any(may_set_expiry) || relied.clone().any(is_getting_expiry) {
             return true;
         }
-        if state.totals.key_counts.iter().all(|it| it.expiring == 0) {
+        if !state.has_expiring_keys() {
             return false;
         }
         let has_expiry = |&key: &&[u8]| {

@@ -9,6 +9,7 @@
 //! been set right, as after a freeze. It serves nobody until a peer has answered. If no peer
 //! remembers a time, as after a power cut, it gives all the others a moment to answer too.
 
+mod census;
 mod outsiders;
 mod verdict;
 
@@ -17,8 +18,9 @@ use std::time::Duration;
 
 use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
 use huddle_wire::ServerId;
-use huddle_wire::peer::{PeerMessage, TimeOfDay};
+use huddle_wire::peer::TimeOfDay;
 
+pub(crate) use self::census::{Census, tellers};
 use self::outsiders::APART_MICROS;
 pub(crate) use self::outsiders::outsiders;
 use self::verdict::{Belief, Clock, Clocks, Span, TOLERANCE_MICROS, verdict};
@@ -48,6 +50,11 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 const OUTSIDERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a cell that has just started waits for a silent server's clock. Guessed: less than its election takes.
 const FIRST_ANSWERS_WAIT: Duration = Duration::from_millis(300);
+/// The same for the tellers' count, if they answer. Derived: every server is asked twice more meanwhile.
+const FIRST_TALLIES_WAIT: Duration = Duration::from_millis(1200);
+/// An operator's order to accept the clocks counts once they have been compared so long after it. Guessed: enough to
+/// have heard of a step that came just before.
+const ORDER_DELAY: Duration = Duration::from_millis(300);
 /// A smaller change of a disputed lead isn't saved. Derived: readings jitter by less.
 const SAVED_ERROR_MICROS_MAX: u64 = TOLERANCE_MICROS as u64;
 
@@ -61,6 +68,10 @@ struct Reading {
     quickest: Duration,
     /// The answers since that was last measured anew, and the quickest of those.
     recent: (u32, Duration),
+    /// The least that its answer's foremost time may be.
+    foremost: Option<i64>,
+    /// Only a teller knows this.
+    majority: Option<Span>,
 }
 
 /// Times of day are offsets from the monotonic clock, in microseconds.
@@ -89,7 +100,15 @@ pub(crate) struct AgreedTime {
     readings: BTreeMap<ServerId, Reading>,
     peers: Vec<ServerId>,
     outsiders: Vec<ServerId>,
+    tellers: Vec<ServerId>,
     asks_outsiders_at: Time,
+    /// The latest time by which any cell is known to delete keys.
+    foremost: Option<i64>,
+    /// Whether `agreed` has leapt ahead, and nobody has been told.
+    has_leapt: bool,
+    /// The map's count of orders that `agreed` is sure to follow, and a later count with when that came.
+    clocks_accepted: u64,
+    order: Option<(u64, Time)>,
 }
 
 impl AgreedTime {
@@ -116,10 +135,19 @@ impl AgreedTime {
         }
     }
 
+    /// Takes the map's count of orders to accept the clocks.
+    pub fn note_orders(&mut self, now: Time, count: u64) {
+        if count > self.order.map_or(self.clocks_accepted, |it| it.0) {
+            self.order = Some((count, now));
+        }
+    }
+
     pub fn set_own(&mut self, WallClock { offset_micros }: WallClock) {
         if offset_micros.abs_diff(self.own) > TOLERANCE_MICROS as u64 {
             (self.is_settled, self.asked_at, self.asks_outsiders_at) = (false, None, Time::ZERO);
+            self.foremost = None;
             for reading in self.readings.values_mut() {
+                reading.foremost = None;
                 reading.is_left |=
                     reading.clock.shown.distance(Span::point(self.own)) <= APART_MICROS;
             }
@@ -136,6 +164,8 @@ impl AgreedTime {
         self.agreed.map(|span| CellClock {
             earliest: WallClock { offset_micros: span.least },
             doubt_millis: span.width().saturating_add(999) / 1000,
+            lead_millis: self.foremost.map_or(0, |it| it.saturating_sub(span.least).max(0) / 1000),
+            clocks_accepted: self.clocks_accepted,
         })
     }
 
@@ -155,11 +185,9 @@ impl AgreedTime {
     pub fn poll_timeout(&self) -> Time {
         let has_drifted = self.own.abs_diff(self.own_when_asked) > OWN_DRIFT_MICROS_MAX;
         let is_sure = self.is_settled && self.agreed.is_some_and(|span| span.width() == 0);
-        let interval = if is_sure && !has_drifted && !self.awaits_prompt_answer {
-            ASK_INTERVAL
-        } else {
-            URGENT_INTERVAL
-        };
+        let is_urgent =
+            !is_sure || has_drifted || self.awaits_prompt_answer || self.order.is_some();
+        let interval = if is_urgent { URGENT_INTERVAL } else { ASK_INTERVAL };
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
@@ -169,6 +197,7 @@ impl AgreedTime {
         now: Time,
         peers: Vec<ServerId>,
         outsiders: Vec<ServerId>,
+        tellers: Vec<ServerId>,
     ) -> Vec<ServerId> {
         self.asked_at.get_or_insert((now, now)).1 = now;
         self.own_when_asked = self.own;
@@ -179,38 +208,65 @@ impl AgreedTime {
         // A silent server's last reading stays, since it may be of the only right clock.
         let is_outdated = |it: &Reading| it.is_left && now - it.asked_at > ANSWER_DELAY_MAX;
         self.readings.retain(|server, it| {
-            peers.contains(server) || outsiders.contains(server) && !is_outdated(it)
+            peers.contains(server)
+                || (outsiders.contains(server) || tellers.contains(server)) && !is_outdated(it)
         });
-        (self.peers, self.outsiders) = (peers, outsiders);
+        (self.peers, self.outsiders, self.tellers) = (peers, outsiders, tellers);
+        self.find_foremost(now);
         if now < self.asks_outsiders_at {
             return self.peers.clone();
         }
         self.asks_outsiders_at = now + OUTSIDERS_INTERVAL;
-        [&self.peers[..], &self.outsiders].concat()
+        self.all_asked()
     }
 
-    pub fn answer(&self, now: Time, asked_at: Time) -> PeerMessage {
+    fn all_asked(&self) -> Vec<ServerId> {
+        let mut asked = [&self.peers[..], &self.outsiders].concat();
+        asked.extend(Vec::from_iter(self.tellers.iter().filter(|it| !asked.contains(it))));
+        asked
+    }
+
+    /// The time to which it has leapt, and whom to tell at once. It is about to delete keys by that.
+    pub fn poll_leap(&mut self, now: Time) -> Option<(i64, Vec<ServerId>)> {
+        let agreed = self.agreed.filter(|_| std::mem::take(&mut self.has_leapt))?;
+        Some((agreed.least.saturating_add_unsigned(now.micros), self.all_asked()))
+    }
+
+    /// Takes that from another server.
+    pub fn handle_leap(&mut self, now: Time, from: ServerId, micros: i64) {
+        if let Some(reading) = self.readings.get_mut(&from) {
+            reading.foremost =
+                reading.foremost.max(Some(micros.saturating_sub_unsigned(now.micros)));
+            self.find_foremost(now);
+        }
+    }
+
+    fn find_foremost(&mut self, now: Time) {
+        let fresh = self.readings.values().filter(|it| now - it.asked_at <= AGREEMENT_SPAN);
+        self.foremost = fresh.filter_map(|it| it.foremost).max();
+    }
+
+    pub fn answer(&self, now: Time, asked_at: Time) -> TimeOfDay {
         let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
         let remembered_micros = self.own_clock(now).memory.map(|it| (at(it.least), at(it.most)));
-        PeerMessage::TimeOfDay(TimeOfDay { asked_at, own_micros: at(self.own), remembered_micros })
+        let foremost_micros = self.agreed.filter(|_| self.is_settled).map(|it| at(it.least));
+        let own_micros = at(self.own);
+        TimeOfDay { asked_at, own_micros, remembered_micros, foremost_micros, tally: None }
     }
 
     pub fn handle_answer(&mut self, now: Time, from: ServerId, it: TimeOfDay) {
-        let TimeOfDay { asked_at, own_micros, remembered_micros } = it;
+        let TimeOfDay { asked_at, own_micros, remembered_micros, foremost_micros, tally } = it;
         let is_fresh = now - asked_at <= ANSWER_DELAY_MAX;
         let Some((first_asked_at, _)) = self.asked_at else { return };
         let is_ours = (first_asked_at..=now).contains(&asked_at);
         let last = self.readings.get(&from);
         let is_latest = last.is_none_or(|last| last.asked_at < asked_at);
-        let was_asked = self.peers.contains(&from) || self.outsiders.contains(&from);
+        let was_asked =
+            [&self.peers, &self.outsiders, &self.tellers].iter().any(|it| it.contains(&from));
         if !(is_ours && is_latest && is_fresh && was_asked) {
             return;
         }
-        // The peer looked at some instant between the question and now.
-        let offsets = |(least, most): (i64, i64)| Span {
-            least: least.saturating_sub_unsigned(now.micros),
-            most: most.saturating_sub_unsigned(asked_at.micros),
-        };
+        let offsets = |micros| Span::read(micros, asked_at, now);
         let shown = offsets((own_micros, own_micros));
         // A late answer says little, so the last one still holds unless the two contradict each other.
         let known = last.and_then(|it| it.clock.shown.aged(now - it.asked_at).shared_with(shown));
@@ -229,8 +285,18 @@ impl AgreedTime {
         };
         self.readings.insert(
             from,
-            Reading { asked_at, clock, is_left: false, first_heard_at, quickest, recent },
+            Reading {
+                asked_at,
+                clock,
+                is_left: false,
+                first_heard_at,
+                quickest,
+                recent,
+                foremost: foremost_micros.map(|it| it.saturating_sub_unsigned(now.micros)),
+                majority: tally.and_then(|it| it.majority_micros).map(offsets),
+            },
         );
+        self.find_foremost(now);
         // The peers' earlier answers may be from before a freeze.
         let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
         if peers.any(|it| it.asked_at >= asked_at) {
@@ -282,15 +348,25 @@ impl AgreedTime {
                 .iter()
                 .filter_map(|it| Some(self.readings.get(it)?.clock))
                 .collect(),
+            majorities: self
+                .tellers
+                .iter()
+                .filter_map(|it| self.readings.get(it)?.majority)
+                .collect(),
         })
     }
 
     /// Whether it knows enough for its first verdict, by which keys may be deleted at once.
     fn has_heard_enough(&self, now: Time, clocks: &Clocks) -> bool {
-        let has_heard_all = self.readings.len() == self.peers.len() + self.outsiders.len();
+        let is_heard = |it: &ServerId| self.readings.contains_key(it);
+        let has_waited = |wait| self.admitted_at.is_some_and(|at| now - at >= wait);
+        let has_heard_all = self.peers.iter().chain(&self.outsiders).all(is_heard);
+        let can_tell = self.tellers.iter().filter(|it| is_heard(it)).count() > 1;
+        let has_tallies = self.tellers.is_empty()
+            || clocks.majorities.len() > 1
+            || has_waited(if can_tell { FIRST_TALLIES_WAIT } else { FIRST_ANSWERS_WAIT });
         clocks.peer.memory.is_some()
-            || has_heard_all
-            || self.admitted_at.is_some_and(|at| now - at >= FIRST_ANSWERS_WAIT)
+            || has_tallies && (has_heard_all || has_waited(FIRST_ANSWERS_WAIT))
     }
 
     /// Whether a `doubt` is only the width of a `reading` that fits the last agreement. That says no more than silence.
@@ -322,12 +398,18 @@ impl AgreedTime {
         } else if agreed.width() > 0 {
             probe::hit("node: the time of day was in doubt");
         }
+        self.has_leapt |= self
+            .agreed
+            .is_none_or(|last| last.least.saturating_add(TOLERANCE_MICROS) < agreed.least);
         // Round trips differ, which must not make the time jitter.
         let is_near = |last: &Span| {
             last.width() == 0 && last.least.abs_diff(agreed.least) < TOLERANCE_MICROS as u64 / 2
         };
         self.agreed = self.agreed.filter(|last| is_overruled && is_near(last)).or(Some(agreed));
         (self.is_settled, self.agreed_at) = (true, now);
+        if let Some((count, _)) = self.order.take_if(|it| now - it.1 >= ORDER_DELAY) {
+            self.clocks_accepted = count;
+        }
     }
 
     fn remember(&mut self, now: Time, belief: Belief) {

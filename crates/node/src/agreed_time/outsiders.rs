@@ -1,7 +1,8 @@
 //! The clocks outside a cell, which notice when two or all of its own are wrong together.
 //!
 //! They never set its time. They only put that in doubt, by a *rival*: another time on which at least as
-//! many clocks agree. Clocks that are each wrong in their own way make none.
+//! many clocks agree. Clocks that are each wrong in their own way make none. The time of most of the cluster's
+//! clocks is a rival too (`census`).
 
 use huddle_wire::snapshot::CLOCK_WAIT_MAX;
 use huddle_wire::{CellId, Map, ServerId};
@@ -9,9 +10,9 @@ use huddle_wire::{CellId, Map, ServerId};
 use super::verdict::{Clock, Span};
 
 /// Derived: with two other cells, the one that is wrong is outnumbered.
-const OUTSIDERS_MAX: usize = 6;
+pub(super) const OUTSIDERS_MAX: usize = 6;
 /// Clocks that are this close back each other. Guessed: what a poor time service leaves.
-const ALIKE_MICROS: i64 = 100_000;
+pub(super) const ALIKE_MICROS: i64 = 100_000;
 /// Derived: commands can wait out a smaller difference between whole cells.
 pub(super) const APART_MICROS: i64 = CLOCK_WAIT_MAX.as_micros() as i64;
 
@@ -40,4 +41,9 @@ pub(super) fn rival(voted: Span, inside: &[Clock], outside: &[Clock]) -> Option<
         weight(&backs) >= weight(&|it| !is_apart(it)).max((2, false))
     };
     candidates.find(is_rival).map(|it| it.0)
+}
+
+/// The time of most of the cluster's clocks, if that is a rival. One teller may be wrong, as after a freeze.
+pub(super) fn rival_majority(voted: Span, majorities: &[Span]) -> Option<Span> {
+    majorities.iter().copied().filter(|it| it.distance(voted) > APART_MICROS).nth(1)
 }

@@ -10,10 +10,10 @@
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::stretched;
+use huddle_base::{Time, stretched};
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 
-use super::outsiders::rival;
+use super::outsiders::{rival, rival_majority};
 
 pub(super) const TOLERANCE_MICROS: i64 = CLOCK_TOLERANCE_MILLIS * 1000;
 
@@ -27,6 +27,14 @@ pub(super) struct Span {
 impl Span {
     pub fn point(offset: i64) -> Self {
         Self { least: offset, most: offset }
+    }
+
+    /// For times of day that another server gave at some instant between a question and `now`.
+    pub fn read((least, most): (i64, i64), asked_at: Time, now: Time) -> Self {
+        Self {
+            least: least.saturating_sub_unsigned(now.micros),
+            most: most.saturating_sub_unsigned(asked_at.micros),
+        }
     }
 
     pub fn width(self) -> i64 {
@@ -113,6 +121,8 @@ pub(super) struct Clocks {
     /// With whether it was read along with the peer's. If it was read earlier, it can only cast doubt.
     pub third: Option<(Clock, bool)>,
     pub outside: Vec<Clock>,
+    /// What most of the cluster's clocks show, by each teller.
+    pub majorities: Vec<Span>,
 }
 
 /// The time to go on from.
@@ -125,7 +135,8 @@ pub(super) enum Belief {
 }
 
 /// The possible times, and the one to remember.
-pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Belief) {
+pub(super) fn verdict(clocks: Clocks) -> (Span, Belief) {
+    let Clocks { own, peer, third, outside, majorities } = clocks;
     let current_third = third.and_then(|(clock, is_current)| is_current.then_some(clock));
     let memories = [own.memory, peer.memory, current_third.and_then(|it| it.memory)];
     let goes_on = |span: Span| memories.iter().flatten().any(|it| it.agrees_with(span));
@@ -139,10 +150,10 @@ pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Be
     let voted = match current_third {
         _ if sharpest.confirms(own.shown) => own.shown,
         Some(third) if planted::is_on(Bug::SharpenLateAnswer) => median(
-            [own, peer, third]
+            &[own, peer, third]
                 .map(|it| Span::point(own.shown.least.clamp(it.shown.least, it.shown.most))),
         ),
-        Some(third) => median([own, peer, third].map(|it| it.shown)),
+        Some(third) => median(&[own, peer, third].map(|it| it.shown)),
         None if overrules(own, peer) => own.shown,
         None if overrules(peer, own) => peer.shown,
         None if planted::is_on(Bug::TakeEarlierClock) && own.memory.or(peer.memory).is_none() => {
@@ -166,7 +177,8 @@ pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Be
     let current = [own, peer].into_iter().chain(current_third);
     let mut steady = current.map(|it| it.shown).filter(|&it| goes_on(it)).chain(stand_in);
     let dissent = steady.find(|it| !goes_on(voted) && !it.agrees_with(voted));
-    match dissent.or_else(|| rival(voted, &inside, &outside).map(|it| it.shown)) {
+    let nearby = || rival(voted, &inside, &outside).map(|it| it.shown);
+    match dissent.or_else(nearby).or_else(|| rival_majority(voted, &majorities)) {
         Some(other) if dissent.is_some() || goes_on(other) && !goes_on(voted) => {
             (voted.or(other), Belief::Disputed(other.middle()))
         }
@@ -178,7 +190,10 @@ pub(super) fn verdict(Clocks { own, peer, third, outside }: Clocks) -> (Span, Be
     }
 }
 
-fn median(spans: [Span; 3]) -> Span {
-    let of = |mut ends: [i64; 3]| *ends.select_nth_unstable(1).1;
-    Span { least: of(spans.map(|it| it.least)), most: of(spans.map(|it| it.most)) }
+/// There must be at least one.
+pub(super) fn median(spans: &[Span]) -> Span {
+    let of = |end: fn(&Span) -> i64| {
+        *Vec::from_iter(spans.iter().map(end)).select_nth_unstable(spans.len() / 2).1
+    };
+    Span { least: of(|it| it.least), most: of(|it| it.most) }
 }

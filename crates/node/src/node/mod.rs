@@ -5,6 +5,7 @@
 //! `generations` has the server's part in a recovery, and `forwarding` a way round a broken link.
 //! A message that the server addresses to itself never leaves it.
 
+mod clocks;
 mod confirming;
 mod forwarding;
 mod generations;
@@ -33,7 +34,7 @@ use rand::{Rng, SeedableRng};
 use self::forwarding::Forwarding;
 use self::generations::Generations;
 use crate::admission::Admission;
-use crate::agreed_time::{AgreedTime, outsiders};
+use crate::agreed_time::{AgreedTime, Census};
 use crate::duplicates::Duplicates;
 use crate::gateways::Gateways;
 use crate::identity::Identity;
@@ -77,6 +78,7 @@ pub struct Node {
     stopping: Option<Stopping>,
     advanced_at: Time,
     time_of_day: AgreedTime,
+    census: Census,
     to_self: VecDeque<PeerMessage>,
     outputs: VecDeque<Output>,
 }
@@ -128,6 +130,7 @@ impl Node {
             stopping: None,
             advanced_at: now,
             time_of_day,
+            census: Census::default(),
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         };
@@ -140,28 +143,6 @@ impl Node {
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
         self.time_of_day.set_own(wall_clock);
         self.tell_time_of_day();
-    }
-
-    fn tell_time_of_day(&mut self) {
-        // A replica would save any stand-in, as the time at which its disk was complete.
-        let Some(agreed) = self.time_of_day.clock() else { return };
-        self.cell_mut().into_iter().for_each(|cell| cell.set_clock(agreed));
-    }
-
-    fn compare_clocks(&mut self, now: Time) {
-        if self.has_pass() {
-            self.time_of_day.note_pass(now);
-        }
-        let Some(cell) = self.cell().filter(|_| now >= self.time_of_day.poll_timeout()) else {
-            return;
-        };
-        let outsiders = self.map().map(|map| outsiders(map, cell.id())).unwrap_or_default();
-        for server in self.time_of_day.begin_round(now, self.cell_peers(), outsiders) {
-            self.send(server, PeerMessage::AskTimeOfDay { asked_at: now });
-        }
-        if let Some(lead) = self.time_of_day.poll_disputed_lead() {
-            self.replicas.storage.sync_disputed_lead(lead);
-        }
     }
 
     /// The other two servers of its cell.

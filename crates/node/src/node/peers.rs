@@ -207,13 +207,10 @@ impl Node {
             }
             PeerMessage::Forwarded(forwarded) => self.handle_forwarded(now, from, *forwarded),
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
-            PeerMessage::AskTimeOfDay { asked_at } => {
-                self.send(from, self.time_of_day.answer(now, asked_at))
-            }
-            PeerMessage::TimeOfDay(answer) => {
-                self.time_of_day.handle_answer(now, from, answer);
-                self.tell_time_of_day();
-            }
+            PeerMessage::AskTimeOfDay { asked_at } => self.answer_for_clock(now, from, asked_at),
+            PeerMessage::TimeOfDay(answer) => self.handle_time_of_day(now, from, answer),
+            PeerMessage::ClockVote(vote) => self.census.handle_vote(now, from, vote),
+            PeerMessage::Foremost(micros) => self.handle_leap(now, from, micros),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::ToHolder(message) => {
                 if let Some(cell) = self.cell_mut() {

@@ -1,15 +1,29 @@
 //! What a cluster does when nobody asks anything of it.
 
 use huddle_wire::Settings;
+use huddle_wire::peer::PeerMessage;
 
 use crate::harness::{Cluster, Packet};
 use crate::seconds;
 
-/// How many messages an idle cell sends to other cells in 4 s, on average.
+/// The questions, answers and votes of two rounds of three servers, with six outsiders and three tellers. The
+/// average nears that from below, since the coordinator's neighbours need fewer.
+const CLOCK_MESSAGES_MAX: usize = 2 * 3 * (6 * 2 + 3 * 3);
+
+fn is_about_clocks(packet: &&Packet) -> bool {
+    use PeerMessage::{AskTimeOfDay, ClockVote, TimeOfDay};
+    matches!(
+        packet,
+        Packet::Peer { message: AskTimeOfDay { .. } | TimeOfDay(_) | ClockVote(_), .. }
+    )
+}
+
+/// How many other messages an idle cell sends to other cells in 4 s, on average.
 fn messages_of_an_idle_cell(cells: u32) -> usize {
     let mut cluster = Cluster::new(3 * cells, 3 * cells, Settings::default());
     cluster.run(seconds(6));
     let (map, end, mut count) = (cluster.map(), cluster.now + seconds(4), 0);
+    let mut clock_count = 0;
     while cluster.now < end {
         cluster.step();
         let leaves_its_cell = |packet: &&Packet| match **packet {
@@ -17,8 +31,11 @@ fn messages_of_an_idle_cell(cells: u32) -> usize {
             _ => false,
         };
         count += cluster.network.iter().filter(leaves_its_cell).count();
+        clock_count +=
+            cluster.network.iter().filter(leaves_its_cell).filter(is_about_clocks).count();
     }
-    count / cells as usize
+    assert!(clock_count <= CLOCK_MESSAGES_MAX * cells as usize, "{clock_count} were about clocks");
+    (count - clock_count) / cells as usize
 }
 
 #[test]

@@ -395,6 +395,21 @@ fn a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key() {
 }
 
 #[test]
+fn nor_does_it_if_it_is_asked_first_and_hears_no_peer_or_no_clock() {
+    for hears_peers in [false, true] {
+        let mut shop = with_frozen_leader();
+        let frozen = leader(&shop);
+        shop.loses = Box::new(move |packet| match packet {
+            Packet::Peer { to, message, .. } if to.0 == frozen => {
+                !hears_peers || matches!(message, PeerMessage::TimeOfDay(_))
+            }
+            _ => false,
+        });
+        assert_ne!(shop.values(&["lock".into()]), ["theirs"]);
+    }
+}
+
+#[test]
 fn nor_does_it_renew_one() {
     let kept = with_frozen_leader().commit(on_all("persist", &["lock".into()], &[]));
     assert_eq!(replies(kept), [Reply::Integer(0)]);

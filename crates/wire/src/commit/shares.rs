@@ -207,7 +207,7 @@ pub enum Outcome {
     /// this says nothing of other copies of the request.
     InDoubt(Vec<u32>),
     /// It is at least so much work, which is more than its entry allowed. This is neither recorded nor sent: the
-    /// leader weighs the share again.
+    /// leader weighs the share again. It also does so, with zero, once its followers have had notice of the share.
     Underweighed { work_bytes: u64 },
     /// The answer to a `Reserve`.
     Room(Room),

@@ -161,8 +161,8 @@ impl Leader {
         if !is_accepted || !has_disk || !has_room(context, reason, size) {
             return decline(context, source, offer);
         }
-        if context.inherit_far_times(now, used).is_err() {
-            return refuse_while_busy(context, source, offer, reason);
+        if let Some(command) = context.inheritance(now, used) {
+            context.add_step(now, Step::Time(command), pace);
         }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);

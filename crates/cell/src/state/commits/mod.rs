@@ -9,6 +9,7 @@
 //! | `timing` | says at which times of day a run may take effect |
 //! | `script_times` | keeps the times that scripts see in order |
 //! | `seen_expiries` | makes what a commit writes show the expiries that it has seen |
+//! | `notices` | warns followers of commits that come shortly before an expiry |
 //! | `locks` | the keys of those shares |
 //! | `claims` | the room of those that hold keys together |
 //! | `pools` | the room of those that didn't find their own |
@@ -16,6 +17,7 @@
 mod claims;
 mod heard_verdicts;
 mod locks;
+mod notices;
 mod outcomes;
 mod pools;
 mod running;
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heard_verdicts::{HeardVerdict, HeardVerdicts};
 pub(crate) use self::locks::{Locks, Sharing};
+pub(crate) use self::notices::NOTICE_MILLIS;
 pub(crate) use self::outcomes::Outcomes;
 pub(crate) use self::pools::Pool;
 pub(crate) use self::running::{SOUGHT_MILLIS, distinct_keys, expiry_behind};
@@ -120,6 +123,21 @@ pub(crate) struct Setting {
     pub allowance_bytes: Option<usize>,
     /// The latest expiry that the commit's prepared shares have seen.
     pub expiry_seen: UnixMillis,
+    /// How far ahead of the date another server took keys for expired.
+    pub lead_millis: i64,
+    /// Whether followers had no notice of a key that it may write (`notices`).
+    pub lacks_notice: bool,
+}
+
+impl Setting {
+    /// Whether another server may already have shown the twin of an item with this expiry as expired.
+    fn has_passed_elsewhere(self, expiry: UnixMillis) -> bool {
+        self.lead_millis > 0 && expiry < self.foremost()
+    }
+
+    fn foremost(self) -> UnixMillis {
+        self.wall_time.plus(self.lead_millis)
+    }
 }
 
 impl CommitCommand {

@@ -203,11 +203,12 @@ impl Applier<'_> {
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
         let mut run = self.run_share(id, share, Sharing::Nobody, setting)?;
-        self.postpone(&mut run, !has_other_shares);
-        let Some(times) = self.times_to_decide(share, &run, setting.wall_time) else {
+        self.postpone(&mut run, !has_other_shares, setting);
+        let Some(times) = self.times_to_decide(share, &run, setting) else {
             probe::hit("cell: a commit's last share came too late");
             return Err(Outcome::Late);
         };
+        self.give_notice(share, &run, has_other_shares, setting)?;
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
         let growth_bytes = run.keys.iter().map(growth).sum::<i64>().max(0) as u64;
         let need = Need { rank: share.commit.rank, growth_bytes, room_bytes: setting.room_bytes };

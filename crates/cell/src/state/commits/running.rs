@@ -388,6 +388,7 @@ impl Applier<'_> {
     /// Once it has dropped many pages, it leaves the rest to the next sweep.
     pub(super) fn expire_keys(&mut self, keys: &[(Bytes, Option<MoveId>)], wall_time: UnixMillis) {
         let earlier_bytes = self.state.work_bytes;
+        self.state.changes.note_sweep(self.index);
         for (key, proof) in keys {
             if self.has_dropped_much(earlier_bytes) {
                 break;

@@ -264,7 +264,7 @@ impl Applier<'_> {
         let holders = sharing.of_keys();
         let mut run = self.run_share(id.commit, share, holders, setting)?;
         if is_first {
-            self.postpone(&mut run, false);
+            self.postpone(&mut run, false, setting);
         }
         // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
         let replaces = |key: &RunKey<'_>| key.has_value() && holders == Sharing::Nobody;

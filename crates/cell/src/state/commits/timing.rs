@@ -8,9 +8,9 @@ use huddle_store::Table;
 use huddle_wire::commit::Times;
 use huddle_wire::commit::shares::{Outcome, Share};
 
-use super::Sharing;
 use super::running::Run;
 use super::seen_expiries::reads_keys;
+use super::{Setting, Sharing};
 use crate::state::{Applier, ItemKey, State};
 
 impl State {
@@ -36,11 +36,17 @@ impl Applier<'_> {
         }
     }
 
-    /// Puts a share's first run off, if it relies on an expiry that its cell's commits have passed.
-    pub(super) fn postpone(&self, run: &mut Run<'_>, is_alone: bool) {
+    /// Puts a share's first run off, if it relies on an expiry that its cell's commits or a faster cell have passed.
+    pub(super) fn postpone(&self, run: &mut Run<'_>, is_alone: bool, setting: Setting) {
+        if run.keys.len() <= 1 && is_alone {
+            return;
+        }
         // A commit on one of its other keys may have found that item's twin gone, in a faster cell.
         let committed = self.state.time.unwrap_or_default().committed;
-        if run.first_expiry < committed && (run.keys.len() > 1 || !is_alone) {
+        if setting.has_passed_elsewhere(run.first_expiry) {
+            probe::hit("cell: a commit waited for an expiry that a faster cell had passed");
+            run.times.from = setting.foremost();
+        } else if run.first_expiry < committed {
             probe::hit("cell: a commit waited for an expiry that an earlier one had passed");
             run.times.from = run.first_expiry.plus(1);
         }
@@ -62,12 +68,15 @@ impl Applier<'_> {
         &self,
         share: &Share,
         run: &Run<'_>,
-        date: UnixMillis,
+        setting: Setting,
     ) -> Option<Times> {
+        let date = setting.wall_time;
         let mut times = share.times.map_or(run.times, |others| others.and(run.times));
         if let Some(own) = self.state.time.filter(|_| !share.commit.is_empty()) {
             times.from = times.from.max(own.reached);
-            let is_overtaken = share.times.is_some_and(|others| others.until < own.committed);
+            let is_overtaken = share.times.is_some_and(|others| {
+                others.until < own.committed || setting.has_passed_elsewhere(others.until)
+            });
             let first_expiry = run.first_expiry.min(share.times.unwrap_or_default().until);
             let may_lack_twin = Some(first_expiry) <= own.expired_early() && lacks_key(share, run);
             if is_overtaken || may_lack_twin || times.until < self.span_of(date).latest {

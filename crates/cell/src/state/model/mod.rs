@@ -39,6 +39,8 @@ const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 30;
 const SETTING: Setting = Setting {
+    lead_millis: 0,
+    lacks_notice: false,
     room_bytes: ROOM_BYTES,
     wall_time: UnixMillis(0),
     expiry_seen: UnixMillis(0),

@@ -10,8 +10,6 @@ use huddle_wire::commit::Commit;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{Answer, Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::moves::{MoveMessage, StagedContents};
-use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
 use huddle_wire::snapshot::Repeat;
 use huddle_wire::step::{Call, Limit};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, SlotRange};
@@ -104,14 +102,14 @@ fn times_to_live_run_from_the_decision_even_if_the_router_settles_nothing() {
     assert!(matches!(expiries[0], Reply::Integer(at) if at >= earliest), "{expiries:?}");
 }
 
-fn set_ahead(shop: &mut Shop, cell: u16, millis: i64) {
+pub(super) fn set_ahead(shop: &mut Shop, cell: u16, millis: i64) {
     let servers = shop.map().cell(CellId(cell)).unwrap().seats.servers.map(|it| it.0);
     set_clocks(shop, servers, millis);
     shop.run(seconds(10));
 }
 
 /// No two clocks of the cluster agree, so that nobody can tell that this cell's are wrong.
-fn set_far_ahead(shop: &mut Shop, cell: u16, millis: i64) {
+pub(super) fn set_far_ahead(shop: &mut Shop, cell: u16, millis: i64) {
     for (cell, millis) in [(cell, millis), (1 - cell, 0)] {
         let servers = shop.map().cell(CellId(cell)).unwrap().seats.servers;
         for (server, error) in servers.into_iter().zip([0, 200, -200]) {
@@ -138,6 +136,37 @@ fn commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_milli
         let values = shop.values(&keys.concat());
         assert_eq!(values[..1000], values[1000..]);
         assert_eq!([&values[0], &values[999]], ["-", "1"]);
+    }
+}
+
+#[test]
+fn wide_queries_get_through_while_others_keep_deleting_their_keys() {
+    for others_width in [1, 1500] {
+        let mut shop = Shop::open(6, 6);
+        let pairs = shop.keys_of(0, 750).into_iter().zip(shop.keys_of(1, 750));
+        let keys = Vec::from_iter(pairs.flat_map(<[_; 2]>::from));
+        let start = shop.now.micros / 1000 + 100;
+        let set =
+            |(key, at): (_, u64)| step("set", key, &["1", "pxat", &(start + 2 * at).to_string()]);
+        shop.commit(Commit::of(keys.iter().zip(0..).map(set).collect())).unwrap();
+        shop.run(seconds(1) / 5);
+        let ask = |shop: &mut Shop, keys: &[Bytes]| {
+            let (now, request) = (shop.now, QueryRequest::new(keys.to_vec(), Want::Values));
+            shop.router().query(now, request).unwrap()
+        };
+        let (mut tickets, end) = (vec![ask(&mut shop, &keys)], shop.now + seconds(1) / 2);
+        while !shop.finished.contains_key(&tickets[0]) {
+            assert!(shop.now < end, "it kept meeting later expiries");
+            let expired = (shop.now.micros / 1000 - start) as usize / 2;
+            let first = if others_width == 1 { expired - 1 } else { 0 };
+            tickets.push(ask(&mut shop, &keys[first..first + others_width]));
+            shop.run(seconds(others_width.min(3) as u64) / 500);
+        }
+        for ticket in tickets {
+            let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+            assert!(!answered.found.contains(&Found::Unreachable));
+            assert!(answered.found.is_sorted_by_key(|it| matches!(it, Found::Value(_))));
+        }
     }
 }
 
@@ -416,223 +445,6 @@ fn the_entry_for_a_held_read_deletes_nothing_that_outlives_the_querys_time() {
 }
 
 #[test]
-fn a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive() {
-    buy_just_before_an_expiry(|it| !matches!(it, RaftMessage::Append { .. }));
-}
-
-#[test]
-fn so_it_has_at_a_follower_that_lacks_the_entry() {
-    buy_just_before_an_expiry(|it| matches!(it, RaftMessage::Append { .. }));
-}
-
-fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) -> bool {
-    let Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } = packet else {
-        return false;
-    };
-    *cell == of
-        && matches!(
-            message,
-            CellMessage::Replica(ReplicaMessage::Linked { body: Body::Raft(it), .. }) if is_meant(it)
-        )
-}
-
-/// The buyer's cell loses some of Raft's messages for a moment, so that its entry takes long.
-fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
-    for lead_millis in 1..16 {
-        let mut shop = Shop::open(6, 6);
-        let (offer, [hold, paid]) =
-            (shop.keys_of(0, 1).remove(0), <[_; 2]>::try_from(shop.keys_of(1, 2)).unwrap());
-        let end = (shop.now.micros / 1000 + 100).to_string();
-        let buys_at = shop.now + seconds(100 - lead_millis) / 1000;
-        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "pxat", &end])).unwrap();
-        shop.wait_until("it is time to buy", |it| it.now >= buys_at);
-        let buying =
-            shop.begin(Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]));
-        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
-        shop.run(seconds(1) / 50);
-        let (now, request) = (shop.now, QueryRequest::new(vec![offer, paid], Want::Values));
-        let reading = shop.router().query(now, request).unwrap();
-        shop.run(seconds(1) / 10);
-        shop.loses = Box::new(|_| false);
-        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
-        let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
-        assert!(matches!(answered.found[0], Found::Absent(_)));
-        assert!(
-            !was_in_time || matches!(answered.found[1], Found::Value(_)),
-            "it missed the payment"
-        );
-    }
-}
-
-#[test]
-fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
-    for (fast, is_query) in [(0, true), (0, false), (1, false)] {
-        let mut shop = Shop::open(6, 6);
-        set_ahead(&mut shop, fast, 200);
-        let (offer, keys) = (shop.keys_of(fast, 1).remove(0), shop.keys_of(1 - fast, 2));
-        let (hold, paid) = (&keys[0], &keys[1]);
-        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
-        let seen = [offer, paid.clone()];
-        while match is_query {
-            true => shop.values(&seen) != ["-", "-"],
-            false => replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null,
-        } {}
-        let buying = Commit::of(vec![step("exists", hold, &[]), step("set", paid, &["1"])]);
-        let found = replies(shop.commit(buying)).remove(0);
-        assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
-    }
-}
-
-#[test]
-fn a_quiet_cell_needs_no_leader_to_be_read_beside_a_key_that_expired_a_while_ago() {
-    read_beside_a_dead_leader(100);
-}
-
-/// Bug 390.
-#[test]
-#[should_panic(expected = "it waited for the election")]
-fn nor_beside_one_that_has_expired_since_its_leader_died() {
-    read_beside_a_dead_leader(1030);
-}
-
-fn read_beside_a_dead_leader(life_millis: u32) {
-    let mut shop = Shop::open(6, 6);
-    let keys = shop.spread_keys();
-    shop.commit(on_all("set", &keys[1..], &["1"])).unwrap();
-    shop.commit(on_all("set", &keys[..1], &["1", "px", &life_millis.to_string()])).unwrap();
-    shop.run(seconds(1));
-    let leader = shop.leader_of(CellId(1)).unwrap();
-    shop.kill(leader);
-    shop.run(seconds(1) / 10);
-    assert_eq!(shop.values(&keys), ["-", "1"]);
-    assert_eq!(shop.leader_of(CellId(1)), None, "it waited for the election");
-}
-
-#[test]
-fn nor_in_a_third_cell_that_the_snapshot_didnt_ask() {
-    for [offered, held, paid] in [[0, 1, 2], [0, 2, 1]] {
-        let mut shop = Shop::open(9, 9);
-        set_ahead(&mut shop, offered, 200);
-        let [offer, hold, paid] = [offered, held, paid].map(|cell| shop.keys_of(cell, 1).remove(0));
-        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
-        let seen = [offer, paid.clone()];
-        while replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null {}
-        let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
-        assert_eq!(replies(shop.commit(buying))[0], Reply::Integer(0));
-    }
-}
-
-#[test]
-fn nor_after_a_query_has_seen_a_note_of_the_expiry() {
-    for cells in [[0, 1], [1, 0], [0, 0]] {
-        pay_after_a_note(cells, 700, |_, item| key(item));
-    }
-}
-
-#[test]
-fn or_a_note_of_that_note_or_one_that_has_moved() {
-    pay_after_a_note([0, 1], 700, |shop, item| {
-        let second = shop.keys_of(1, 2).remove(1);
-        let steps = vec![step("get", &key(item), &[]), step("set", &second, &["lapsed"])];
-        shop.commit(Commit::of(steps)).unwrap();
-        second
-    });
-    pay_after_a_note([0, 1], 900, |shop, item| {
-        assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
-        key(item)
-    });
-}
-
-/// What is left of bug 260.
-#[test]
-#[should_panic(expected = "it paid after the offer had lapsed unpaid")]
-fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
-    let mut shop = Shop::open(6, 6);
-    let [[offer, note], [hold, paid]] =
-        [0, 1].map(|cell| <[_; 2]>::try_from(shop.keys_of(cell, 2)).unwrap());
-    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "ex", "600"])).unwrap();
-    set_far_ahead(&mut shop, 0, 3_600_000);
-    shop.commit(Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]))
-        .unwrap();
-    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
-    let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
-    let found = replies(shop.commit(buying)).remove(0);
-    assert_eq!(found, Reply::Integer(0), "it paid after the offer had lapsed unpaid");
-}
-
-fn pay_after_a_note(
-    [offered, noted]: [u16; 2],
-    ahead_millis: i64,
-    pass_on: fn(&mut Shop, u32) -> Bytes,
-) {
-    let mut shop = Shop::open(9, 9);
-    set_ahead(&mut shop, offered, ahead_millis);
-    let (offer, item) = (shop.keys_of(offered, 1).remove(0), shop.native_of(CellId(noted)));
-    let [hold, paid] = <[_; 2]>::try_from(shop.keys_of(2, 2)).unwrap();
-    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
-    shop.run(seconds(1) / 8);
-    let noting =
-        Commit::of(vec![step("exists", &offer, &[]), step("set", &key(item), &["lapsed"])]);
-    assert_eq!(replies(shop.commit(noting))[0], Reply::Integer(0));
-    let (start, other) = (shop.now, shop.keys_of(noted, 3).remove(2));
-    assert_eq!(shop.values(&[other, paid.clone()]), ["-", "-"]);
-    assert_eq!(shop.values(&[key(item)]), ["lapsed"]);
-    assert!(shop.now - start < seconds(1) / 10, "a query waited that needn't");
-    let note = pass_on(&mut shop, item);
-    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
-    let buying = Commit::of(vec![step("exists", &hold, &[]), step("set", &paid, &["1"])]);
-    let found = replies(shop.commit(buying)).remove(0);
-    assert_eq!(found, Reply::Integer(0), "it paid after the offer had lapsed unpaid");
-}
-
-#[test]
-fn a_read_that_follows_one_of_the_expiry_has_the_commit_too() {
-    read_in_turn(|it| !matches!(it, RaftMessage::Append { .. }));
-}
-
-/// What is left of bug 426.
-#[test]
-#[should_panic(expected = "it missed the payment")]
-fn so_it_has_if_neither_follower_has_the_entry_yet() {
-    read_in_turn(|it| matches!(it, RaftMessage::Append { .. }));
-}
-
-fn read_in_turn(is_lost: fn(&RaftMessage) -> bool) {
-    let mut shop = Shop::open(6, 6);
-    let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
-    for paid in &keys[1..] {
-        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "60"])).unwrap();
-        shop.run(seconds(1) / 50);
-        let buying =
-            shop.begin(Commit::of(vec![step("exists", &keys[0], &[]), step("set", paid, &["1"])]));
-        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
-        while shop.values(&offer) != ["-"] {}
-        let (now, request) = (shop.now, QueryRequest::new(vec![paid.clone()], Want::Values));
-        let reading = shop.router().query(now, request).unwrap();
-        shop.run(seconds(1) / 10);
-        shop.loses = Box::new(|_| false);
-        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
-        assert_eq!(replies(shop.end(buying))[0], Reply::Integer(1));
-        assert!(matches!(answered.found[0], Found::Value(_)), "it missed the payment");
-    }
-}
-
-#[test]
-fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry_still_ahead() {
-    let mut shop = Shop::open(3, 3);
-    let [throttle, total] = ["throttle", "total"].map(Bytes::from);
-    shop.commit(Commit::of(vec![step("set", &throttle, &["1", "px", "400"])])).unwrap();
-    shop.loses = Box::new(|packet| {
-        is_raft(packet, CellId(0), |it| !matches!(it, RaftMessage::Append { .. }))
-    });
-    shop.begin(Commit::of(vec![step("exists", &throttle, &[]), step("incr", &total, &[])]));
-    shop.run(seconds(1) / 10);
-    let start = shop.now;
-    assert_eq!(shop.values(&[total]), ["-"]);
-    assert!(shop.now - start < seconds(1) / 10);
-}
-
-#[test]
 fn keys_without_an_expiry_are_read_beside_one_that_has_expired_in_a_cell_far_ahead() {
     let mut shop = Shop::open(6, 6);
     let keys = [shop.keys_of(0, 1), shop.keys_of(1, 2)].concat();
@@ -674,6 +486,31 @@ fn if_most_clocks_were_wrong_a_key_that_went_early_is_never_seen_beside_its_twin
         shop.run(seconds(1));
         assert_eq!(shop.values(&[gone.clone(), twin.clone()]), ["-", "1"]);
         shop.commit(on_all("incr", &keys, &[])).unwrap();
+    }
+}
+
+#[test]
+fn nor_is_it_once_its_absence_has_moved_between_two_fast_cells() {
+    for drains in [false, true] {
+        let mut shop = Shop::open(9, 9);
+        let item = shop.native_of(CellId(0));
+        let gone = if drains { shop.keys_of(1, 1).remove(0) } else { key(item) };
+        let keys = [shop.keys_of(2, 1).remove(0), gone];
+        shop.commit(on_all("set", &keys, &["1", "ex", "600"])).unwrap();
+        assert!(drains || shop.gather(item..item + 1, CellId(1)) == 1);
+        let fast = [0, 1].map(|cell| shop.kill_cell(cell)).concat();
+        fast.iter().for_each(|&server| shop.start(server));
+        set_clocks(&mut shop, fast.clone(), 3_600_000);
+        shop.run(seconds(70));
+        if drains {
+            shop.order(Order::DrainCell(CellId(1))).unwrap();
+            shop.wait_until("it is drained", |it| it.map().live_cells().count() == 2);
+        }
+        let found = shop.query_keys(keys[1..].to_vec(), Want::Presence).found;
+        assert!(drains || found == [Found::Absent(CellId(0))], "it hasn't gone home");
+        set_clocks(&mut shop, fast, 0);
+        shop.run(seconds(8));
+        assert_eq!(shop.values(&keys), ["1", "?"]);
     }
 }
 

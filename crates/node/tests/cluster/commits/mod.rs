@@ -3,6 +3,7 @@
 mod across_cells;
 mod contention;
 mod expiry;
+mod last_moment;
 mod limits;
 mod once;
 mod panics;

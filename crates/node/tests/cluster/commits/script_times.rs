@@ -8,9 +8,11 @@ use huddle_wire::CellId;
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::Commit;
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::step::Limit;
 
 use super::Ended;
+use crate::harness::Packet;
 use crate::items::set_clocks;
 use crate::seconds;
 use crate::shop::{Shop, key};
@@ -99,6 +101,37 @@ fn or_until_an_operator_accepts_them_whatever_becomes_of_its_key() {
         shop.run(seconds(1));
         read_time(&mut shop, item).unwrap();
     }
+}
+
+#[test]
+fn it_is_also_refused_if_its_key_had_moved_before_the_step() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(1));
+    set_clocks(&mut shop, 0..6, 3_600_000);
+    shop.run(seconds(3));
+    read_time(&mut shop, item).unwrap();
+    assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+    set_clocks(&mut shop, 0..6, 0);
+    shop.run(seconds(3));
+    assert_eq!(read_time(&mut shop, item), REFUSED);
+}
+
+#[test]
+fn the_order_counts_though_it_comes_before_the_clocks_have_been_compared() {
+    let mut shop = Shop::open(3, 3);
+    set_clocks(&mut shop, 0..3, 3_600_000);
+    shop.run(seconds(3));
+    read_time(&mut shop, 0).unwrap();
+    shop.loses =
+        Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::TimeOfDay(_), .. }));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    set_clocks(&mut shop, [(leader + 1) % 3], 0);
+    shop.order(Order::AcceptClocks).unwrap();
+    shop.run(seconds(1) / 2);
+    set_clocks(&mut shop, 0..3, 0);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(3));
+    read_time(&mut shop, 0).unwrap();
 }
 
 #[test]

@@ -282,7 +282,8 @@ impl Attempt {
                 let doubted = time.min(clock.latest).since(clock.earliest);
                 let ready_at = heard_at + times.wait_for(time, clock.earliest).max(doubted);
                 self.is_far_ahead |= ready_at - now > CLOCK_WAIT_MAX;
-                self.should_yield |= clock.doubt_millis() > CLOCK_TOLERANCE_MILLIS;
+                let wait_millis = (ready_at - now).as_millis() as i64;
+                self.should_yield |= clock.doubt_millis().max(wait_millis) > CLOCK_TOLERANCE_MILLIS;
                 share.call.repeat(ready_at);
                 (share.progress, share.is_repeated) = (Progress::Open, true);
             }

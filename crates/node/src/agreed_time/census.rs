@@ -1,0 +1,79 @@
+//! What all the clocks of a large cluster show, for cells that hear only a few themselves.
+//!
+//! The coordinator's three servers are the *tellers*. Every seated server asks them for the time, and gives its own
+//! in return. So hearing all clocks takes a few messages for each server, however many there are.
+
+use std::collections::BTreeMap;
+
+use huddle_base::Time;
+use huddle_wire::peer::{Tally, TimeOfDay};
+use huddle_wire::{Map, ServerId};
+
+use super::outsiders::{ALIKE_MICROS, OUTSIDERS_MAX};
+use super::verdict::{Span, TOLERANCE_MICROS, median};
+use super::{AGREEMENT_SPAN, ANSWER_DELAY_MAX, URGENT_INTERVAL};
+
+/// None if every server hears all the others itself.
+pub(crate) fn tellers(map: &Map) -> &[ServerId] {
+    let hosts = &map.coordinator.servers;
+    if map.servers.len() > hosts.len() + OUTSIDERS_MAX { hosts } else { &[] }
+}
+
+/// One server's answer, in offsets from the teller's monotonic clock.
+struct Vote {
+    heard_at: Time,
+    shown: Span,
+    foremost: Option<i64>,
+}
+
+/// A teller's part. The map bounds its votes.
+#[derive(Default)]
+pub(crate) struct Census {
+    votes: BTreeMap<ServerId, Vote>,
+    majority: Option<Span>,
+    foremost: Option<i64>,
+    /// When those two are next worked out.
+    counts_at: Time,
+}
+
+impl Census {
+    pub fn handle_vote(&mut self, now: Time, from: ServerId, it: TimeOfDay) {
+        if it.asked_at <= now {
+            let shown = Span::read((it.own_micros, it.own_micros), it.asked_at, now);
+            let foremost = it.foremost_micros.map(|it| it.saturating_sub_unsigned(now.micros));
+            self.votes.insert(from, Vote { heard_at: now, shown, foremost });
+        }
+    }
+
+    /// Takes a server's new foremost time, and returns those to whom it must be passed on.
+    pub fn handle_leap(&mut self, now: Time, from: ServerId, micros: i64) -> Vec<ServerId> {
+        let Some(vote) = self.votes.get_mut(&from) else { return Vec::new() };
+        let offset = micros.saturating_sub_unsigned(now.micros);
+        let is_news = self.foremost < Some(offset.saturating_sub(TOLERANCE_MICROS));
+        (vote.foremost, self.foremost) = (Some(offset), self.foremost.max(Some(offset)));
+        self.votes.keys().copied().filter(|_| is_news).collect()
+    }
+
+    /// Adds what it knows to its own `answer`.
+    pub fn tell(&mut self, now: Time, map: &Map, answer: &mut TimeOfDay) {
+        if now >= self.counts_at {
+            self.count(now, map);
+        }
+        let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
+        let majority_micros = self.majority.map(|it| (at(it.least), at(it.most)));
+        answer.tally = Some(Tally { asked_at: now, majority_micros });
+        answer.foremost_micros = answer.foremost_micros.max(self.foremost.map(at));
+    }
+
+    fn count(&mut self, now: Time, map: &Map) {
+        self.counts_at = now + URGENT_INTERVAL;
+        self.votes.retain(|_, it| now - it.heard_at <= ANSWER_DELAY_MAX);
+        let fresh = self.votes.values().filter(|it| now - it.heard_at <= AGREEMENT_SPAN);
+        self.foremost = fresh.filter_map(|it| it.foremost).max();
+        let shown = Vec::from_iter(self.votes.values().map(|it| it.shown));
+        let seats: usize = map.live_cells().map(|it| it.1.seats.servers.len()).sum();
+        self.majority = (!shown.is_empty()).then(|| median(&shown)).filter(|&middle| {
+            2 * shown.iter().filter(|it| it.distance(middle) <= ALIKE_MICROS).count() > seats
+        });
+    }
+}

@@ -1,0 +1,326 @@
+//! A commit finds a key alive just as its twin expires in another cell. Nobody sees the expiry, and misses the commit.
+
+use bytes::Bytes;
+use huddle_commands::Reply;
+use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
+use huddle_wire::CellId;
+use huddle_wire::commit::Commit;
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
+
+use super::expiry::{set_ahead, set_far_ahead};
+use super::{on_all, replies, step};
+use crate::harness::Packet;
+use crate::items::set_clocks;
+use crate::seconds;
+use crate::shop::{Shop, key};
+
+fn buy(hold: &Bytes, paid: &Bytes) -> Commit {
+    Commit::of(vec![step("exists", hold, &[]), step("set", paid, &["1"])])
+}
+
+/// A commit on `paid` comes shortly before an expiry, so that the next needs only one entry.
+fn give_notice(shop: &mut Shop, hold: &Bytes, paid: &Bytes) {
+    shop.commit(Commit::of(vec![step("exists", hold, &[]), step("del", paid, &[])])).unwrap();
+}
+
+#[test]
+fn a_query_that_finds_a_key_expired_has_the_commit_that_found_its_twin_alive() {
+    buy_just_before_an_expiry(|it| !matches!(it, RaftMessage::Append { .. }));
+}
+
+#[test]
+fn so_it_has_at_a_follower_that_lacks_the_entry() {
+    buy_just_before_an_expiry(|it| matches!(it, RaftMessage::Append { .. }));
+}
+
+fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) -> bool {
+    let Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } = packet else {
+        return false;
+    };
+    *cell == of
+        && matches!(
+            message,
+            CellMessage::Replica(ReplicaMessage::Linked { body: Body::Raft(it), .. }) if is_meant(it)
+        )
+}
+
+/// The buyer's cell loses some of Raft's messages for a moment, so that its entry takes long.
+fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
+    for (lead_millis, has_notice) in (1..16).flat_map(|it| [(it, false), (it, true)]) {
+        let mut shop = Shop::open(6, 6);
+        let (offer, [hold, paid]) =
+            (shop.keys_of(0, 1).remove(0), <[_; 2]>::try_from(shop.keys_of(1, 2)).unwrap());
+        let end = (shop.now.micros / 1000 + 100).to_string();
+        let buys_at = shop.now + seconds(100 - lead_millis) / 1000;
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "pxat", &end])).unwrap();
+        if has_notice {
+            give_notice(&mut shop, &hold, &paid);
+        }
+        shop.wait_until("it is time to buy", |it| it.now >= buys_at);
+        let buying = shop.begin(buy(&hold, &paid));
+        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
+        shop.run(seconds(1) / 50);
+        let (now, request) = (shop.now, QueryRequest::new(vec![offer, paid], Want::Values));
+        let reading = shop.router().query(now, request).unwrap();
+        shop.run(seconds(1) / 10);
+        shop.loses = Box::new(|_| false);
+        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+        let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
+        assert!(matches!(answered.found[0], Found::Absent(_)));
+        assert!(
+            !was_in_time || matches!(answered.found[1], Found::Value(_)),
+            "it missed the payment"
+        );
+    }
+}
+
+#[test]
+fn nor_does_a_commit_find_the_twin_alive_in_a_slower_cell() {
+    for (fast, is_query) in [(0, true), (0, false), (1, false)] {
+        let mut shop = Shop::open(6, 6);
+        set_ahead(&mut shop, fast, 200);
+        let (offer, keys) = (shop.keys_of(fast, 1).remove(0), shop.keys_of(1 - fast, 2));
+        let (hold, paid) = (&keys[0], &keys[1]);
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+        let seen = [offer, paid.clone()];
+        while match is_query {
+            true => shop.values(&seen) != ["-", "-"],
+            false => replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null,
+        } {}
+        let buying = buy(hold, paid);
+        let found = replies(shop.commit(buying)).remove(0);
+        assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+    }
+}
+
+#[test]
+fn a_quiet_cell_needs_no_leader_to_be_read_beside_a_key_that_expired_a_while_ago() {
+    read_beside_a_dead_leader(100);
+}
+
+#[test]
+fn nor_beside_one_that_has_expired_since_its_leader_died() {
+    read_beside_a_dead_leader(1030);
+}
+
+fn read_beside_a_dead_leader(life_millis: u32) {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys[1..], &["1"])).unwrap();
+    shop.commit(on_all("set", &keys[..1], &["1", "px", &life_millis.to_string()])).unwrap();
+    shop.run(seconds(1));
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.kill(leader);
+    shop.run(seconds(1) / 10);
+    assert_eq!(shop.values(&keys), ["-", "1"]);
+    assert_eq!(shop.leader_of(CellId(1)), None, "it waited for the election");
+}
+
+#[test]
+fn nor_in_a_third_cell_that_the_snapshot_didnt_ask() {
+    for [offered, held, paid] in [[0, 1, 2], [0, 2, 1]] {
+        let mut shop = Shop::open(9, 9);
+        set_ahead(&mut shop, offered, 200);
+        let [offer, hold, paid] = [offered, held, paid].map(|cell| shop.keys_of(cell, 1).remove(0));
+        shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+        let seen = [offer, paid.clone()];
+        while replies(shop.commit(on_all("get", &seen, &[])))[0] != Reply::Null {}
+        let buying = buy(&hold, &paid);
+        assert_eq!(replies(shop.commit(buying))[0], Reply::Integer(0));
+    }
+}
+
+#[test]
+fn nor_after_a_query_has_seen_a_note_of_the_expiry() {
+    for cells in [[0, 1], [1, 0], [0, 0]] {
+        for ahead_millis in [200, 700] {
+            pay_after_a_note(cells, ahead_millis, |_, item| key(item));
+        }
+    }
+}
+
+#[test]
+fn or_a_note_of_that_note_or_one_that_has_moved() {
+    pay_after_a_note([0, 1], 700, |shop, item| {
+        let second = shop.keys_of(1, 2).remove(1);
+        let steps = vec![step("get", &key(item), &[]), step("set", &second, &["lapsed"])];
+        shop.commit(Commit::of(steps)).unwrap();
+        second
+    });
+    pay_after_a_note([0, 1], 900, |shop, item| {
+        assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+        key(item)
+    });
+}
+
+#[test]
+fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
+    let mut shop = Shop::open(6, 6);
+    let [[offer, note], [hold, paid]] =
+        [0, 1].map(|cell| <[_; 2]>::try_from(shop.keys_of(cell, 2)).unwrap());
+    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "ex", "600"])).unwrap();
+    set_far_ahead(&mut shop, 0, 3_600_000);
+    shop.commit(Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]))
+        .unwrap();
+    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
+    let ended = shop.commit(buy(&hold, &paid));
+    let is_refused = matches!(ended, Err(Uncommitted::Unreachable { .. }));
+    assert!(is_refused, "it paid after the offer had lapsed unpaid");
+    assert_eq!([shop.values(&[hold]), shop.values(&[paid])], [["1"], ["-"]]);
+}
+
+#[test]
+fn keys_without_an_expiry_are_read_beside_a_note_at_once_though_their_cell_is_behind() {
+    let mut shop = Shop::open(6, 6);
+    set_ahead(&mut shop, 0, 900);
+    let ([offer, note], plain) =
+        (<[_; 2]>::try_from(shop.keys_of(0, 2)).unwrap(), shop.keys_of(1, 1).remove(0));
+    shop.commit(Commit::of(vec![step("set", &offer, &["1", "px", "50"])])).unwrap();
+    shop.run(seconds(1) / 10);
+    shop.commit(Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]))
+        .unwrap();
+    let start = shop.now;
+    assert_eq!(shop.values(&[note, plain]), ["lapsed", "-"]);
+    assert!(shop.now - start < seconds(1) / 10, "it waited for the slower cell");
+}
+
+fn pay_after_a_note(
+    [offered, noted]: [u16; 2],
+    ahead_millis: i64,
+    pass_on: fn(&mut Shop, u32) -> Bytes,
+) {
+    let mut shop = Shop::open(9, 9);
+    set_ahead(&mut shop, offered, ahead_millis);
+    let (offer, item) = (shop.keys_of(offered, 1).remove(0), shop.native_of(CellId(noted)));
+    let [hold, paid] = <[_; 2]>::try_from(shop.keys_of(2, 2)).unwrap();
+    shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "px", "100"])).unwrap();
+    shop.run(seconds(1) / 8);
+    let noting =
+        Commit::of(vec![step("exists", &offer, &[]), step("set", &key(item), &["lapsed"])]);
+    assert_eq!(replies(shop.commit(noting))[0], Reply::Integer(0));
+    let (start, other) = (shop.now, shop.keys_of(noted, 3).remove(2));
+    assert_eq!(shop.values(&[other, paid.clone()]), ["-", "-"]);
+    assert_eq!(shop.values(&[key(item)]), ["lapsed"]);
+    assert!(shop.now - start < seconds(1) / 10, "a query waited that needn't");
+    let note = pass_on(&mut shop, item);
+    assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
+    let buying = buy(&hold, &paid);
+    let found = replies(shop.commit(buying)).remove(0);
+    assert_eq!(found, Reply::Integer(0), "it paid after the offer had lapsed unpaid");
+}
+
+#[test]
+fn a_read_that_follows_one_of_the_expiry_has_the_commit_too() {
+    for has_notice in [true, false] {
+        read_in_turn(|it| !matches!(it, RaftMessage::Append { .. }), 60, has_notice);
+    }
+}
+
+#[test]
+fn so_it_has_if_neither_follower_has_the_entry_yet() {
+    for has_notice in [true, false] {
+        read_in_turn(|it| matches!(it, RaftMessage::Append { .. }), 60, has_notice);
+    }
+}
+
+#[test]
+fn or_if_they_have_lacked_it_for_seconds() {
+    read_in_turn(|it| matches!(it, RaftMessage::Append { .. }), 2200, false);
+}
+
+fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, life_millis: u32, has_notice: bool) {
+    let mut shop = Shop::open(6, 6);
+    let (offer, keys, life) = (shop.keys_of(0, 1), shop.keys_of(1, 7), life_millis.to_string());
+    for paid in &keys[1..] {
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", &life])).unwrap();
+        if has_notice {
+            give_notice(&mut shop, &keys[0], paid);
+        }
+        shop.run(seconds(1) / 50);
+        let buying = shop.begin(buy(&keys[0], paid));
+        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
+        while shop.values(&offer) != ["-"] {}
+        let (now, request) = (shop.now, QueryRequest::new(vec![paid.clone()], Want::Values));
+        let reading = shop.router().query(now, request).unwrap();
+        shop.run(seconds(1) / 10);
+        shop.loses = Box::new(|_| false);
+        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+        let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
+        assert!(was_in_time || !has_notice && life_millis < 2000);
+        let is_seen = matches!(answered.found[0], Found::Value(_));
+        assert!(is_seen || !was_in_time, "it missed the payment");
+    }
+}
+
+#[test]
+fn a_commit_that_follows_both_reads_finds_the_twin_expired_in_a_slower_cell() {
+    for (servers, held, paid) in [(9, 1, 1), (9, 1, 2), (9, 2, 1), (15, 1, 1)] {
+        let mut shop = Shop::open(servers, servers);
+        set_ahead(&mut shop, 0, 300);
+        pay_after_both_reads(&mut shop, held, paid);
+    }
+}
+
+#[test]
+fn so_it_does_just_after_the_other_cells_clocks_have_stepped_ahead() {
+    for servers in [9, 21] {
+        let mut shop = Shop::open(servers, servers);
+        let fast = shop.map().cell(CellId(0)).unwrap().seats.servers;
+        set_clocks(&mut shop, fast.map(|it| it.0), 300);
+        pay_after_both_reads(&mut shop, 2, 2);
+    }
+}
+
+/// What is left of bugs 260 and 426.
+#[test]
+#[should_panic(expected = "it paid after the offer had expired unpaid")]
+fn and_even_if_only_clients_reach_both_cells() {
+    let mut shop = Shop::open(9, 9);
+    let fast = shop.map().cell(CellId(0)).unwrap().seats.servers;
+    shop.loses = Box::new(
+        move |packet| matches!(packet, Packet::Peer { from, to, .. } if fast.contains(from) && !fast.contains(to)),
+    );
+    set_clocks(&mut shop, fast.map(|it| it.0), 300);
+    pay_after_both_reads(&mut shop, 1, 1);
+}
+
+fn pay_after_both_reads(shop: &mut Shop, held: u16, paid: u16) {
+    let (offer, hold) = (shop.keys_of(0, 1), shop.keys_of(held, 1));
+    let paid = shop.keys_of(paid, 2).split_off(1);
+    shop.commit(on_all("set", &[&offer[..], &hold].concat(), &["1", "px", "100"])).unwrap();
+    while shop.values(&offer) != ["-"] {}
+    assert_eq!(shop.values(&paid), ["-"]);
+    let found = replies(shop.commit(buy(&hold[0], &paid[0]))).remove(0);
+    assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+}
+
+#[test]
+fn a_busy_key_needs_notice_only_once() {
+    let mut shop = Shop::open(3, 3);
+    let keys = ["second", "minute"].map(Bytes::from);
+    shop.commit(on_all("set", &keys, &["0", "px", "1900"])).unwrap();
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    let mut count_entries = || {
+        let before = shop.node(leader).cell().unwrap().replica().applied();
+        shop.commit(on_all("incr", &keys, &[])).unwrap();
+        shop.node(leader).cell().unwrap().replica().applied() - before
+    };
+    assert_eq!([(); 4].map(|()| count_entries()), [2, 1, 1, 1]);
+    assert_eq!(shop.values(&keys), ["4"; 2]);
+}
+
+#[test]
+fn a_read_of_one_key_waits_for_no_entry_that_relies_on_an_expiry_still_ahead() {
+    let mut shop = Shop::open(3, 3);
+    let [throttle, total] = ["throttle", "total"].map(Bytes::from);
+    shop.commit(Commit::of(vec![step("set", &throttle, &["1", "px", "400"])])).unwrap();
+    shop.loses = Box::new(|packet| {
+        is_raft(packet, CellId(0), |it| !matches!(it, RaftMessage::Append { .. }))
+    });
+    shop.begin(Commit::of(vec![step("exists", &throttle, &[]), step("incr", &total, &[])]));
+    shop.run(seconds(1) / 10);
+    let start = shop.now;
+    assert_eq!(shop.values(&[total]), ["-"]);
+    assert!(shop.now - start < seconds(1) / 10);
+}

@@ -1,0 +1,85 @@
+//! A cluster with more clocks than one cell hears, in which neighbouring cells are wrong together.
+
+use huddle_wire::CellId;
+
+use crate::commits::on_all;
+use crate::items::{HOUR_MILLIS, set_clocks};
+use crate::seconds;
+use crate::shop::Shop;
+
+const SERVERS: u32 = 21;
+
+fn servers_of(shop: &Shop, cells: std::ops::Range<u16>) -> Vec<u32> {
+    let seats = cells.flat_map(|it| shop.map().cell(CellId(it)).unwrap().seats.servers);
+    seats.map(|it| it.0).collect()
+}
+
+/// All nine clocks that the fourth cell hears get two hours fast. Its key must outlive that.
+fn outlives(trouble: impl FnOnce(&mut Shop, &[u32])) {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let (keys, wrong) = (shop.keys_of(3, 1), servers_of(&shop, 3..6));
+    shop.commit(on_all("set", &keys, &["cart", "ex", "3600"])).unwrap();
+    trouble(&mut shop, &wrong);
+    shop.run(seconds(10));
+    shop.write(0..30);
+    set_clocks(&mut shop, wrong, 0);
+    assert_eq!(shop.values(&keys), ["cart"], "it went early");
+}
+
+fn restart_fast(shop: &mut Shop, servers: &[u32]) {
+    servers.iter().for_each(|&server| shop.kill(server));
+    servers.iter().for_each(|&server| shop.start(server));
+    set_clocks(shop, servers.iter().copied(), 2 * HOUR_MILLIS);
+}
+
+#[test]
+fn three_cells_that_start_with_fast_clocks_dont_overrule_the_other_four() {
+    outlives(restart_fast);
+}
+
+#[test]
+fn nor_do_they_by_leaping_while_one_of_the_coordinators_servers_is_dead() {
+    outlives(|shop, wrong| {
+        let host = shop.map().coordinator.servers.into_iter().find(|it| !wrong.contains(&it.0));
+        shop.kill(host.unwrap().0);
+        shop.run(seconds(10));
+        set_clocks(shop, wrong.iter().copied(), 2 * HOUR_MILLIS);
+    });
+}
+
+#[test]
+fn nor_by_booting_first() {
+    outlives(|shop, wrong| {
+        let others = Vec::from_iter((0..SERVERS).filter(|it| !wrong.contains(it)));
+        others.iter().for_each(|&server| shop.kill(server));
+        restart_fast(shop, wrong);
+        shop.run(seconds(10));
+        others.into_iter().for_each(|server| shop.start(server));
+    });
+}
+
+#[test]
+fn times_to_live_are_set_soon_after_all_clocks_have_stepped_together() {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let keys = shop.spread_keys();
+    for millis in [HOUR_MILLIS, 2 * HOUR_MILLIS, 0] {
+        set_clocks(&mut shop, 0..SERVERS, millis);
+        shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+        shop.run(seconds(3));
+    }
+}
+
+#[test]
+fn one_of_the_coordinators_servers_troubles_nobody_by_freezing_with_its_clocks() {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let host = shop.map().coordinator.servers[0].0 as usize;
+    let (keys, node) = (shop.keys_of(5, 1), shop.servers[host].node.take());
+    shop.run(seconds(10));
+    (shop.servers[host].node, shop.servers[host].clock_lag) = (node, seconds(10));
+    for _ in 0..40 {
+        let start = shop.now;
+        shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+        assert!(shop.now - start < seconds(1) / 10, "it was in doubt");
+        shop.run(seconds(1) / 10);
+    }
+}
