@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Keys that expire together are seen apart after clocks were set back, if one of them had been gathered.
 
-Two of three cells start with clocks that are an hour fast, and delete their keys. One of those had moved from the one to
-the other, so it leaves a placeholder, which goes home a minute later. Once the clocks are right, an MGET of that key and
-its twin is answered, where it must be refused. The control moves nothing.
+Two of three cells start with clocks that are an hour fast, and delete their keys. One of those had moved from the one
+to the other, so it leaves a placeholder, which goes home a minute later. Once the clocks are right, an MGET of that key
+and its twin is answered, where it must be refused. The control moves nothing.
 """
 
 import time
