@@ -338,7 +338,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | fixed |
-| [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **open** |
+| [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **fixed in part** |
 | [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
 | [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
 | [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | **open** |
@@ -392,10 +392,10 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [387](387-many-commands-on-one-key.md) | A transaction of over 65,536 commands on one key is refused for its keys | fixed |
 | [388](388-waiting-readers-are-refused-early.md) | Clients that wait for large replies are refused before half of the deadline | fixed |
 | [389](389-transaction-loses-its-union.md) | A transaction deletes its sets, and then fails to give their union | fixed |
-| [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | **open** |
-| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | **fixed in part** |
+| [390](390-expired-key-waits-for-an-election.md) | A query that finds a key just expired waits for another cell's election | fixed |
+| [391](391-publishing-transactions-queue.md) | Many transactions that publish on one key get `UNAVAILABLE` | fixed |
 | [392](392-pipelined-get-locks-a-sound-key.md) | A pipelined `GET` leaves its key locked in a sound cell while another cell is down | **fixed in part** |
-| [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | **open** |
+| [393](393-wide-reads-chase-expiries.md) | Several wide reads of expiring keys fail, and so do writes of a key that they share | fixed |
 | [394](394-dead-heralds-delay-fences.md) | With both standing heralds down, a write waits up to 2.2 s for one silent holder | fixed |
 | [395](395-late-answer-confirms-a-clock.md) | A late answer confirms a clock that is up to 0.2 s fast | fixed |
 | [396](396-mixed-writers-starve-a-read.md) | Many mixed transactions starve an `MGET` of their keys | fixed |
@@ -422,11 +422,11 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [417](417-stuck-recovery-is-called-sound.md) | The status calls a cluster sound while a mend keeps keys from being read | fixed |
 | [418](418-retired-server-blocks-a-lower-capacity.md) | A retired server keeps the capacity from being lowered | fixed |
 | [419](419-follow-forgets-a-flush.md) | `import --follow` hears of a flush, and deletes the keys all the same | fixed |
-| [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **open** |
-| [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | **open** |
+| [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **fixed in part** |
+| [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | fixed |
 | [422](422-dropped-script-halves-transactions.md) | Another client's scripts make ioredis's transactions commit without their own | fixed |
-| [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **open** |
-| [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | **fixed in part** |
+| [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | fixed |
+| [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
 | [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
 | [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | **fixed in part** |
 | [427](427-slow-monotonic-clock-ends-lives-early.md) | A monotonic clock that runs slow ends lives up to 40 ms early | fixed |
@@ -438,5 +438,24 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [433](433-wide-requests-starve.md) | Beside full servers, requests of many cells starve behind those of one | fixed |
 | [434](434-cut-streams-are-never-shed.md) | A stream that its sender's buffer cuts is never shed | **open** |
 | [435](435-old-plan-leaves-later-locks.md) | Finishing an earlier recovery counts as done, while a later one's locks stay | fixed |
-| [436](436-prompt-accept-clocks-is-lost.md) | `accept-clocks` does nothing if it is given just as the clocks are set back | **open** |
-| [437](437-stop-beside-a-slow-link-fails-writes.md) | Stopping a leader beside a slow follower fails large writes | **open** |
+| [436](436-prompt-accept-clocks-is-lost.md) | `accept-clocks` does nothing if it is given just as the clocks are set back | fixed |
+| [437](437-stop-beside-a-slow-link-fails-writes.md) | Stopping a leader beside a slow follower fails large writes | **fixed in part** |
+| [438](438-drain-of-a-tag-delays-scripts.md) | While a large `{tag}` is drained, scripts that share its keys wait for seconds | fixed |
+| [439](439-write-overtakes-an-unknown-flush.md) | A pipelined write takes effect before a `FLUSHDB` in front of it | fixed |
+| [440](440-flush-fails-as-a-drain-ends.md) | A flush fails if it meets the end of a drain | fixed |
+| [441](441-large-writes-within-the-limits-are-refused.md) | Two large writes within the manual's limits are refused | fixed |
+| [442](442-exec-says-full-for-a-limit.md) | An `EXEC` that passes a limit gets `FULL` from an empty cluster | fixed |
+| [443](443-library-bounds-only-its-reads.md) | The library's bound of 512 MiB counts only queries | fixed |
+| [444](444-run-succeeds-without-shards.md) | `backup --run` succeeds though no shard was saved | fixed |
+| [445](445-verify-misses-a-recovery.md) | `verify` goes on across a recovery, and calls lost keys equal | fixed |
+| [446](446-status-is-sound-without-space.md) | The status calls a cluster sound while its disks are short of space | fixed |
+| [447](447-recovery-gives-up-other-certificates.md) | A recovery gives up running servers that have the wrong certificates | fixed |
+| [448](448-evictions-go-uncounted.md) | An import leaves out keys that Redis has evicted, and says that it skipped none | fixed |
+| [449](449-import-from-a-cache-fails.md) | `import` and `verify` fail if their source is a Huddle that may evict | fixed |
+| [450](450-export-misses-a-flush-of-huddle.md) | An export to another Huddle succeeds though that was flushed meanwhile | fixed |
+| [451](451-flush-fails-as-a-drain-ends.md) | A flush that meets the end of a drain fails | fixed |
+| [452](452-move-forgets-an-early-expiry.md) | A key that moved between two fast cells is seen gone beside its twin | fixed |
+| [453](453-note-stops-a-plain-read.md) | A read of keys without an expiry waits for a slower cell's clocks | fixed |
+| [454](454-upgrade-waits-for-a-retired-host.md) | An upgrade waits for another cluster's server, and a recovery then gives the waiting servers up | fixed |
+| [455](455-paused-hub-stalls-publishing-writes.md) | One paused server stops the writes of transactions that publish for 3 s | fixed |
+| [456](456-broken-link-stops-flushes.md) | A gateway that loses its link to one leader can't flush | fixed |
