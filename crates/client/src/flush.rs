@@ -149,7 +149,7 @@ async fn ask(
     // A removed cell has no keys.
     while !client.is_removed(cell) {
         let left = client.inner.deadline.checked_sub(heard_at.elapsed())?;
-        match timeout(left, ask_present_servers(client, cell, &control)).await {
+        match timeout(left, ask_leader(client, cell, &control)).await {
             Ok(Some(Notice::Flush { reply: FlushReply::NotYet, .. })) => heard_at = Instant::now(),
             Ok(Some(Notice::Flush { reply, .. })) => return Some(reply),
             _ => {}
@@ -159,18 +159,9 @@ async fn ask(
     Some(FlushReply::Swept)
 }
 
-/// Gives up once the cell has other servers, or none: its leader needn't be among those that were being asked.
-async fn ask_present_servers(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
-    let servers = || client.map().seats(Group::Cell(cell)).map(|seats| seats.servers);
-    let asked = servers();
-    let change = async {
-        while servers() == asked && !client.is_removed(cell) {
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-    };
+async fn ask_leader(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
     tokio::select! {
         notice = client.ask_leader(Group::Cell(cell), control, ANSWER_TIMEOUT) => notice.ok(),
-        () = change => None,
         () = need_leader(client, cell) => None,
     }
 }

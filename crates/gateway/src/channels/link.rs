@@ -46,7 +46,7 @@ pub async fn keep_linked(
         let search = async { find_hub(client.wait().await).await };
         let found = timeout(search_span, search).await.context("no host leads").flatten();
         let was_missing = std::mem::replace(&mut has_no_hub, found.is_err());
-        lock(&channels.state).has_no_hub = has_no_hub;
+        channels.note_search(&mut lock(&channels.state), has_no_hub);
         let ended = match found {
             Ok(link) => follow(channels, (client.wait().await, security), link, patience).await,
             Err(error) => Err(error),

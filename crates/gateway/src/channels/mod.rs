@@ -5,6 +5,7 @@
 
 mod asking;
 mod link;
+mod owed;
 mod places;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -56,6 +57,8 @@ struct State {
     asked: u64,
     answered: u64,
     answered_at: Option<Instant>,
+    /// It outlasts the link.
+    owed: owed::Owed,
 }
 
 struct Subscription {
@@ -82,7 +85,10 @@ impl Channels {
     fn pass_on(&self, asking: Asking) {
         let state = &mut *lock(&self.state);
         match state.has_no_hub {
-            true => _ = asking.1.send(None),
+            true => {
+                state.owed.note_dropped(&asking.0);
+                _ = asking.1.send(None);
+            }
             false => self.send(state, asking),
         }
     }
@@ -120,8 +126,9 @@ impl Channels {
     }
 
     fn send(&self, state: &mut State, asking: Asking) {
-        state.unsent.push_back(asking);
         state.asked += 1;
+        state.owed.note_asked(state.asked, &asking.0);
+        state.unsent.push_back(asking);
         self.has_requests.notify_one();
     }
 
@@ -137,6 +144,7 @@ impl Channels {
         let state = &mut *lock(&self.state);
         (state.answered, state.answered_at) = (state.answered + 1, Some(Instant::now()));
         state.ending.pop_front_if(|it| it.0 == state.answered);
+        state.owed.note_answer(state.answered);
     }
 
     fn close_hearers(&self, topics: &[Topic]) {
@@ -152,10 +160,23 @@ impl Channels {
         }
     }
 
+    fn note_search(&self, state: &mut State, has_no_hub: bool) {
+        state.has_no_hub = has_no_hub;
+        if !has_no_hub && let Some(request) = state.owed.take_request() {
+            self.send(state, (request, oneshot::channel().0));
+        }
+    }
+
     /// The hub has forgotten this gateway, or may have.
     fn start_over(&self, has_no_hub: bool) {
-        let new = State { has_no_hub, ..State::default() };
-        let State { topics, unsent, .. } = std::mem::replace(&mut *lock(&self.state), new);
+        let State { topics, unsent, .. } = {
+            let state = &mut *lock(&self.state);
+            state.owed.note_end_of_link();
+            let owed = std::mem::take(&mut state.owed);
+            let old = std::mem::replace(state, State { owed, ..State::default() });
+            self.note_search(state, has_no_hub);
+            old
+        };
         topics.values().flat_map(BTreeMap::values).for_each(|it| it.mailbox.close());
         unsent.into_iter().for_each(|(_, asker)| _ = asker.send(None));
     }
