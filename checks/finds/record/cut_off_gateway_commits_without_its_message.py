@@ -34,7 +34,7 @@ def case(lab):
     second = publish(2)
     assert second[0] == 2, second
     if "--dies" in sys.argv:
-        lab.gateways[0].kill()
+        lab.kill(lab.gateways[0])
         client = lab.client(1)
     subprocess.run(["nft", "delete table inet t"], check=True)
     assert within(30, lambda: client("PUBLISH", "other", 0) == 0)
