@@ -155,7 +155,8 @@ fn cells_rest_between_its_parts_for_about_as_long_as_they_work() {
     };
     let (first, last) = (await_part(&mut shop, 3), await_part(&mut shop, 18));
     let (each, entries) = ((last.0 - first.0) / 15, last.1 - first.1);
-    let is_rested = (100..150).contains(&each.as_millis());
+    // Each of the two leaders takes 50 ms to apply a part.
+    let is_rested = (200..300).contains(&each.as_millis());
     assert!(is_rested && entries <= 17, "15 parts took {each:?} each, and {entries} entries");
 }
 

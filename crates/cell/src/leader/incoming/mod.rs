@@ -30,6 +30,9 @@ pub(super) use admission::{Admission, share_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
 const EPOCH_MAX: u64 = u64::MAX / 2;
+/// A rest lasts this many times as long as the part took to come. Derived: that is about half of the part's time,
+/// and the rest includes the other half, in which this cell applies it.
+const REST_FACTOR: u32 = 3;
 /// The longest rest between two parts of a directory. Guessed: dozens of commits take as long.
 const REST_MAX: Duration = Duration::from_millis(250);
 
@@ -196,13 +199,15 @@ impl Arrivals {
         }
     }
 
-    /// A part has been applied. The next is asked for after a rest as long as this one took, since a part holds up both
+    /// A part has been applied. The next is asked for after a rest, since a part holds up both
     /// cells. If no answer comes, asking for the decision starts the parts again.
     pub fn part_kept(&mut self, now: Time, number: u64, is_kept: bool) {
         let Some(arrival) = self.staged.get_mut(&number) else { return };
         let retry = arrival.retry.insert(Retry::default());
         if is_kept {
-            let rest = arrival.rested_at.map_or(Duration::ZERO, |at| REST_MAX.min(now - at));
+            let rest = arrival
+                .rested_at
+                .map_or(Duration::ZERO, |at| REST_MAX.min((now - at) * REST_FACTOR));
             retry.put_off(*arrival.rested_at.insert(now + rest));
         } else {
             retry.note_sent(now);
