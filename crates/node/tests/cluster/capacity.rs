@@ -171,3 +171,25 @@ fn a_cell_stops_growing_while_two_of_its_disks_are_short_of_space() {
         assert!(fill(&mut shop, 2..3));
     }
 }
+
+// Expected to fail: bug 458.
+#[test]
+#[should_panic(expected = "no capacity was confirmed")]
+fn a_lower_capacity_does_not_bind_if_the_coordinator_is_lost_before_it_is_confirmed() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    lose_reports(&mut shop, true);
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.run(seconds(1));
+    (0..2).for_each(|server| shop.kill(server));
+    shop.run(seconds(10));
+    assert!(shop.map().promised.capacity_bytes > 120_000);
+    let changes =
+        keys_in_cell(&shop).take(2).map(|key| Change::set(key, vec![7; 60_000])).collect();
+    let written = shop.try_change(changes);
+    assert!(
+        matches!(written[0], Written::Applied { .. }),
+        "{written:?}, though no capacity was confirmed"
+    );
+}
