@@ -16,5 +16,8 @@
 
 **Short prefixes.** The same model found that a loop still failed if `l:7` holds JSON that names `p:7`, which holds a number. The shared id counted for more than the prefix, so the wrong kind of record stood in. Names that differ only in their digits, or in words that have one, now come first. Where that still picks wrongly, the script [scouts](386-long-chain-of-keys.md). The test is `a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs`, and that case shows it with `--json`.
 
+**A guess that ends its runner.** A model testing the core found that a loop over 900 JSON items of 2 KB always failed, as did one that works for a third of a second. Its guess passed a small runner's memory, or its time, and only its first missing key had been reported.
+A guess now reports its keys whenever their number has doubled, and then gets its time anew. One that runs out of memory goes to a large runner, as any other run does. The tests are `a_guess_that_never_returns_has_reported_half_of_its_keys` and the case `connectors/killed_guess_finds_one_key`.
+
 **Cost.** A script may read up to 8,192 keys that it doesn't need, in a few of its runs.
 A long chain, in which each key names the next, is [bug 386](386-long-chain-of-keys.md).

@@ -96,6 +96,10 @@ impl<'a> Overlay<'a> {
                 let record = self.stand_in(command, key).ok_or(GUESSED_ENOUGH)?;
                 self.keys.load(key.clone(), record);
                 self.missing.insert(key.clone());
+                // A guess that ends its runner has then still found half of its keys.
+                if self.missing.len() > 1 && self.missing.len().is_power_of_two() {
+                    (self.if_never_ending)(self.wants());
+                }
             }
         }
         if !self.is_guessing()

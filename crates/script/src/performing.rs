@@ -37,7 +37,7 @@ pub(crate) fn perform_if_light(work: &Work) -> Option<Ran> {
 }
 
 /// Lua may never return, or may end the process, so only a runner should be given any. Before each
-/// script, and when it begins to guess, `if_never_ending` is told what holds in that case.
+/// script, and as its guess gets further, `if_never_ending` is told what holds in that case.
 pub fn perform(work: &Work, if_never_ending: &dyn Fn(Ending)) -> Ran {
     perform_with(work, if_never_ending, None)
 }

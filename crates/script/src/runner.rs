@@ -19,7 +19,8 @@ use crate::work::{Ending, Task, Work};
 
 /// Guessed: thousands of times what a lock or a rate limiter takes, and well within a deadline.
 pub(crate) const CPU_TIME_MAX: Duration = Duration::from_secs(1);
-/// The same once it is guessing. Guessed: more than all the commands take that it may then run.
+/// The same once it is guessing, until it has found twice as many keys. Guessed: more than all the commands take that
+/// it may then run.
 const GUESSING_TIME_MAX: Duration = Duration::from_millis(200);
 /// How often the time is looked at while a script runs. Guessed.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -59,8 +60,8 @@ pub fn serve_scripts() -> io::Result<()> {
     Ok(())
 }
 
-/// Is sent what holds if the work never ends, whenever a script starts or begins to guess, and none when
-/// it has ended. It counts CPU time, so that a busy machine stops no script.
+/// Is sent what holds if the work never ends, whenever a script starts or its guess gets further, and none
+/// when it has ended. It counts CPU time, so that a busy machine stops no script.
 fn keep_time(noted: &Receiver<Option<Ending>>) {
     let cpu_time =
         || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
@@ -72,20 +73,25 @@ fn keep_time(noted: &Receiver<Option<Ending>>) {
             Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) => {}
         }
-        match running {
-            Some(Ending::Wants { .. }) if cpu_time() - started > GUESSING_TIME_MAX => {
-                std::process::exit(0)
+        let ending = match &running {
+            Some(wants @ Ending::Wants { .. }) if cpu_time() - started > GUESSING_TIME_MAX => {
+                wants.clone()
             }
             Some(Ending::Stopped(stop)) if cpu_time() - started > CPU_TIME_MAX => {
                 let error =
                     format!("ERR the script ran for over {CPU_TIME_MAX:?}, and changed nothing");
-                // The lock is kept, so that no second answer can follow.
-                let _output = io::stdout().lock();
-                let reported = report(&Report::Ran(Ending::stopped(stop.task, error).into()));
-                std::process::exit(reported.map_or(1, |()| 0));
+                Ending::stopped(stop.task, error)
             }
-            _ => {}
+            _ => continue,
+        };
+        // The lock is kept, so that no second answer can follow. A note comes before any first one.
+        let _output = io::stdout().lock();
+        if let Ok(note) = noted.try_recv() {
+            (running, started) = (note, cpu_time());
+            continue;
         }
+        let reported = report(&Report::Ran(ending.into()));
+        std::process::exit(reported.map_or(1, |()| 0));
     }
 }
 

@@ -114,10 +114,8 @@ impl Runners {
 
     async fn run_on_any(&self, work: &Work, caller: &Caller<'_>) -> io::Result<Ran> {
         Ok(match self.small.run(work, caller).await? {
-            Err(Ending::Stopped(_)) => {
-                self.large.run(work, caller).await?.unwrap_or_else(Ran::from)
-            }
-            ran => ran.unwrap_or_else(Ran::from),
+            Ok(ran) => ran,
+            Err(_) => self.large.run(work, caller).await?.unwrap_or_else(Ran::from),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! Scripts in the sandbox, without a cluster. `.ci/stock/differential.py` compares them with Redis's.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,10 @@ fn run(text: &str) -> Ending {
 }
 
 fn run_on(text: &str, stored: Option<Bytes>) -> Ending {
+    perform(&work_of(text, stored), &drop).ending
+}
+
+fn work_of(text: &str, stored: Option<Bytes>) -> Work {
     let script = Script {
         digest: "digest".into(),
         text: text.to_owned().into(),
@@ -25,8 +30,7 @@ fn run_on(text: &str, stored: Option<Bytes>) -> Ending {
         ..Script::default()
     };
     let (tasks, records) = ([Task::Script(Arc::new(script))].into(), vec![("k".into(), stored)]);
-    let work = Work { tasks, records, time: TIME, reply_bytes_max: usize::MAX, ..Work::default() };
-    perform(&work, &drop).ending
+    Work { tasks, records, time: TIME, reply_bytes_max: usize::MAX, ..Work::default() }
 }
 
 /// The reply as in RESP3 with spaces for line endings, and whether anything has changed.
@@ -413,6 +417,15 @@ fn the_rest_of_redis_7_2_is_there() {
     ] {
         assert_eq!(reply(text).0, expected, "{text}");
     }
+}
+
+#[test]
+fn a_guess_that_never_returns_has_reported_half_of_its_keys() {
+    let (work, last) =
+        (work_of("for i = 1, 900 do redis.call('GET', i) end", None), Cell::new(None));
+    perform(&work, &|ending| last.set(Some(ending)));
+    let last = last.take();
+    assert!(matches!(&last, Some(Ending::Wants { keys, .. }) if keys.len() >= 450), "{last:?}");
 }
 
 #[test]
