@@ -5,6 +5,11 @@
 **How it shows.** With 2 million values of 60 bytes, six restarts took 11 to 13 s for each GB. The guide to sizing promises 1 s, which holds for values of 2 KB.
 
 **Cause.** The check of the table at a start costs about 1 µs for each item. In a profile of one such start, of 1.9 s, half went to replaying the deferred entries and 44% to the walk of the tree.
-No single step stood out: the filter of keys took 17%, comparing keys 15%, and reading the file 12%. Keeping the promise needs that check to be eight times as fast, or to run on many threads. Neither has been tried.
+No single step stood out: the filter of keys took 17%, comparing keys 15%, and reading the file 12%. Keeping the promise needs that check to be eight times as fast, or to run on many threads.
 
-**Test.** `record/small_items_restart_slowly` in `checks/finds`. It judges only seconds, so CI leaves it out.
+**What failed.** We checked the leaves and looked up the deferred entries on four threads, stopped copying each key, spared the filter its search, and sorted by prefixes. Opening that table of 0.23 GB then took 0.9 to 1.25 s,
+against 1.8 to 2.2 s, in eight alternating opens each on four cores of a busy machine. That is still 4 s for each GB, so we didn't keep it: it rewrote the check that guards against damage, and didn't keep the promise.
+The file has 2.3 bytes for each one that the capacity counts, and all are read. Keeping the promise probably means serving before the check has ended.
+
+**Test.** `record/small_items_restart_slowly` in `checks/finds`. It judges only seconds, so CI leaves it out. The store's `reopening::the_work_depends_on_the_bytes_and_not_on_the_number_of_items` is expected to fail.
+It compares one thread's CPU time for two tables of one size, and finds 9 times as much where it allows 1.5.
