@@ -178,9 +178,9 @@ def prepare_scans(session, gateway):
     time.sleep(0.1)
 
 
-def scanner(session, gateway, rng):
+def scanner(session, gateway, rng, databases=STABLE):
     """Takes each page from any gateway."""
-    cursor, keys, database = "0", [], rng.choice(list(STABLE))
+    cursor, keys, database = "0", [], rng.choice(list(databases))
     while True:
         [(cursor, page)] = session.insist(gateway, database, [["SCAN", cursor, "COUNT", rng.choice([5, 40, 300])]])
         keys += page

@@ -1,10 +1,11 @@
 """A scenario that breaks what the promises assume, to show that the checks notice on a real cluster."""
 
+import random
 import time
 
 import faults
 from scenarios.commands import structures
-from structures import GONE, SCANNED, Session
+from structures import GONE, SCANNED, Session, scanner
 
 
 def sabotage(run):
@@ -22,7 +23,10 @@ def sabotage(run):
     with structures(run):
         time.sleep(3)
         run.inflict(roll_back_everything)
-        Session(run.record, "saboteur").insist(run.any_gateway, SCANNED, [["SET", GONE[0], "v"]])
+        saboteur = Session(run.record, "saboteur")
+        saboteur.insist(run.any_gateway, SCANNED, [["SET", GONE[0], "v"]])
+        # The usual scanner draws its database, and on a busy machine may not get to this one.
+        scanner(saboteur, run.any_gateway, random.Random(0), [SCANNED])
         time.sleep(8)
 
 
