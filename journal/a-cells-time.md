@@ -67,7 +67,7 @@ Nine clocks are too few if neighbouring cells are wrong together, as machines th
 | Doubt whenever the median of all differs | As above, clocks that are each wrong in their own way would stop every cell. |
 | **The coordinator's servers count all clocks, and two of them must report a majority for another time** | Chosen (`node/src/agreed_time/census.rs`). One isn't enough, since its count is behind after a freeze. |
 
-An idle cell of a cluster of 144 servers now sends 170 messages to others in 4 s, of which about 50 are for this.
+An idle cell of a cluster of 144 servers now sends 170 messages to others in 4 s. At most 54 are for this.
 
 ## The foremost time
 
@@ -136,5 +136,6 @@ The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic cloc
 
 - The rest of [bug 258](bugs/258-two-fast-clocks.md), which takes most clocks to be wrong.
 - The rest of bugs [260](bugs/260-snapshot-misses-a-commit-before-expiry.md) and [426](bugs/426-reads-in-turn-miss-a-commit.md), which takes cells whose clocks differ.
+- A wait: [bug 457](bugs/457-notice-waits-for-an-election.md).
 - A command that fails for a doubt says only `UNAVAILABLE`, and the status shows each clock's error but not the doubt.
 - A read's time and a copy's last second are still separate rules. A script's wait for the slowest clock is outside the simulation.

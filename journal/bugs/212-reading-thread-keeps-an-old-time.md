@@ -13,6 +13,7 @@ The test is `a_reading_thread_leaves_reads_to_the_node_once_the_time_of_day_has_
 
 If the time of day stood still too, the server learned that only from its next question to its peers, within 2 s. Now every message between a cell's replicas carries the sender's time, and one that is ahead puts the receiver's in doubt.
 A witness gives its time too, and doesn't bear out an answer that had expired by then. The test is `a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key`.
+It passed with either check taken out, since its router asked a follower first. `nor_does_it_if_it_is_asked_first_and_hears_no_peer_or_no_clock` fails without each.
 
 That left writes. A leader that was frozen for less than an election dated those that it took before it heard a peer. Their lives were short by the freeze, and they could renew a key that had expired.
 Now a write that may set an expiry, or rely on one, waits for a read check before it is dated (`cell/src/writing/dating.rs`). A witness also refutes a `TTL` or a script's time from before the query began.

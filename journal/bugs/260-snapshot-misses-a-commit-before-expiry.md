@@ -43,5 +43,5 @@ It costs up to 4 MB for each replica. For 2 s after an expiry, commits look each
 A note is ignored if the cells are over 2 s apart, which too few clocks may agree to show. Heeding it for longer would keep keys without an expiry from being read together, for as long as the clocks differ.
 So the commit waits, and not the reader. Each cell knows [the foremost time](../a-cells-time.md#the-foremost-time) of any other, and no commit on several keys relies on an item that has expired by that. The test is `or_one_from_a_cell_that_is_far_ahead_unnoticed`.
 
-**What is left.** The slower cell must have heard of the faster one's time, so this has [bug 426's remainder](426-reads-in-turn-miss-a-commit.md#what-is-left) and its test.
-And once the faster cell's clocks are set back, its early expiry counts only for commands that read the absent key itself ([bug 211](211-entry-dated-before-an-expiry.md)), not for those that read a note of it.
+**What is left.** The slower cell must have heard of the faster one's time, so this has [bug 426's remainder](426-reads-in-turn-miss-a-commit.md#what-is-left).
+And once the faster cell's clocks are set back, its early expiry counts only for commands that read the absent key itself ([bug 211](211-entry-dated-before-an-expiry.md)), not for those that read a note of it. Every key might be such a note, so all cells would have to refuse transactions on expiring keys until the clocks had caught up. We chose not to, since a key has already been lost by then, and it takes most clocks to be wrong. `or_one_from_before_that_cell_was_set_back` is expected to fail.

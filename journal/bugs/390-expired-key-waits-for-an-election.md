@@ -12,4 +12,4 @@
 
 **Test.** `nor_beside_one_that_has_expired_since_its_leader_died`, in `crates/node/tests/cluster/commits/last_moment.rs`. The case `record/expired_key_stops_a_plain_read` has the first part.
 
-**Cost.** That of the notices. A query still needs the leader if the followers' clocks haven't reached the expiry.
+**Cost.** That of the notices, and [bug 457](457-notice-waits-for-an-election.md). A query still needs the leader if the followers' clocks haven't reached the expiry.

@@ -17,25 +17,26 @@ At first a leader's reading threads didn't hold it, as a model testing the fix s
 ## Followers that lack the entry
 
 Two followers still answered if neither had received the entry by the time that the other cell had deleted the twin. A commit on several keys that relies on an expiry within 2 s now first gives them [notice](../a-cells-time.md#notices) of the keys that it writes.
-A follower sends readers of such a key to the leader. In a cell with expiring keys, it does so for all keys once it may lack an entry that is 2 s old.
+A follower sends readers of such a key to the leader. It does so for all keys once it may lack an entry that is 2 s old, if any commit of its cell has ever relied on an expiry. That rule first went by whether the cell had expiring keys, which missed commits that rely on another cell's.
 
 The tests are `so_it_has_if_neither_follower_has_the_entry_yet` and `or_if_they_have_lacked_it_for_seconds`.
 
-**Cost.** Such a commit takes a second entry, unless each key that it writes has had one in the last 2 s. For 2 s afterwards only the leader answers for those keys, so their reads wait for an election as if the write were still in flight.
+**Cost.** Such a commit takes a second entry, unless each key that it writes has had one in the last 2 s. For 2 s afterwards only the leader answers for those keys, so their reads wait for an election as if the write were still in flight ([bug 457](457-notice-waits-for-an-election.md)).
 Each replica remembers up to 65,536 notices, in about 2 MB. A follower takes every key to have one if more than half of that many come in 2 s.
 
 ## A faster cell
 
 If the twin's cell was ahead, a transaction that began after both reads could still find the other key alive. It now waits until that has expired in its own cell, which knows [the foremost time](../a-cells-time.md#the-foremost-time).
 
-The tests are `a_commit_that_follows_both_reads_finds_the_twin_expired_in_a_slower_cell` and the next.
+At first each share judged only its own items. One could then be prepared in time, and another reach its cell after both reads. So the router now judges all shares by each cell's foremost time.
 
-**Cost.** A commit on several keys waits if one of them expires between its cell's time and the foremost. It fails if that takes longer than its deadline.
+The tests are `a_commit_that_follows_both_reads_finds_the_twin_expired_in_a_slower_cell`, and those before and after it.
+
+**Cost.** A commit on several keys waits if one of them expires between its cell's time and the foremost. So does one across cells that tells a time to live. It fails if that takes longer than its deadline.
 
 ## What is left
 
-- *The slower cell hasn't heard of the faster one's time,* because the two are cut off from each other while clients reach both. No fix is possible: to each cell the other looks dead, and a dead cell may stop neither the expiry of another's keys nor its transactions. `and_even_if_only_clients_reach_both_cells` is expected to fail.
-- *Each share judges only its own items.* With clocks that differ, one share may be prepared just before the foremost time passes its expiry, and another reach its cell after both reads.
-- *A cell without expiring keys* relies on notices alone. Both of its followers would have to lack a deciding entry for 2 s, and elect nobody. The stricter rule would have cost clusters that use no expiry.
+The slower cell must have heard of the faster one's time. It hasn't if the two are cut off from each other while clients reach both, or if two of the coordinator's servers are silent in a large cluster.
+No fix is possible for the first. To each cell the other looks dead, and a dead cell may stop neither the expiry of another's keys nor its transactions. `and_even_if_only_clients_reach_both_cells` is expected to fail.
 
-We know of the last two from reading, and have seen neither.
+By reading, a follower could also lack its cell's very first notice for 2 s, while both lack a later entry and elect nobody. Closing that would cost clusters that use no expiry.

@@ -102,6 +102,9 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         time: context.time_of_day(now),
         time_reached: context.state.time_reached(),
         time_committed: context.state.time.unwrap_or_default().committed,
+        foremost: Some(context.clock.lead_millis)
+            .filter(|&it| it > 0)
+            .map(|it| context.clock.at(now).earliest.plus(it)),
         expired_early: context.state.early_expiry_in(context.replica.table(), &outcome),
         expiry_seen: match outcome {
             Outcome::Done { index, .. } => context.state.expiry_seen_at(index),

@@ -89,23 +89,11 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
     pub relied: &'a ReliedExpiries,
-    pub has_expiring_keys: bool,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings {
-        id,
-        versions,
-        applied,
-        leads,
-        table,
-        slots,
-        staged,
-        changes,
-        relied,
-        has_expiring_keys,
-    }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -122,7 +110,7 @@ pub(super) fn look_up(
         expiries.until = expiries.until.max(closed.min(time.span.earliest.plus(-1)));
     }
     // A follower may lack an entry that relies on an expiry which has passed.
-    let is_out_of_touch = has_expiring_keys && closed < time.span.earliest;
+    let is_out_of_touch = time.of_cell.has_had_notice() && closed < time.span.earliest;
     let may_lack_commit = |item| {
         is_out_of_touch
             || complete < time.of_cell.noticed && remembered.may_have_notice(item, complete)

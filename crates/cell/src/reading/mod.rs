@@ -369,7 +369,6 @@ impl Reading<'_> {
             staged,
             changes: &state.changes,
             relied: &self.pending.reliances.expiries,
-            has_expiring_keys: state.has_expiring_keys(),
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
         lending::look_up(now, self.bundles.held(), read, own)

@@ -75,7 +75,6 @@ pub struct Reader {
     clock: CellClock,
     time: CellTime,
     idle_through: UnixMillis,
-    has_expiring_keys: bool,
     /// The server's own time of day, as it was when the cell's was agreed on.
     own_clock: WallClock,
     term: u64,
@@ -153,7 +152,6 @@ impl Cell {
             clock: self.context.clock,
             time: state.time.unwrap_or_default(),
             idle_through: self.context.idle_through,
-            has_expiring_keys: state.has_expiring_keys(),
             own_clock,
             term: replica.term(),
             leader: replica.leader(),
@@ -270,7 +268,6 @@ impl Reader {
             staged,
             changes: &self.changes,
             relied: &self.relied,
-            has_expiring_keys: self.has_expiring_keys,
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =

@@ -98,6 +98,10 @@ impl CellTime {
         Some(self.ahead.expired).filter(|&it| it.0 > 0 && self.reached.since(it) < STEP_BACK_MAX)
     }
 
+    pub fn has_had_notice(self) -> bool {
+        self.noticed.0 > 0
+    }
+
     /// No later commit on several keys relies on an item that expires by then.
     pub fn closed_through(self) -> UnixMillis {
         self.reached.plus(self.doubt_millis).max(self.committed).plus(-1).max(UnixMillis(0))

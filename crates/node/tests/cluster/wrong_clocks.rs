@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_base::WallClock;
 use huddle_commands::Reply;
-use huddle_router::{Output, Uncommitted, Want};
+use huddle_router::{Options, Output, Reads, Uncommitted, Want};
 use huddle_wire::CellId;
 use huddle_wire::commit::Commit;
 use huddle_wire::peer::PeerMessage;
@@ -376,9 +376,12 @@ fn so_it_does_if_the_leaders_clock_was_set_back_first() {
     assert!(shop.values(&["lock".into()]) == ["theirs"] || true_millis(&shop) >= end);
 }
 
-/// Takes a lock for 100 ms, and freezes the leader with both its clocks for twice that.
 fn with_frozen_leader() -> Shop {
-    let mut shop = Shop::open(3, 3);
+    freeze_leader(Shop::open(3, 3))
+}
+
+/// Takes a lock for 100 ms, and freezes the leader with both its clocks for twice that.
+fn freeze_leader(mut shop: Shop) -> Shop {
     let frozen = leader(&shop);
     shop.wait_until("it has the time", |it| it.network.iter().any(|it| is_time_from(it, frozen)));
     hold_lock(&mut shop, 100);
@@ -397,7 +400,10 @@ fn a_leader_that_was_frozen_with_its_time_of_day_returns_no_expired_key() {
 #[test]
 fn nor_does_it_if_it_is_asked_first_and_hears_no_peer_or_no_clock() {
     for hears_peers in [false, true] {
-        let mut shop = with_frozen_leader();
+        let mut shop = Shop::open(3, 3);
+        shop.restart_router(Options { reads: Reads::Leader, ..Options::default() });
+        shop.read(CARTS);
+        let mut shop = freeze_leader(shop);
         let frozen = leader(&shop);
         shop.loses = Box::new(move |packet| match packet {
             Packet::Peer { to, message, .. } if to.0 == frozen => {

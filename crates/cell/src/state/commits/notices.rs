@@ -6,7 +6,8 @@
 //! no second entry, and followers send the key's readers to the leader.
 //!
 //! Invariant: an entry that writes a key without notice relies on no expiry within [`NOTICE_MILLIS`] of its date.
-//! That is what lets followers vouch for the time after their leader has died.
+//! That is what lets followers vouch for the time after their leader has died. A cell's first commit that relies on
+//! any expiry gives notice too, since only from then on need its followers mind that bound.
 
 use huddle_base::{UnixMillis, probe};
 use huddle_commands::only_reads;
@@ -45,8 +46,13 @@ impl Applier<'_> {
         setting: Setting,
     ) -> Result<(), Outcome> {
         let first_expiry = run.first_expiry.min(share.times.unwrap_or_default().until);
+        let time = self.state.time.unwrap_or_default();
+        let near = match time.has_had_notice() {
+            true => setting.foremost().max(time.reached).plus(NOTICE_MILLIS),
+            false => UnixMillis::NEVER,
+        };
         // Readers of a lone key find it due, and then ask the leader anyway.
-        if first_expiry >= setting.foremost().max(self.state.time_reached()).plus(NOTICE_MILLIS)
+        if first_expiry >= near
             || run.keys.len() <= 1 && !has_other_shares
             || written(&share.commit).next().is_none()
         {

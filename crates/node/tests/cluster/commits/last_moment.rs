@@ -5,6 +5,8 @@ use huddle_commands::Reply;
 use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
 use huddle_wire::CellId;
 use huddle_wire::commit::Commit;
+use huddle_wire::commit::shares::CommitRequest;
+use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
 
@@ -156,6 +158,17 @@ fn or_a_note_of_that_note_or_one_that_has_moved() {
 
 #[test]
 fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
+    pay_after_a_far_note(|_| {});
+}
+
+/// What is left of bug 260.
+#[test]
+#[should_panic(expected = "it paid after the offer had lapsed unpaid")]
+fn or_one_from_before_that_cell_was_set_back() {
+    pay_after_a_far_note(|shop| set_ahead(shop, 0, 0));
+}
+
+fn pay_after_a_far_note(meanwhile: fn(&mut Shop)) {
     let mut shop = Shop::open(6, 6);
     let [[offer, note], [hold, paid]] =
         [0, 1].map(|cell| <[_; 2]>::try_from(shop.keys_of(cell, 2)).unwrap());
@@ -164,6 +177,7 @@ fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
     shop.commit(Commit::of(vec![step("exists", &offer, &[]), step("set", &note, &["lapsed"])]))
         .unwrap();
     assert_eq!(shop.values(&[note, paid.clone()]), ["lapsed", "-"]);
+    meanwhile(&mut shop);
     let ended = shop.commit(buy(&hold, &paid));
     let is_refused = matches!(ended, Err(Uncommitted::Unreachable { .. }));
     assert!(is_refused, "it paid after the offer had lapsed unpaid");
@@ -213,44 +227,111 @@ fn pay_after_a_note(
 #[test]
 fn a_read_that_follows_one_of_the_expiry_has_the_commit_too() {
     for has_notice in [true, false] {
-        read_in_turn(|it| !matches!(it, RaftMessage::Append { .. }), 60, has_notice);
+        read_in_turn(|it| !matches!(it, RaftMessage::Append { .. }), has_notice);
     }
 }
 
 #[test]
 fn so_it_has_if_neither_follower_has_the_entry_yet() {
     for has_notice in [true, false] {
-        read_in_turn(|it| matches!(it, RaftMessage::Append { .. }), 60, has_notice);
+        read_in_turn(|it| matches!(it, RaftMessage::Append { .. }), has_notice);
     }
 }
 
 #[test]
 fn or_if_they_have_lacked_it_for_seconds() {
-    read_in_turn(|it| matches!(it, RaftMessage::Append { .. }), 2200, false);
+    for held in [1, 0] {
+        let mut shop = Shop::open(6, 6);
+        let (offer, hold) = (shop.keys_of(0, 1), shop.keys_of(held, 2).split_off(1));
+        let other = shop.keys_of(1, 1).remove(0);
+        for paid in &shop.keys_of(1, 6)[2..] {
+            shop.commit(on_all("set", &[&offer[..], &hold].concat(), &["1", "px", "2200"]))
+                .unwrap();
+            give_notice(&mut shop, &hold[0], &other);
+            let was_in_time = buy_and_read(&mut shop, [&offer[0], &hold[0], paid], is_append);
+            assert!(was_in_time || held == 0);
+        }
+    }
 }
 
-fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, life_millis: u32, has_notice: bool) {
+fn is_append(message: &RaftMessage) -> bool {
+    matches!(message, RaftMessage::Append { .. })
+}
+
+fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
     let mut shop = Shop::open(6, 6);
-    let (offer, keys, life) = (shop.keys_of(0, 1), shop.keys_of(1, 7), life_millis.to_string());
+    let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
     for paid in &keys[1..] {
-        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", &life])).unwrap();
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "60"])).unwrap();
         if has_notice {
             give_notice(&mut shop, &keys[0], paid);
         }
-        shop.run(seconds(1) / 50);
-        let buying = shop.begin(buy(&keys[0], paid));
-        shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
-        while shop.values(&offer) != ["-"] {}
-        let (now, request) = (shop.now, QueryRequest::new(vec![paid.clone()], Want::Values));
-        let reading = shop.router().query(now, request).unwrap();
-        shop.run(seconds(1) / 10);
-        shop.loses = Box::new(|_| false);
-        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
-        let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
-        assert!(was_in_time || !has_notice && life_millis < 2000);
-        let is_seen = matches!(answered.found[0], Found::Value(_));
-        assert!(is_seen || !was_in_time, "it missed the payment");
+        let was_in_time = buy_and_read(&mut shop, [&offer[0], &keys[0], paid], is_lost);
+        assert!(was_in_time || !has_notice);
     }
+}
+
+/// Says whether the buyer found the hold alive. Its payment must then be read once the offer has expired.
+fn buy_and_read(
+    shop: &mut Shop,
+    [offer, hold, paid]: [&Bytes; 3],
+    is_lost: fn(&RaftMessage) -> bool,
+) -> bool {
+    shop.run(seconds(1) / 50);
+    let buying = shop.begin(buy(hold, paid));
+    shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
+    while shop.values(std::slice::from_ref(offer)) != ["-"] {}
+    let (now, request) = (shop.now, QueryRequest::new(vec![paid.clone()], Want::Values));
+    let reading = shop.router().query(now, request).unwrap();
+    shop.run(seconds(1) / 10);
+    shop.loses = Box::new(|_| false);
+    let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+    let was_in_time = replies(shop.end(buying))[0] == Reply::Integer(1);
+    assert!(matches!(answered.found[0], Found::Value(_)) || !was_in_time, "it missed the payment");
+    was_in_time
+}
+
+#[test]
+fn nor_does_a_share_that_was_prepared_in_time_let_a_later_one_follow_both_reads() {
+    let mut shop = Shop::open(9, 9);
+    set_ahead(&mut shop, 0, 600);
+    let [offer, hold, paid] = [0, 1, 2].map(|cell| shop.keys_of(cell, 1));
+    shop.commit(on_all("set", &[&offer[..], &hold].concat(), &["1", "px", "1000"])).unwrap();
+    shop.run(seconds(9) / 10);
+    // A time to live that is told makes it prepare all its shares.
+    let buying =
+        shop.begin(Commit::of(vec![step("pttl", &hold[0], &[]), step("set", &paid[0], &["1"])]));
+    fn is_late(packet: &Packet) -> bool {
+        let Packet::Request(_, Request { cell: CellId(2), body, .. }) = packet else {
+            return false;
+        };
+        matches!(body, RequestBody::Commit(it) if matches!(**it, CommitRequest::Prepare { .. }))
+    }
+    shop.wait_until("the payment is on its way", |it| it.network.iter().any(is_late));
+    let at = shop.network.iter().position(is_late).unwrap();
+    let late = shop.network.remove(at);
+    shop.loses = Box::new(is_late);
+    while shop.values(&offer) != ["-"] {}
+    assert_eq!(shop.values(&paid), ["-"]);
+    shop.loses = Box::new(|_| false);
+    shop.network.extend(late);
+    assert_eq!(replies(shop.end(buying))[0], Reply::Integer(-2), "it paid after both reads");
+}
+
+/// Bug 457.
+#[test]
+#[should_panic(expected = "it waited for the election")]
+fn a_key_that_was_written_near_an_expiry_is_read_beside_a_dead_leader() {
+    let mut shop = Shop::open(3, 3);
+    let [hold, paid] = ["hold", "paid"].map(Bytes::from);
+    shop.commit(Commit::of(vec![step("set", &hold, &["1", "px", "1000"])])).unwrap();
+    shop.commit(buy(&hold, &paid)).unwrap();
+    shop.run(seconds(1) / 5);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.run(seconds(1) / 10);
+    assert_eq!(shop.values(&[paid]), ["1"]);
+    assert_eq!(shop.leader_of(CellId(0)), None, "it waited for the election");
 }
 
 #[test]
@@ -272,7 +353,7 @@ fn so_it_does_just_after_the_other_cells_clocks_have_stepped_ahead() {
     }
 }
 
-/// What is left of bugs 260 and 426.
+/// What is left of bug 426.
 #[test]
 #[should_panic(expected = "it paid after the offer had expired unpaid")]
 fn and_even_if_only_clients_reach_both_cells() {

@@ -268,10 +268,18 @@ impl Attempt {
     }
 
     /// Once all are prepared, it opens those again that don't hold until the latest one's time.
-    pub fn note_prepared(&mut self, now: Time, number: usize, locked_by: UnixMillis) {
+    pub fn note_prepared(
+        &mut self,
+        now: Time,
+        number: usize,
+        locked_by: UnixMillis,
+        foremost: Option<UnixMillis>,
+    ) {
         self.locked_at.get_or_insert(now);
         if !self.shares[number].is_repeated {
-            self.time = self.time.max(Some(locked_by)).max(self.awaited_time);
+            // Until now its keys could be read, after a faster cell had shown the expiry of another share's twin.
+            let passed = foremost.filter(|&it| self.runs().any(|run| run.times.until < it));
+            self.time = self.time.max(Some(locked_by)).max(self.awaited_time).max(passed);
         }
         let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
         for share in &mut self.shares {

@@ -413,6 +413,7 @@ impl Committing {
                     now,
                     number,
                     locked_by.max(reply.time_reached).max(reply.time_committed).max(times.from),
+                    reply.foremost,
                 );
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }

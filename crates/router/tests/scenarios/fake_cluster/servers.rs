@@ -74,6 +74,7 @@ impl FakeCluster {
                     time: Default::default(),
                     time_reached: Default::default(),
                     time_committed: Default::default(),
+                    foremost: None,
                     expired_early: None,
                     expiry_seen: Default::default(),
                     applied: 1,
