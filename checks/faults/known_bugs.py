@@ -37,7 +37,7 @@ FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 # This one tests nothing unless a server starts within 0.15 s.
 DELICATE = "follower_that_crashes_whenever_it_is_ready"
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
-BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
+BULKY_BUGS = {161, 217, 280, 281, 298, 304, 315, 327, 329}
 
 
 class Row(NamedTuple):

@@ -21,6 +21,12 @@ use crate::{Config, Seat};
 /// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 
+/// A page isn't sent again while it may still be crossing a link that takes so many bytes a second. A second copy
+/// would make the next page late too, and so waste half of a slow link. Guessed: the throttle's lowest rate.
+const SLOW_LINK_BYTES: f64 = (1 << 20) as f64;
+/// Derived: the peer asks for the fourth time after 0.7 s.
+const CROSSING_MAX: Duration = Duration::from_millis(600);
+
 /// Stands for a spare that copies the group before it gets a seat.
 pub(crate) const GUEST: Seat = 3;
 
@@ -48,6 +54,8 @@ struct Rebuild {
     allowed_log_bytes: usize,
     /// When it last asked for a page, or acknowledged an entry.
     active_at: Time,
+    /// Until when the page that was read last may be on its way.
+    crossing_until: Time,
 }
 
 /// What this replica has to give.
@@ -119,7 +127,11 @@ impl Sender {
 
     /// Ends a rebuild that is over, and returns a page that has just been read for it.
     pub fn advance(&mut self, peer: Seat, matched_index: u64, source: Source<'_>) -> Option<Page> {
-        let page = self.rebuilds[peer].as_mut()?.transfer.poll_page().cloned();
+        let rebuild = self.rebuilds[peer].as_mut()?;
+        let page = rebuild.transfer.poll_page().cloned();
+        if let Some(page) = &page {
+            rebuild.crossing_until = source.now + crossing_time(page);
+        }
         self.rebuilds[peer].take_if(|rebuild| !rebuild.advance(matched_index, &source));
         page
     }
@@ -187,11 +199,12 @@ impl Sender {
                 acknowledged_index: 0,
                 allowed_log_bytes: config.pinned_log_bytes_max() / 2,
                 active_at: now,
+                crossing_until: now,
             });
         }
         self.note_changed_keys(table);
         let rebuild = self.rebuilds[peer].as_mut().filter(|it| it.transfer.number() == transfer);
-        let Some(Rebuild { transfer, active_at, .. }) = rebuild else {
+        let Some(Rebuild { transfer, active_at, crossing_until, .. }) = rebuild else {
             return Some(Pulled::Refused(Pull::Page { transfer, number }));
         };
         *active_at = now;
@@ -201,8 +214,14 @@ impl Sender {
         } else {
             transfer.note_late_page();
         }
-        transfer.page(number).cloned().map(Pulled::Page)
+        transfer.page(number).filter(|_| now >= *crossing_until).cloned().map(Pulled::Page)
     }
+}
+
+fn crossing_time(page: &Page) -> Duration {
+    let sizes =
+        page.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
+    Duration::from_secs_f64(sizes.sum::<usize>() as f64 / SLOW_LINK_BYTES).min(CROSSING_MAX)
 }
 
 fn entries_after(after: Position, source: &Source<'_>) -> Pulled {

@@ -1,9 +1,12 @@
 //! A flood of large writes that outruns the disks elects nobody, and leaves no follower behind.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use huddle_base::probe;
+use huddle_wire::replica::{Body, Pulled, ReplicaMessage};
 
-use crate::group::Group;
+use crate::group::{Group, Packet};
 
 /// A group with a server's log, and a table of 1 GiB.
 fn group() -> Group {
@@ -151,4 +154,41 @@ fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
     // About 190 values, each as large as such a page, would take 7.6 s.
     let millis = group.wait_until("it has joined", |group| group.joined(2));
     assert!(millis < 5000, "{millis}");
+}
+
+/// Each page takes that link longer than its receiver waits before it asks again.
+#[test]
+fn a_slow_link_carries_each_page_of_a_table_once() {
+    let mut group = group();
+    (0..3).for_each(|server| group.replica_mut(server).set_table_bytes(0));
+    group.crash(2);
+    for _ in 0..300 {
+        _ = group.replica_mut(0).propose(Bytes::from(vec![7; 200_000]));
+        group.run(50);
+    }
+    group.start(2);
+    group.cuts.extend([(0, 2), (1, 2)]);
+    let (mut link, mut numbers) = (VecDeque::<(u64, Packet)>::new(), Vec::new());
+    while !group.joined(2) {
+        assert!(group.millis < 100_000, "it never joins");
+        group.run(1);
+        for packet in std::mem::take(&mut group.swallowed) {
+            let ReplicaMessage::Linked { body: Body::Pulled(Pulled::Page(page)), .. } = &packet.2
+            else {
+                group.deliver(packet);
+                continue;
+            };
+            numbers.push(page.number);
+            link.push_back((link.back().map_or(group.millis, |it| it.0) + 150, packet));
+        }
+        while let Some((_, packet)) = link.pop_front_if(|it| it.0 <= group.millis) {
+            group.deliver(packet);
+        }
+    }
+    let pages = numbers.iter().max().unwrap() + 1;
+    assert!(
+        pages > 20 && numbers.len() as u64 <= pages + 2,
+        "{} of {pages} were sent",
+        numbers.len()
+    );
 }
