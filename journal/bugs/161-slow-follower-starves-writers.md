@@ -81,5 +81,16 @@ Preferring the sound one only in a tie left 6.7 and 7.5 s in two of six runs.
 A process that is started in the same folder waits only 7 s for the old one.
 
 **What is left.** A crash can't wait, so it still stops such a cell until the follower has caught up. So does a stop after two minutes, or after 5 s in which the follower showed no progress.
-After the stop the slow link sets the cell's pace, and small writes waited for up to 2.9 s behind large ones. The starved writers are unchanged.
-In one of eight runs that stopped the sound follower, on a very busy machine, writes stopped for 5.6 s. We didn't trace that, so that case is listed as rare.
+After the stop the slow link sets the cell's pace, and at first small writes waited for up to 2.9 s. The starved writers are unchanged.
+In one of eight runs that stopped the sound follower, on a very busy machine, writes stopped for 5.6 s.
+
+### The gaps after a stop
+
+Both were [traced with bug 437](437-stop-beside-a-slow-link-fails-writes.md): the leader filled its last link, and lost its lease. Small writes now stop for 0.2 to 0.4 s, and both cases allow 2 s, where they had allowed 5.
+On a disk that builds shared, the gap reached 1.9 s, so they keep their data in memory.
+
+One run still waited out the two minutes, and then had no write for 8 s. We take it that the follower had needed a copy of the table, and that copy was slow for a reason of its own.
+A follower asks for a page again after 100 ms. On a slow link the second copy made the next page late too, so **every page crossed twice:** 136 were sent for 68.
+A page now isn't repeated for as long as it would take at 1 MiB a second, up to 0.6 s (`replica/src/catch_up/sender.rs`). With a follower that had been paused off the log, the stop then took 42 s, against 103 s, in one run each.
+
+**Test.** `a_slow_link_carries_each_page_of_a_table_once`. **Cost.** A large page that is really lost is repeated after 0.3 or 0.7 s, where it was 0.1.

@@ -61,3 +61,5 @@ What is left is on the servers' side, and comes with bundles: [354 servers colla
 
 A thousand servers now survive the death of a tenth, in three runs of three. The cause was [a storm of fences and connections](../fence-storms.md), which has the figures.
 Their cold start still fails reads for about 20 s. `starved_gateways_never_recover` and the run with 400 gateways weren't repeated.
+
+One part of that shows in virtual time: the pacing that a jam begins outlasts it, so idle servers' reads are still refused. `it_refuses_nothing_a_second_after_a_jam_has_ended`, in `crowds.rs`, is expected to fail.

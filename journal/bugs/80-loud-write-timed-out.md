@@ -36,3 +36,23 @@ We had suspected revocations, but with a tenth of the load a trace showed under 
 
 **It still shows on a crowded machine.** At `8703e1e8` the scenario failed twice of twice, with 6 and 8 writes out of time, and about 300 answered. It had five cores, and the machine's load average was 90 to 260. We didn't trace that.
 One run of `30f53588` gave nothing to compare with: it ended early, still waiting for a restarted server.
+
+## In 0.7
+
+We traced each write at its leader, in `written_set_limited` on six cores that builds shared. Servers waited for a core 67 to 87% of the time.
+Nearly all slow writes spent 0.7 to 1.5 s at the gate, behind the holds of older queries, and a few as long behind revocations. A round of such a query took over 250 ms, so its hold lasted the whole second, and the next query's followed.
+The cells also had about 5 to 35 elections in 40 s.
+
+| build | writes that failed with no fault, in each run |
+|---|---|
+| 0.6 | 3, 0 |
+| `a37e8629` | 8 |
+| `e6164481` | 11, 13 |
+| `cf7b3aaa`, a development build | 15, 23 |
+| and the limit on bytes allows for no wait | 15 |
+| and a query gives its hold up after 80 ms of waiting for another cell, as in 0.6 | 8 |
+| and a write ends the holds in its way after 0.75 s | 7 |
+
+**So it is worse than in 0.6,** probably because every `MGET` is now a snapshot, and so may hold its keys. We kept neither of the last two rows: they cure half at best, the first brings back [bug 396](396-mixed-writers-starve-a-read.md), and the second lets writes overtake a query without bound.
+
+`nor_do_slow_queries_that_began_before_it`, in the node's `snapshots.rs`, is expected to fail.

@@ -142,7 +142,8 @@ fn writes_to_other_keys_cost_a_query_no_second_round() {
 }
 
 /// Runs a commit while queries hold a key of cell 0 without a gap. Each Decide takes longer than a hold bears with a share.
-fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
+/// If they `began_earlier` than the commit, all keep the rank that they had then.
+fn commit_beside_holds(began_earlier: bool, commit: impl Fn(&[Bytes]) -> Commit) {
     let mut shop = Shop::open_with(6, 6, hashed());
     let keys = shop.spread_keys();
     let first = shop.begin(on_all("set", &keys[..1], &["0"]));
@@ -178,6 +179,7 @@ fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
                 if let Packet::Reply(to, reply) = packet
                     && let ReplyBody::Read { dates, .. } = reply.body
                     && *to == connection
+                    && !began_earlier
                 {
                     rank_clock = dates.rank_clock;
                 }
@@ -187,19 +189,26 @@ fn commit_beside_holds(commit: impl Fn(&[Bytes]) -> Commit) {
         }
         shop.network.extend(delayed);
         if shop.finished.contains_key(&ticket) {
-            return drop(shop.end(ticket).unwrap());
+            return drop(shop.end(ticket).expect("the holds kept it out"));
         }
     }
 }
 
 #[test]
 fn holds_that_overlap_for_ever_keep_no_write_out() {
-    commit_beside_holds(|keys| on_all("incr", &keys[..1], &[]));
+    commit_beside_holds(false, |keys| on_all("incr", &keys[..1], &[]));
 }
 
 #[test]
 fn nor_do_they_cancel_a_commit_of_two_cells_again_and_again() {
-    commit_beside_holds(|keys| on_all("incr", keys, &[]));
+    commit_beside_holds(false, |keys| on_all("incr", keys, &[]));
+}
+
+/// What is left of bug 80. On crowded cores, queries that began together reach their holds seconds apart.
+#[test]
+#[should_panic(expected = "the holds kept it out")]
+fn nor_do_slow_queries_that_began_before_it() {
+    commit_beside_holds(true, |keys| on_all("incr", &keys[..1], &[]));
 }
 
 #[test]
