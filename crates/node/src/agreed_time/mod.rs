@@ -249,7 +249,10 @@ impl AgreedTime {
     pub fn answer(&self, now: Time, asked_at: Time) -> TimeOfDay {
         let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
         let remembered_micros = self.own_clock(now).memory.map(|it| (at(it.least), at(it.most)));
-        let foremost_micros = self.agreed.filter(|_| self.is_settled).map(|it| at(it.least));
+        // Without a seat or a peer it deletes nothing, and its last agreement is only one clock's word.
+        let mut peers = self.peers.iter().filter_map(|it| self.readings.get(it));
+        let is_current = self.is_settled && peers.any(|it| now - it.asked_at <= AGREEMENT_SPAN);
+        let foremost_micros = self.agreed.filter(|_| is_current).map(|it| at(it.least));
         let own_micros = at(self.own);
         TimeOfDay { asked_at, own_micros, remembered_micros, foremost_micros, tally: None }
     }

@@ -7,6 +7,7 @@ use huddle_commands::Reply;
 use huddle_router::{Options, Output, Reads, Uncommitted, Want};
 use huddle_wire::CellId;
 use huddle_wire::commit::Commit;
+use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 
 use crate::commits::{on_all, replies, step};
@@ -501,6 +502,28 @@ fn spares_that_were_stopped_dont_keep_all_other_clocks_from_being_set() {
     set_clocks(&mut shop, 0..3, HOUR_MILLIS);
     shop.run(seconds(8));
     shop.commit(on_all("set", &["session".into()], &["cart", "ex", "60"])).unwrap();
+}
+
+#[test]
+fn a_server_that_compares_no_clocks_keeps_no_transaction_waiting_once_the_others_are_set_back() {
+    for is_replaced in [true, false] {
+        let mut shop = Shop::open(7, 6);
+        let [lone, peers @ ..] = shop.map().cell(CellId(1)).unwrap().seats.servers;
+        set_clocks(&mut shop, 0..7, HOUR_MILLIS);
+        shop.run(seconds(3));
+        if is_replaced {
+            shop.order(Order::Replace(lone)).unwrap();
+        } else {
+            peers.into_iter().for_each(|it| shop.kill(it.0));
+        }
+        shop.run(seconds(20));
+        let others = Vec::from_iter(shop.nodes().map(|it| it.0).filter(|&it| it != lone.0));
+        set_clocks(&mut shop, others, 0);
+        shop.run(seconds(10));
+        let keys = shop.keys_of(0, 2);
+        shop.commit(on_all("set", &keys, &["1", "ex", "60"])).unwrap();
+        shop.commit(on_all("incr", &keys, &[])).unwrap();
+    }
 }
 
 #[test]
