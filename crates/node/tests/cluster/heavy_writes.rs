@@ -245,13 +245,17 @@ fn so_it_does_if_a_commit_finds_them_expired() {
     let (mut shop, keys) = with_large_lists();
     shop.commit(on_all("pexpire", &keys, &["500"])).unwrap();
     let bytes = |shop: &Shop| shop.status_of(CellId(0)).bytes;
-    let (bytes_before, mut tickets) = (bytes(&shop), Vec::new());
+    let bytes_before = bytes(&shop);
     while bytes(&shop) == bytes_before {
-        tickets.push(shop.begin(on_all("llen", &keys, &[])));
         shop.step();
     }
-    assert!(bytes(&shop) > bytes_before / 2, "one entry deleted most of them");
-    tickets.into_iter().for_each(|ticket| _ = shop.end(ticket).unwrap());
+    let ticket = shop.begin(on_all("llen", &keys, &[]));
+    while bytes(&shop) > bytes_before / 32 {
+        let left_bytes = bytes(&shop);
+        shop.step();
+        assert!(left_bytes < bytes(&shop) + bytes_before / 2, "one entry deleted most of them");
+    }
+    shop.end(ticket).unwrap();
 }
 
 #[test]
