@@ -1,6 +1,6 @@
 # 184. phpredis takes a failed scan for complete, and then reads other keys' values
 
-**Partly fixed:** see [the end](#a-padded-queued) for what is left. Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
+**Partly fixed:** see [the end](#why-no-server-can-mend-the-rest) for what is left. Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
 
 **How it showed.** With a cell paused, the usual `scan` loop of phpredis 5.3.7 found 0 of 304 keys, and didn't raise. After the cluster had recovered,
 `GET` of a, b, a, b gave an exception, A, B and A. A failed `MGET` or `DEL` of 1,500 keys put it out of step too.
@@ -82,26 +82,31 @@ So the bug is left for `connect`, for a pooled connection's first use, and for g
 We looked once more for a reply that only phpredis reads differently, and built nothing. It takes the first line after the last `QUEUED`, skips a byte, and raises only if a positive number follows. For every other client that line must be an error whose first word says what happened.
 A further line could hide inside `QUEUED`, behind a bare line feed, but clients compare that word, and many split lines as phpredis does.
 
-## A padded `QUEUED`
+## A padded `QUEUED`, which we undid
 
-That search missed the length of phpredis's lines. It reads 4,094 bytes of a status, and takes the rest for the next line. Every other client reads to the line's end.
+That search missed the length of phpredis's lines. It reads 4,094 bytes of a status, and takes the rest for the next line. We took it that every other client reads to the line's end.
 
-**Fix.** If a pipelined `EXEC` of an unnamed RESP2 client fails, the `QUEUED` before it is padded with spaces, and ends in `*1*1` (`crates/redis/src/connection/last_queued.rs`). phpredis finds an array of one element there, which is the real error.
-Other clients get one long status, and then the same error as before. That `QUEUED` is kept back only once the `EXEC` has begun to arrive.
+**The attempt.** If a pipelined `EXEC` of an unnamed RESP2 client failed, the `QUEUED` before it was padded with spaces, and ended in `*1*1`. phpredis found an array of one element there, which was the real error.
+Other clients got one long status, and then the same error as before.
 
 We ran `clients/phpredis_pipeline_looks_empty --full` with three releases. Each sent four forms of pipeline.
 
-| release | before | now |
+| release | without it | with it |
 |---|---|---|
 | 5.3.7 and 6.3.0 | `[]` | raises the error, and stays in step |
 | 6.4.0 | `[]` | raises `read error`, since it checks a line's end, and reconnects in its database |
 
 We first padded up to a plain `1`. But `rawCommand` reads two bytes more than the other calls, and by its source would have gone out of step. The doubled head suits both.
 
-**Tests.** That case, `a_failed_transaction_in_a_pipeline_raises`, and `only_the_last_queued_of_a_failed_transaction_is_padded_and_only_if_phpredis_may_need_that`.
+**Why it lost.** A model testing it tried other clients that name no library. aioredis 1.3.1 compares `QUEUED` exactly, and then waited for ever after any failed `EXEC`. Debian's redigo reads only 4,096 bytes of a line, so it closed the connection and lost the error. Both had been right before.
 
-**Cost.** An unnamed client that compares `QUEUED` exactly sees another word in a transaction that has failed. The earlier replies of a pipeline leave as before.
+## Why no server can mend the rest
 
-**What is left, and why no server can mend it.** The network may cut a long pipeline exactly before its `EXEC`, or after that one's first byte. The gateway has then received what a client such as Jedis sends before it waits for every `QUEUED`, so it must answer.
-After a plain `QUEUED`, the table above shows that no reply suits both. To pad every such `QUEUED` would make phpredis misread the transactions that succeed. `so_does_one_that_the_network_cuts_just_before_its_exec` is expected to fail.
-Real Redis 7.0 also gives phpredis `[]` for a pipelined transaction that didn't run: we saw it with a broken watch.
+On a new connection, phpredis and aioredis send the same bytes for a pipelined transaction, so they get the same reply. aioredis needs exactly `QUEUED` for each command, or an error in its place.
+
+- With each `QUEUED` exact, phpredis raises only if the next line has a positive number after its first byte. That is a success or an array, or else an error whose first word doesn't say what happened.
+- With an error in the place of one, phpredis 6 stops reading, and answers later commands with earlier replies.
+- With a broken connection, other clients send the transaction again.
+
+So each reply that makes phpredis raise gives some client a wrong answer or a hang. Real Redis 7.0 gives it the same `[]` for a pipelined transaction that didn't run: we saw that with a broken watch.
+`a_failed_transaction_in_a_pipeline_raises` and the case `clients/phpredis_pipeline_looks_empty` are expected to fail.

@@ -155,10 +155,6 @@ impl<S> Shell<'_, S> {
                 false
             } else {
                 match self.socket.input.parse(limits, may_drop) {
-                    Ok(None) if self.socket.input.has_ended => {
-                        self.connection.note_end_of_input();
-                        break;
-                    }
                     Ok(None) => break,
                     Ok(Some(Parsed::Command(Command { name: None, .. }))) => continue,
                     Ok(Some(Parsed::Command(Command { name: Some(name), arguments }))) => {
@@ -200,7 +196,6 @@ impl<S> Shell<'_, S> {
         }
         let is_alone = input.is_empty() && !self.socket.outbox.has_remaining();
         let pushed = self.connection.push(spec, name, words, is_alone);
-        self.connection.note_next_input(&input.bytes);
         if let Some(name) = pushed
             .unsupported
             .filter(|_| !self.is_stranger || !self.connection.session().is_unauthenticated())

@@ -14,7 +14,6 @@
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
 //! | `fanout` | counts each query's servers, however many batches it takes |
 //! | `quirks` | the errors that two client libraries would misread |
-//! | `last_queued` | makes phpredis raise for a failed transaction in a pipeline |
 //!
 //! A batch that fails does nothing, or else ends as unknown. The commands that are to blame get their errors, and
 //! the others go again. One timer bounds all that: the oldest command has one deadline, from the last reply. If it has
@@ -28,7 +27,6 @@ mod cutting;
 mod doubts;
 mod fanout;
 mod joins;
-mod last_queued;
 mod publishing;
 mod quirks;
 mod refusing;
@@ -104,8 +102,6 @@ pub struct Connection {
     doubts: Doubts,
     fanout: Fanout,
     quirks: Quirks,
-    /// Whether the last command's `QUEUED` is to be given with the next one's reply.
-    owes_queued: bool,
     is_broken: bool,
     /// That of the users by which the queue was last judged.
     reviewed_version: u64,
@@ -151,8 +147,6 @@ struct Entry {
     is_in_medley: bool,
     /// If it is an `EXEC` whose client needs an error for each of its commands, how many those are.
     errors_needed: u32,
-    /// Whether the `QUEUED` of the command before is to be given with its reply.
-    owes_queued: bool,
     /// When it came, if it may yet be refused for overload.
     arrived_at: Option<Time>,
     held_bytes: usize,
@@ -216,7 +210,6 @@ impl Connection {
             doubts: Doubts::default(),
             fanout: Fanout::default(),
             quirks: Quirks::default(),
-            owes_queued: false,
             is_broken: false,
             reviewed_version: 0,
         }
@@ -374,7 +367,6 @@ impl Connection {
             run: None,
             is_in_medley: false,
             errors_needed: 0,
-            owes_queued: std::mem::take(&mut self.owes_queued),
             arrived_at: None,
             held_bytes,
         };
@@ -540,7 +532,6 @@ impl Connection {
             self.fanout.note_answered(entry.query, &[]);
         }
         self.note_removed(&entry);
-        entry.give_last_queued(outbox);
         outbox.protocol = entry.protocol;
         entry.request
     }

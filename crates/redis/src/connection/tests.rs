@@ -534,27 +534,6 @@ fn phpredis_gets_an_error_for_each_command_of_a_failed_transaction() {
 }
 
 #[test]
-fn only_the_last_queued_of_a_failed_transaction_is_padded_and_only_if_phpredis_may_need_that() {
-    let padded = format!("+{:4093}*1*1 -UNAVAILABLE a down", "QUEUED");
-    for (greeting, key, end) in [
-        ("PING", "down", &*padded),
-        ("PING", "b", "+QUEUED *2 :1 :1"),
-        ("CLIENT SETINFO LIB-NAME other", "down", "+QUEUED -UNAVAILABLE a down"),
-        ("ECHO phpredis:1", "down", "+QUEUED *2 -UNAVAILABLE a down -UNAVAILABLE"),
-    ] {
-        let mut bench = Bench::new();
-        bench.ask(greeting);
-        for command in ["MULTI", "INCR a", &format!("INCR {key}")] {
-            let mut words = split_words(command.as_bytes()).unwrap();
-            bench.connection.push(Spec::find(&words[0]), words.remove(0), words.into(), false);
-            // The head of `EXEC` is also that of other commands.
-            bench.connection.note_next_input(b"*1");
-        }
-        assert_eq!(bench.ask("EXEC, PING"), format!("+OK +QUEUED {end} +PONG"));
-    }
-}
-
-#[test]
 fn a_connection_that_ends_finishes_a_transaction_only_if_that_has_committed() {
     for (batches, reply) in [(1, ""), (2, "*5 :0 +OK +OK +OK :1 ")] {
         let mut bench = Bench::new();
