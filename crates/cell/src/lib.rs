@@ -349,7 +349,10 @@ impl Cell {
 
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
-        let (report, map) = (self.leader.as_mut()?.take_report()?, &self.context.map);
+        let leader = self.leader.as_mut()?;
+        let (mut report, map) = (leader.take_report()?, &self.context.map);
+        let unsent = leader.permits_of_unsent_copies(self.copies.waiting_pushes());
+        report.paid_for_copies = report.paid_for_copies.saturating_sub(unsent);
         let has_panels = map.ordered.uses_panels
             || self.context.state.roster.members().any(|member| member.session.panels > 0)
             || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());

@@ -45,7 +45,11 @@ impl Observations<'_> {
 
     /// A server keeps its bundles while it is paused or cut off, since they would take long to fill again.
     fn check_holders(self, map: &Map) -> Result<(), Refusal> {
-        let has_copied = self.reports(map)?.iter().any(|report| report.paid_for_copies > 0);
+        // A permit is reported as spent only after its last copy.
+        let has_copied = self.reports(map)?.iter().any(|it| {
+            it.paid_for_copies > 0
+                || it.granted_total > it.moved_total.saturating_add(it.returned_total)
+        });
         match self.unaware_of(map, map.version) {
             Some(server) if has_copied || map.settings.placement == Placement::Adaptive => {
                 Err(NotYet(format!(

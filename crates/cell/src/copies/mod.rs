@@ -45,6 +45,12 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
+    /// How many bought copies have yet to be sent.
+    pub fn waiting_pushes(&self) -> usize {
+        let fetching = self.fetching.iter().map(|(_, wish)| wish.pushes());
+        fetching.chain(self.grantor.as_ref().map(Grantor::waiting_pushes)).sum()
+    }
+
     pub fn new(revocation_interval: Duration) -> Self {
         Self { batch: Batch::new(revocation_interval), ..Self::default() }
     }

@@ -4,7 +4,7 @@
 //!
 //! Invariants:
 //! - No copy is made until its payment has been applied, so no later leader can spend its permit again.
-//! - The coordinator is told of a permit only once it has been used up, or its leader has gone. Until then it is
+//! - The coordinator is told of a permit only once its copies are sent, or its leader has gone. Until then it is
 //!   outstanding, as that of a move is. So its minute begins after its last copy, and a lower budget waits for it.
 
 use std::collections::VecDeque;
@@ -236,6 +236,15 @@ impl Leader {
     }
 
     pub(super) fn has_copies_to_push(&self) -> bool {
-        !self.copying.ordered.is_empty() || self.ledger.has_purchases()
+        self.copies_to_push() > 0
+    }
+
+    fn copies_to_push(&self) -> usize {
+        self.copying.ordered.len() + self.ledger.purchase_count()
+    }
+
+    /// The permits of the copies that have yet to be sent, with those that the grantor has been handed.
+    pub fn permits_of_unsent_copies(&self, handed: usize) -> u64 {
+        permits_for(self.copies_to_push() + handed)
     }
 }

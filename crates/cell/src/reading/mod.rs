@@ -145,7 +145,7 @@ impl Cell {
     /// for its next timeout. Most leave nothing, and advancing costs as much as a small read.
     pub fn have_reads_left_work(&self) -> bool {
         let has_bids =
-            |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.has_purchases();
+            |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.purchase_count() > 0;
         self.leader.is_some() && self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed()
             || !self.unchecked.is_empty()

@@ -12,7 +12,7 @@ use huddle_wire::{KeyHash, ServerId};
 use super::Grantor;
 use super::actions::{Address, Outbox};
 use super::link::Stage;
-use super::wishes::Occasion;
+use super::wishes::{Occasion, Wish};
 
 /// The most pushes that wait for one server's answer. Derived: a large set.
 const WAITING_MAX: usize = 256;
@@ -56,6 +56,12 @@ impl Grantor {
                 self.tick_soon(now);
             }
         }
+    }
+
+    /// How many pushes wait for their server, or for their item to stop changing.
+    pub fn waiting_pushes(&self) -> usize {
+        let invited = self.invitations.values().map(|it| it.waiting.len());
+        invited.chain(self.wishes.all.iter().map(Wish::pushes)).sum()
     }
 
     /// The session, which has a link, says that it holds the server's bundles.

@@ -20,6 +20,13 @@ pub struct Wish {
     pub(super) askers: Vec<(Session, Occasion)>,
 }
 
+impl Wish {
+    /// How many of its copies have been bought.
+    pub fn pushes(&self) -> usize {
+        self.askers.iter().filter(|asker| matches!(asker.1, Occasion::Bought(_))).count()
+    }
+}
+
 /// Why a session is to get a copy.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Occasion {

@@ -327,6 +327,24 @@ fn a_leader_that_dies_leaves_no_permit_of_a_copy_to_be_spent_again() {
 }
 
 #[test]
+fn the_minute_of_a_copy_that_waits_begins_only_once_it_is_sent() {
+    let mut shop = open(9, Settings { move_budget: 1.into(), ..hashed() });
+    let (leader, holder) = (shop.leader_of(CellId(2)).unwrap(), ServerId(5));
+    let keys = ITEMS.filter(|&item| home(&shop, item) == CellId(2)).map(key).take(10).collect();
+    let spent = |shop: &mut Shop| shop.overview().unwrap().paid_for_copies_last_minute;
+
+    deafen(&mut shop, holder.0);
+    shop.tell(leader, Control::Copy { id: RequestId(1), holder, keys });
+    shop.wait_until("they are paid for", |cluster| !cluster.notices.is_empty());
+    shop.notices.clear();
+    shop.run(Duration::from_millis(600));
+    assert_eq!((counts(&shop, holder.0).copies, spent(&mut shop)), (0, 0));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(3));
+    assert_eq!((counts(&shop, holder.0).copies, spent(&mut shop)), (10, 1));
+}
+
+#[test]
 fn copies_and_moves_share_one_budget() {
     const BUDGET: u64 = 12;
     let mut shop = open(SMALL, Settings { move_budget: BUDGET.into(), ..hashed() });

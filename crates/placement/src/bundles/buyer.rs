@@ -168,8 +168,8 @@ impl Buyer {
         if rent.reads == 1 { Verdict::FirstSight } else { Verdict::Unbought }
     }
 
-    pub fn has_purchases(&self) -> bool {
-        !self.purchases.is_empty()
+    pub fn purchase_count(&self) -> usize {
+        self.purchases.len()
     }
 
     pub fn take_purchases(&mut self) -> Vec<Purchase> {

@@ -336,9 +336,9 @@ impl Ledger {
         self.buyer.purse.empty()
     }
 
-    /// Whether [`Self::purchases`] has any.
-    pub fn has_purchases(&self) -> bool {
-        self.buyer.has_purchases()
+    /// How many [`Self::purchases`] there are.
+    pub fn purchase_count(&self) -> usize {
+        self.buyer.purchase_count()
     }
 
     /// The copies that have been bought since the last call, which are to be sent at once.
