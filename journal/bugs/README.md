@@ -412,7 +412,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [407](407-new-certificates-repeat-messages.md) | Once certificates have been replaced, messages arrive many times | fixed |
 | [408](408-import-makes-a-full-redis-evict.md) | An import makes a nearly full Redis evict keys, and succeeds without them | fixed |
 | [409](409-closed-subscriber-repeats-its-writes.md) | A rolling restart makes ioredis 6 apply writes twice, if it has also subscribed | fixed |
-| [410](410-late-commit-drops-its-message.md) | After a fault, a transaction commits without its `PUBLISH`, and its subscribers stay open | fixed |
+| [410](410-late-commit-drops-its-message.md) | After a fault, a transaction commits without its `PUBLISH`, and its subscribers stay open | **fixed in part** |
 | [411](411-reelected-hub-publishes-twice.md) | One `PUBLISH` arrives twice if the hub is elected again while it is delayed | fixed |
 | [412](412-backup-and-bundles-pass-the-capacity.md) | A backup's old values and a server's bundles take the same free capacity | fixed |
 | [413](413-recovery-gives-up-the-old-release.md) | A recovery gives up servers that still run the earlier release | fixed |
@@ -459,3 +459,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [454](454-upgrade-waits-for-a-retired-host.md) | An upgrade waits for another cluster's server, and a recovery then gives the waiting servers up | fixed |
 | [455](455-paused-hub-stalls-publishing-writes.md) | One paused server stops the writes of transactions that publish for 3 s | fixed |
 | [456](456-broken-link-stops-flushes.md) | A gateway that loses its link to one leader can't flush | fixed |
+| [457](457-notice-waits-for-an-election.md) | A key that a transaction wrote shortly before an expiry can't be read during an election | **open** |
+| [458](458-lost-coordinator-leaves-a-lower-capacity.md) | A lower capacity that was never confirmed binds while the coordinator is lost | **open** |
+| [459](459-spares-clock-stops-transactions.md) | One wrong clock on a former member stops transactions on expiring keys in every cell | fixed |
+| [460](460-waiting-copy-passes-the-budget.md) | A copy that waits is sent after its permit's minute has begun | fixed |
