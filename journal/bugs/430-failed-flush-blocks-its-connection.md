@@ -14,3 +14,5 @@ The same tester showed that the wait outlasted a salvage of that cell. Its leade
 
 **Cost.** As after any `UNKNOWN`, that connection still can't use the command's own keys until the cell is back, and here those are a whole database. A new connection can.
 Letting them through would have a read see a key that the flush then deletes. Locating each key first would spare those of sound cells, and wasn't built.
+
+**The case's set-up.** It once ended without a verdict on an overloaded machine, and its output wasn't kept. 34 further runs, some on one shared core, didn't repeat that. But it had to kill two servers within the flush's two seconds, and a delay of the killing thread gave that very ending. So did any error in that thread's reads, by the code. It now sets up again if the flush ends first.

@@ -5,31 +5,39 @@ One server of the cell is stopped early, and the other two are lost during the f
 first, whose log is shorter than the flush's hold. With `--control` the other two return instead.
 """
 
-import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import case_rig
 import rig
+
+KEYS = [f"old{i}" for i in range(200_000)]
+
+
+def lose_a_cell_in_a_flush(cluster, client, other):
+    """Gives the servers that it has stopped. On a busy machine the flush may end first, or not begin."""
+    for _ in range(5):
+        client.fill(KEYS, "v" * 100)
+        (counter,), (*victims, early) = client.keys_of(2, 1, 3), rig.roles(client, 2)
+        cluster.stop(early)
+        for _ in range(5000):
+            client("INCR", counter)
+        with ThreadPoolExecutor() as pool:
+            flush = pool.submit(client, "FLUSHDB")
+            while not flush.done() and None not in list(other("MGET", *KEYS[:100])):
+                pass
+            cluster.stop(*victims)
+        if flush.result().startswith("UNKNOWN"):
+            return victims, early
+        cluster.start(*victims, early)
+        other.wait_for_cells(3)
+    raise AssertionError(flush.result())
 
 
 def case(cluster):
     client = cluster.found(9)
     cluster.start(9, 10, 11)
-    keys, other = [f"old{i}" for i in range(200_000)], rig.Client(client.port)
-    client.fill(keys, "v" * 100)
-    (healthy,), (counter,), (*victims, early) = client.keys_of(0, 1, 3), client.keys_of(2, 1, 3), rig.roles(client, 2)
-    cluster.stop(early)
-    for _ in range(5000):
-        client("INCR", counter)
-
-    def kill():
-        case_rig.until("a key has gone", lambda: None in other("MGET", *keys[:100]), gap=0.001)
-        cluster.stop(*victims)
-
-    killer = threading.Thread(target=kill)
-    killer.start()
-    reply = client("FLUSHDB")
-    killer.join()
-    assert reply.startswith("UNKNOWN"), reply
+    (healthy,), other = client.keys_of(0, 1, 3), rig.Client(client.port)
+    victims, early = lose_a_cell_in_a_flush(cluster, client, other)
     cluster.start(early)
     if case_rig.CONTROL:
         cluster.start(*victims)
