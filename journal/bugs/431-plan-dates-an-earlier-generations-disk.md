@@ -11,3 +11,5 @@
 **Test.** `beyond_the_plan::a_cell_whose_salvaged_disk_is_lost_goes_on_from_one_that_was_given_up` now requires that.
 
 **Cost.** The operator gets no time even where the disk's server was off, and it would have been true.
+
+That test at first passed without the fix, since its disks had never saved a time. It now writes first, and fails without it.

@@ -299,6 +299,11 @@ impl Context {
         self.state.totals.capacity_bytes
     }
 
+    /// Whether that is below the promised one, as it is while an order to lower it may yet be refused.
+    pub fn has_unpromised_capacity(&self) -> bool {
+        self.capacity_bytes() < self.map.promised.capacity_bytes
+    }
+
     pub fn stage_of(&self, cell: CellId) -> Option<CellStage> {
         self.map.cell(cell).map(|entry| entry.stage)
     }

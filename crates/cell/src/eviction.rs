@@ -113,6 +113,9 @@ impl Eviction {
             while let Some((_, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= applied) {
                 self.unapplied_bytes -= bytes;
             }
+            // What a write lacked under another capacity is no reason to evict.
+            let room_bytes = room_bytes(context.capacity_bytes(), None);
+            context.state.removals.lack.take_if(|lack| lack.room_bytes != room_bytes);
             context.state.removals.lack.take_if(|lack| {
                 self.awaited.take_if(|(index, _)| *index != lack.index);
                 self.awaited.get_or_insert((lack.index, now + ROOM_KEPT_FOR)).1 <= now
@@ -192,7 +195,7 @@ impl Eviction {
         let for_capacity = match context.state.excess_bytes().max(lacking_bytes) {
             0 => 0,
             // The order for a lower capacity may yet be refused.
-            _ if totals.capacity_bytes < context.map.promised.capacity_bytes => 0,
+            _ if context.has_unpromised_capacity() => 0,
             // It may be about to drop items that other cells own.
             _ if context.is_reconciling() => 0,
             bytes => bytes + totals.capacity_bytes / SLACK_DIVISOR,

@@ -95,6 +95,10 @@ pub(crate) fn reply_from_log(
 }
 
 fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -> ReplyBody {
+    let outcome = match outcome {
+        Outcome::Full { .. } if context.has_unpromised_capacity() => Outcome::Busy,
+        other => other,
+    };
     let (applied, clock) = (context.replica.applied(), context.rank_clock);
     ReplyBody::Commit(CommitReply {
         applied,

@@ -25,7 +25,6 @@ const OLD_BYTES_MAX: u64 = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Wanted {
     pools: BTreeMap<CommitId, (Rank, Time)>,
-    room_bytes: u64,
 }
 
 impl Wanted {
@@ -36,7 +35,8 @@ impl Wanted {
             return 0;
         }
         let pools = self.and_reserved(state).map(|it| it.1);
-        lacking_bytes(state, pools, self.room_bytes).unwrap_or(0)
+        lacking_bytes(state, pools, huddle_placement::room_bytes(state.totals.capacity_bytes, None))
+            .unwrap_or(0)
     }
 
     /// What those of these ranks are to add.
@@ -120,7 +120,6 @@ impl Committing {
             });
         };
         self.wanted.pools.insert(id, (rank, since));
-        self.wanted.room_bytes = room_bytes;
         if state.totals.bytes + self.wanted.needed_bytes(state, ..=rank) <= room_bytes {
             return None;
         }

@@ -20,6 +20,8 @@ pub(crate) struct Lack {
     pub item: KeyHash,
     /// It fits once the cell holds no more than this.
     pub level_bytes: u64,
+    /// The room from which that was worked out.
+    pub room_bytes: u64,
 }
 
 /// What a commit of one share needs.
@@ -81,9 +83,10 @@ impl Applier<'_> {
             return false;
         }
         probe::hit("cell: a write waited for items to be evicted");
+        let room_bytes = room_bytes.min(capacity_bytes);
         let (worst, fill) = (&mut state.removals.lack, &mut state.totals.fill);
         worst.take_if(|it| it.level_bytes >= level_bytes);
-        worst.get_or_insert(Lack { index, rank, item, level_bytes });
+        worst.get_or_insert(Lack { index, rank, item, level_bytes, room_bytes });
         // If moves have taken all the room, every few writes would otherwise have to wait.
         fill.excused_bytes = fill.excused_bytes.min(capacity_bytes - capacity_bytes / 50);
         true

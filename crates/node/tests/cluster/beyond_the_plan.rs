@@ -100,6 +100,9 @@ fn a_salvage_keeps_both_of_two_sound_disks() {
 fn a_cell_whose_salvaged_disk_is_lost_goes_on_from_one_that_was_given_up() {
     let mut shop = Shop::open(9, 9);
     shop.run(seconds(3));
+    // A disk saves its time only beside an entry.
+    shop.write(ITEMS);
+    shop.run(seconds(1));
     (3..6).for_each(|server| shop.kill(server));
     shop.wipe(4);
     (3..5).for_each(|server| shop.start(server));

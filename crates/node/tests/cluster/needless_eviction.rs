@@ -351,6 +351,32 @@ fn a_lower_capacity_evicts_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn a_write_that_meets_a_refused_capacity_neither_evicts_nor_finds_the_cell_full() {
+    for has_policy in [true, false] {
+        let settings = Settings { capacity_bytes: HUNDRED, ..Settings::default() };
+        let shop = &mut cache(Shop::open_with(3, 3, settings), 0, 50);
+        if !has_policy {
+            shop.order(Order::Configure(vec![Change::Policy(None)])).unwrap();
+        }
+        shop.kill(2);
+        shop.run(seconds(5));
+        let (host, order) =
+            (shop.coordinator_leader().unwrap(), Order::SetCapacity(HUNDRED * 53 / 100));
+        shop.tell(
+            host,
+            huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
+        );
+        shop.wait_until("it is logged", |it| {
+            it.nodes().any(|(_, node)| node.status(it.now).cell.unwrap().capacity_bytes < HUNDRED)
+        });
+        shop.run(seconds(1));
+        let written = shop.commit(on_all("SET", &["large".into()], &[&"x".repeat(100_000)]));
+        assert!(!matches!(written, Err(Uncommitted::Full { .. })), "{written:?}");
+        assert_eq!(left(shop), 50);
+    }
+}
+
+#[test]
 fn items_that_a_salvaged_disk_has_since_given_away_evict_nothing() {
     let shop = &mut cache(Shop::open(6, 6), HUNDRED, 40);
     add_products(shop, 1000..1050);

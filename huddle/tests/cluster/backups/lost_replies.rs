@@ -169,7 +169,10 @@ fn so_it_does_if_the_new_cells_leader_has_restarted_since() {
     let (mut redis, finish) = hold_restore(&cluster, REPLACE, Some(5), false);
     move_away(&cluster, &mut redis);
     let [cell] = eventually("it is found", || cmd("HUDDLE.LOCATE").arg("k").query(&mut redis).ok());
-    // Without its log, it can't replay the move.
+    // The log is trimmed, so that the move can't be replayed.
+    for _ in 0..100 {
+        wait_until("it is saved", || redis.set::<_, _, ()>("filler", vec![0_u8; 1 << 20]).is_ok());
+    }
     let restarted @ Process::Server(id) = cluster.leader(cell) else { unreachable!() };
     cluster.kill(restarted);
     let folder = &cluster.manifest.servers[id as usize].dir;

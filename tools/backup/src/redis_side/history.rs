@@ -81,7 +81,8 @@ impl History {
             is_primary: !info.contains_key(&"master_host"),
             stream: info.get("master_replid").zip(info.get("master_repl_offset")),
             parent: info.get("master_replid2").zip(info.get("second_repl_offset")),
-            flushes: calls("flushall") + calls("flushdb"),
+            // `DEBUG RELOAD` flushes too, and its count is that of every `DEBUG`.
+            flushes: calls("flushall") + calls("flushdb") + calls("debug"),
             swaps: calls("swapdb"),
             questions: calls("info"),
             replicas: lines.filter_map(replica).collect(),
@@ -145,6 +146,7 @@ mod tests {
             (own("x", "cmdstat_swapdb:calls=0,rejected_calls=1"), None),
             (own("w", "master_replid2:000 second_repl_offset:-1"), None),
             (own("x", "cmdstat_flushdb:calls=1"), Some(Flushed)),
+            (own("x", "cmdstat_debug:calls=1"), Some(Flushed)),
             (own("x", "cmdstat_swapdb:calls=1"), Some(Swapped)),
             (node("a", "x", "cmdstat_info:calls=2"), Some(Swapped)),
             (own("w", "master_replid2:z second_repl_offset:99"), Some(Replaced)),
