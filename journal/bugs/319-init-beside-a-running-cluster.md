@@ -11,3 +11,6 @@
 **Test.** `founding::retired_founders_found_no_second_cluster_beside_the_running_one`.
 
 **Cost.** Each such leader makes one failing call a second, and warns of it once.
+
+**A second fix.** If the first three were drained but not retired, only the coordinator's leader called them. With two of its hosts down, `init` founded a second cluster beside seven running members. Now every server that hears no coordinator greets the first of them too.
+The tests are `founding::drained_founders_found_no_second_cluster_while_one_member_runs` and `backups/init_founds_beside_running_members`.

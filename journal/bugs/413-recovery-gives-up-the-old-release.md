@@ -11,3 +11,5 @@
 **Tests.** `no_plan_is_made_while_a_server_of_an_earlier_release_answers`, in `huddle/tests/cluster/recovery.rs`. The case `salvages/recovery_gives_up_servers_of_the_old_release` needs the program of 0.6, so CI leaves it out.
 
 **Cost.** None.
+
+**A regression.** The same model gave a lost machine's address to another cluster's server on 0.6, whose refusal names no cluster. No plan could then be made. `--others-are-off` now says that such a server is a stranger. The case is `salvages/another_cluster_blocks_a_recovery`.

@@ -50,7 +50,8 @@ impl Recoverer {
     pub async fn run(&mut self, seeds: &[String], options: &Options, random: u64) -> Outcome {
         let mut surveys = 1;
         loop {
-            let outcome = self.run_once(Recovery::new(seeds.into(), options.clone(), random)).await;
+            let outcome =
+                self.run_once(Recovery::new(seeds.into(), options.clone(), random), options).await;
             let is_heard = matches!(outcome, Outcome::Refused(Obstacle::StillRunning { .. }));
             if !is_heard || surveys == SURVEYS_MAX {
                 return outcome;
@@ -81,7 +82,7 @@ impl Recoverer {
         }
     }
 
-    async fn run_once(&mut self, mut recovery: Recovery) -> Outcome {
+    async fn run_once(&mut self, mut recovery: Recovery, options: &Options) -> Outcome {
         let (mut answers, mut has_answer) = (Vec::new(), false);
         loop {
             match recovery.step(answers) {
@@ -91,7 +92,10 @@ impl Recoverer {
             // If all refuse, the fault is more likely the tool's own.
             has_answer |= !answers.is_empty();
             let counts = |it: &Obstacle| has_answer || !matches!(it, Obstacle::Refuses(_));
-            if let Some(obstacle) = self.obstacle.take().filter(counts) {
+            // If the operator says that no member is out of reach, it is a stranger.
+            if let Some(obstacle) = self.obstacle.take().filter(counts)
+                && !options.others_are_off
+            {
                 return Outcome::Refused(obstacle);
             }
         }

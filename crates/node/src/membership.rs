@@ -261,12 +261,16 @@ impl Membership {
         self.founding_hosts.servers.into_iter().filter(move |_| is_unlisted)
     }
 
-    /// Whom a leader greets once all that `--coordinators` names have been retired, so that no coordinator calls
-    /// them. They could otherwise found a second cluster, which this server would join if it were emptied.
-    pub fn retired_founder(&self) -> Option<ServerId> {
+    /// Whom it greets while no coordinator calls those that `--coordinators` names: if it hears none, or if it `leads`
+    /// and all are retired. They could otherwise found a second cluster, which it would join if it were emptied.
+    pub fn uncalled_founder(&self, leads: bool) -> Option<ServerId> {
         let map = self.map.as_ref()?;
         let are_retired = self.founding_hosts.servers.iter().all(|&it| map.server(it).is_none());
-        are_retired.then_some(self.first_host.id)
+        let is_unled =
+            self.leader.is_none() && !map.coordinator.servers.contains(&self.first_host.id);
+        (are_retired && leads || is_unled)
+            .then_some(self.first_host.id)
+            .filter(|&it| it != self.me.id)
     }
 
     /// A few servers of other cells, to greet while no coordinator vouches for its map. So servers that a

@@ -40,6 +40,8 @@ pub enum Obstacle {
     NotCommitted,
 }
 
+const IF_A_STRANGER: &str = "Only if it belongs to another cluster, add --others-are-off";
+
 impl fmt::Display for Obstacle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -97,12 +99,13 @@ impl fmt::Display for Obstacle {
             Self::EarlierRelease(address) => write!(
                 formatter,
                 "the server at {address} still runs an earlier release, and its disk may be sound. \
-                 Start it on this release, or stop it"
+                 Start it on this release, or stop it. {IF_A_STRANGER}"
             ),
             Self::Refuses(address) => write!(
                 formatter,
                 "the server at {address} runs, and its disk may be sound, but it refuses the call. \
-                 Mend that, as by giving it and this command the same certificates, or stop it"
+                 Mend that, as by giving it and this command the same certificates, or stop it. \
+                 {IF_A_STRANGER}"
             ),
             Self::OthersMayRun => write!(
                 formatter,

@@ -437,7 +437,7 @@ impl Node {
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));
         peers.extend(self.membership.distant_servers());
         let leads = self.replicas.each().any(|(_, replica)| replica.leads());
-        peers.extend(self.membership.retired_founder().filter(|_| leads));
+        peers.extend(self.membership.uncalled_founder(leads));
         for peer in peers.into_iter().chain(self.membership.sponsors()) {
             self.send(peer, self.membership.greeting());
         }

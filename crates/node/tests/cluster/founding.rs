@@ -287,8 +287,7 @@ fn an_emptied_host_that_names_the_hosts_in_another_order_rejoins_the_coordinator
     assert!(shop.node(2).coordinator().is_some_and(|it| it.replica().joined()));
 }
 
-#[test]
-fn retired_founders_found_no_second_cluster_beside_the_running_one() {
+fn drain_the_founders() -> Shop {
     let mut shop = Shop::open(6, 3);
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 6);
     shop.order(Order::AddCell).unwrap();
@@ -301,6 +300,23 @@ fn retired_founders_found_no_second_cluster_beside_the_running_one() {
     shop.run(seconds(10));
     (0..3).for_each(|server| shop.wipe(server));
     shop.run(seconds(10));
+    shop
+}
+
+#[test]
+fn drained_founders_found_no_second_cluster_while_one_member_runs() {
+    let mut shop = drain_the_founders();
+    (4..6).for_each(|server| shop.kill(server));
+    shop.run(seconds(10));
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    let step = shop.init(LISTEN_TIME);
+    assert!(matches!(step, Step::Refuse(_)), "{step:?}");
+}
+
+#[test]
+fn retired_founders_found_no_second_cluster_beside_the_running_one() {
+    let mut shop = drain_the_founders();
     (0..3).for_each(|server| _ = shop.order(Order::Retire(ServerId(server))).unwrap());
     (0..3).for_each(|server| shop.start(server));
     shop.wait_until("init has ended", |it| matches!(it.init(LISTEN_TIME), Step::Done(_)));
