@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A cell confirms one write and is killed at once. Its three folders are put back as they were before that write.
 
-With --all the other cell is killed too, two seconds later. --control puts no folder back.
+With --all the other cell is killed too, two seconds later, and with --hung its syncs hang until then.
+--control puts no folder back.
 """
 
 import shutil
@@ -10,10 +11,12 @@ import sys
 import time
 
 from case_rig import CONTROL, main, ok
-from rig import roles, within
+from harness.shim import HANG, WORK
+from rig import roles, with_shims, within
 
 
 def case(cluster):
+    shims = with_shims(cluster)[:3] if "--hung" in sys.argv else []
     client = cluster.found(6, "--threads", 1)
     (key,) = client.keys_of(1, 1, 2)
     ok(client, "SET", key, "old")
@@ -26,11 +29,15 @@ def case(cluster):
         shutil.copytree(cluster.data(server), f"{cluster.folder}/copy-{server}")
     for server in servers:
         cluster.processes[server].send_signal(signal.SIGCONT)
+    for shim in shims:
+        shim.set_syncs(HANG)
     ok(client, "SET", key, "new")
     cluster.stop(*servers)
     if "--all" in sys.argv:
         time.sleep(2)
         cluster.stop(*others)
+        for shim in shims:
+            shim.set_syncs(WORK)
         cluster.start(*others)
     for server in [] if CONTROL else servers:
         shutil.rmtree(cluster.data(server))

@@ -52,6 +52,8 @@ pub(crate) struct Context {
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
     pub reached: Reached,
+    /// The last entry that may have been proposed under a capacity below the promised one.
+    pub cramped_through: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -85,6 +87,7 @@ impl Context {
             adopting: Adopting::new(),
             unapplied_places: (0, 0),
             reached: Reached::default(),
+            cramped_through: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,

@@ -272,6 +272,9 @@ impl Cell {
         let shares_write = self.context.take_has_proposed();
         self.context.end_round_if_due(now, shares_write);
         self.advance_replica(now);
+        if self.context.has_unpromised_capacity() {
+            self.context.cramped_through = self.context.replica.last_index();
+        }
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);

@@ -95,8 +95,9 @@ pub(crate) fn reply_from_log(
 }
 
 fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -> ReplyBody {
+    let was_cramped = is_logged && context.replica.applied() <= context.cramped_through;
     let outcome = match outcome {
-        Outcome::Full { .. } if context.has_unpromised_capacity() => Outcome::Busy,
+        Outcome::Full { .. } if was_cramped || context.has_unpromised_capacity() => Outcome::Busy,
         other => other,
     };
     let (applied, clock) = (context.replica.applied(), context.rank_clock);

@@ -310,8 +310,8 @@ fn drained_founders_found_no_second_cluster_while_one_member_runs() {
     shop.run(seconds(10));
     (0..3).for_each(|server| shop.start(server));
     shop.run(seconds(10));
-    let step = shop.init(LISTEN_TIME);
-    assert!(matches!(step, Step::Refuse(_)), "{step:?}");
+    shop.wait_until("init has ended", |it| matches!(it.init(LISTEN_TIME), Step::Done(_)));
+    assert_eq!(shop.node(0).affiliation(), shop.node(3).affiliation());
 }
 
 #[test]

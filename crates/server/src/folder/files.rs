@@ -17,9 +17,15 @@ pub(super) struct SyncedFile {
     wanted: Mutex<Option<Vec<u8>>>,
     /// Held throughout a write, so that none replaces a later one.
     writing: Mutex<()>,
+    /// Whether it need only outlast the process, and so waits for no sync.
+    is_hasty: bool,
 }
 
 impl SyncedFile {
+    pub(super) fn hasty() -> Self {
+        Self { is_hasty: true, ..Self::default() }
+    }
+
     /// Says whether no other contents were waiting.
     pub(super) fn want(&self, encoded: Vec<u8>) -> bool {
         self.wanted.lock().expect("nothing panics with it").replace(encoded).is_none()
@@ -31,7 +37,8 @@ impl SyncedFile {
         let _writing = self.writing.lock().expect("nothing panics with it");
         let wanted = self.wanted.lock().expect("nothing panics with it").take();
         if let Some(encoded) = wanted {
-            write_and_sync(folder, name, &encoded).unwrap_or_else(on_failure);
+            let save = if self.is_hasty { write } else { write_and_sync };
+            save(folder, name, &encoded).unwrap_or_else(on_failure);
         }
     }
 

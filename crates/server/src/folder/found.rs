@@ -40,6 +40,7 @@ impl Found {
                 identity,
                 synced_map: Arc::default(),
                 reached: Arc::default(),
+                last_reached: Arc::new(super::files::SyncedFile::hasty()),
             };
             match folder.lock.try_lock() {
                 Ok(()) => {}

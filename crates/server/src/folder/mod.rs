@@ -7,6 +7,7 @@
 //! clock-leap     how far its time of day has leapt, while its cell is in doubt over that
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! reached        how far the logs of some other cells have got
+//! last-reached   the same without a sync, so that a slow one doesn't hold it up
 //! recovery       what `huddle recover` has done to this server: a lock, or the charter that it took
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
@@ -51,6 +52,7 @@ const SYNCED_MAP_FILE: &str = "synced-map";
 const MILESTONES_FILE: &str = "milestones";
 const CLOCK_LEAP_FILE: &str = "clock-leap";
 const REACHED_FILE: &str = "reached";
+const LAST_REACHED_FILE: &str = "last-reached";
 const NEW_SEATS_FILE: &str = "new-seats";
 /// A folder that this process has locked, and found to be its own.
 pub struct Folder {
@@ -59,6 +61,7 @@ pub struct Folder {
     identity: Identity,
     synced_map: Arc<SyncedFile>,
     reached: Arc<SyncedFile>,
+    last_reached: Arc<SyncedFile>,
 }
 
 impl Folder {
@@ -202,8 +205,14 @@ impl Folder {
 
     /// How far cells were last known to have got, in the folder's generation.
     pub fn load_reached(&self) -> BTreeMap<CellId, Position> {
-        let saved: Option<(Generation, _)> = self.load(REACHED_FILE);
-        saved.filter(|it| it.0 == self.generation()).map(|it| it.1).unwrap_or_default()
+        let load = |name| self.load::<(Generation, BTreeMap<CellId, Position>)>(name);
+        let saved = [REACHED_FILE, LAST_REACHED_FILE].into_iter().filter_map(load);
+        let mut all =
+            Vec::from_iter(saved.filter(|it| it.0 == self.generation()).flat_map(|it| it.1));
+        all.sort_by_key(|(_, entry)| entry.index);
+        let mut highest = BTreeMap::new();
+        highest.extend(all);
+        highest
     }
 
     /// Saves that, with a sync on another thread.
@@ -213,6 +222,7 @@ impl Folder {
         on_failure: fn(io::Error) -> !,
     ) {
         let encoded = self.encode(&(self.generation(), reached));
+        self.last_reached.write_soon(&self.path, LAST_REACHED_FILE, encoded.clone(), on_failure);
         self.reached.write_soon(&self.path, REACHED_FILE, encoded, on_failure);
     }
 
@@ -241,6 +251,7 @@ fn disk_name(group: Group) -> String {
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
     [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, REACHED_FILE, "coordinator"].contains(&stem)
-        || [CLOCK_LEAP_FILE, MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE].contains(&stem)
+        || [CLOCK_LEAP_FILE, LAST_REACHED_FILE, MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE]
+            .contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
