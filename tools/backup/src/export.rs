@@ -131,7 +131,11 @@ impl Export {
         page: Vec<Entry>,
         clock: Clock,
     ) -> anyhow::Result<()> {
-        self.other.iter().for_each(|it| it.note(database, &page));
+        // With --only-missing, a key that is kept may have any expiry.
+        self.other
+            .iter()
+            .filter(|_| !self.mode.only_missing)
+            .for_each(|it| it.note(database, &page));
         // This also selects the database. A key that Huddle couldn't hold has no digest.
         let keys = page.iter().filter(|_| !self.mode.replace).map(|it| it.key.clone()).collect();
         let mut existing = HashMap::new();
@@ -167,6 +171,7 @@ impl Export {
         }
         totals.written += due.len() as u64;
         drop(totals);
+        self.other.iter().filter(|_| self.mode.only_missing).for_each(|it| it.note(database, &due));
         let bytes = due.iter().map(memory_bytes).sum::<usize>() as u64;
         let _room = (memory.headroom.reserve(bytes, || memory.check(redis))?)
             .with_context(|| format!("it is full, and would evict keys to take more. {CURE}"))?;

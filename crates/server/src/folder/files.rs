@@ -59,7 +59,7 @@ impl SyncedFile {
     }
 
     pub(super) fn is_unsynced(&self) -> bool {
-        let SyncedFile { wanted, writing } = self;
+        let SyncedFile { wanted, writing, .. } = self;
         // In this order, since a writer holds the second before it empties the first.
         wanted.lock().expect("nothing panics with it").is_some() || writing.try_lock().is_err()
     }
