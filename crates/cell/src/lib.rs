@@ -355,7 +355,11 @@ impl Cell {
         let leader = self.leader.as_mut()?;
         let (mut report, map) = (leader.take_report()?, &self.context.map);
         let unsent = leader.permits_of_unsent_copies(self.copies.waiting_pushes());
-        report.paid_for_copies = report.paid_for_copies.saturating_sub(unsent);
+        report.paid_for_copies = match report.drained {
+            // Once the cell is removed, every permit that it hasn't reported counts as unused.
+            true => self.context.state.paid_for_copies,
+            false => report.paid_for_copies.saturating_sub(unsent),
+        };
         let has_panels = map.ordered.uses_panels
             || self.context.state.roster.members().any(|member| member.session.panels > 0)
             || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());

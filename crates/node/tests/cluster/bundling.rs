@@ -7,7 +7,7 @@ use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::Order;
 use huddle_wire::usage::CpuTime;
-use huddle_wire::{CellId, ServerId, Settings};
+use huddle_wire::{CellId, CellStage, ServerId, Settings};
 
 use crate::bundles::{LARGE, SET, counts, open};
 use crate::seconds;
@@ -86,6 +86,23 @@ fn a_set_that_has_quietened_is_still_read_in_one_visit() {
         (first..first + 100).for_each(|absent| _ = shop.read(absent..absent + 1));
     }
     assert_eq!(shop.read(SET), 1);
+}
+
+#[test]
+fn a_drained_cell_counts_the_permit_that_its_copies_had_begun_to_use() {
+    let mut shop = open_half_busy(Settings::default());
+    let spent = |shop: &mut Shop| shop.overview().unwrap().paid_for_copies_last_minute;
+    read_loudly(&mut shop, ALONE, 300);
+    assert!(total(&shop, |it| it.pushed) > 0);
+    shop.run(seconds(2));
+    assert_eq!(spent(&mut shop), 0, "set-up: no cell has used up a permit");
+
+    shop.order(Order::DrainCell(CellId(7))).unwrap();
+    shop.wait_until("the cell is gone", |cluster| {
+        cluster.map().cells[7].stage == CellStage::Removed
+    });
+    shop.run(seconds(1));
+    assert!(spent(&mut shop) > 0, "it was removed by {:?} with nothing spent", shop.now);
 }
 
 #[test]
