@@ -8,7 +8,7 @@
 
 **Fix.** A report leaves out the permits of the copies that still wait. A lower capacity waits for a silent holder if any cell holds a permit, since one that is half used is not reported yet.
 
-**Test.** `bundles::the_minute_of_a_copy_that_waits_begins_only_once_it_is_sent`, which fails without the fix.
+**Test.** `bundles::the_minute_of_a_copy_that_waits_begins_only_once_it_is_sent`, which fails without the fix. The seed passes at that commit with only the fixes of the budget added.
 
 **Cost.** Such a permit returns later, by the copy's wait and up to a second until the next report. Each report counts the waiting copies.
 

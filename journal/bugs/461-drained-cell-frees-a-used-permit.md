@@ -8,6 +8,6 @@
 
 **Fix.** A cell that is sealed has no items left to copy, so it reports every permit that it has paid for copies.
 
-**Test.** `bundling::a_drained_cell_counts_the_permit_that_its_copies_had_begun_to_use`, which fails without the fix.
+**Test.** `bundling::a_drained_cell_counts_the_permit_that_its_copies_had_begun_to_use`, which fails without the fix. The seed passes at that commit with only the fixes of the budget added.
 
 **Cost.** A drained cell's prepaid permits are idle for a minute.
