@@ -442,7 +442,6 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [437](437-stop-beside-a-slow-link-fails-writes.md) | Stopping a leader beside a slow follower fails large writes | **fixed in part** |
 | [438](438-drain-of-a-tag-delays-scripts.md) | While a large `{tag}` is drained, scripts that share its keys wait for seconds | fixed |
 | [439](439-write-overtakes-an-unknown-flush.md) | A pipelined write takes effect before a `FLUSHDB` in front of it | fixed |
-| [440](440-flush-fails-as-a-drain-ends.md) | A flush fails if it meets the end of a drain | fixed |
 | [441](441-large-writes-within-the-limits-are-refused.md) | Two large writes within the manual's limits are refused | fixed |
 | [442](442-exec-says-full-for-a-limit.md) | An `EXEC` that passes a limit gets `FULL` from an empty cluster | fixed |
 | [443](443-library-bounds-only-its-reads.md) | The library's bound of 512 MiB counts only queries | fixed |
@@ -463,3 +462,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [458](458-lost-coordinator-leaves-a-lower-capacity.md) | A lower capacity that was never confirmed binds while the coordinator is lost | **open** |
 | [459](459-spares-clock-stops-transactions.md) | One wrong clock on a former member stops transactions on expiring keys in every cell | fixed |
 | [460](460-waiting-copy-passes-the-budget.md) | A copy that waits is sent after its permit's minute has begun | fixed |
+| [461](461-drained-cell-frees-a-used-permit.md) | A drained cell frees a permit that its copies had begun to use | fixed |
