@@ -1,8 +1,7 @@
 //! A drain, from the operator's order to the cell's removal.
 //!
 //! 1. The order shares the cell's slots among the active cells, in proportion to their room. The
-//!    cell hands the slots over and sends its items after them, within the move budget. A cell that lacks
-//!    the room for one crowded slot gives up slots of its own.
+//!    cell hands the slots over and sends its items after them, within the move budget.
 //! 2. Meanwhile any coordinator seats on its servers move to servers of active cells.
 //! 3. When the cell reports that it is empty, the drain becomes *final*. Until then it can be
 //!    cancelled. Only then is the cell told that it may *seal* itself (refuse all moves for good),
@@ -14,7 +13,6 @@ use huddle_base::probe;
 use huddle_wire::coordination::Report;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 
-use crate::homes;
 use crate::layout::Draft;
 use crate::orders::Observations;
 use crate::orders::Refusal::{self, Never, NotYet};
@@ -108,38 +106,6 @@ impl Observations<'_> {
         rooms.retain(|&(other, _)| other != cell);
         draft.to_mut().begin_drain(cell, &rooms);
         Ok(())
-    }
-
-    pub fn make_room_for_drains(self, draft: &mut Draft<'_>) {
-        let draining = draft.map.live_cells().filter(|it| it.1.stage == CellStage::Draining);
-        // A recovery sets the homes itself.
-        let leavers = draining.filter(|_| draft.map.losses.step.is_none()).map(|it| it.0);
-        for leaver in Vec::from_iter(leavers) {
-            self.make_room_for(draft, leaver);
-        }
-    }
-
-    /// If the cell to which `leaver` is to hand its next slot lacks the room, it gives up as large a share of its own
-    /// slots as it lacks of its bytes. Its items follow them, and leave no pointers. That repeats until it is enough.
-    fn make_room_for(self, draft: &mut Draft<'_>, leaver: CellId) -> Option<()> {
-        let next = |report: &Report| {
-            homes::next_handover(&draft.goal, &draft.map.homes, report.cell, &report.slots)
-        };
-        let (_, cell) = next(self.bids.recent(self.now, leaver)?)?;
-        let report = self.bids.recent(self.now, cell)?;
-        if report.lacking_bytes == 0 || next(report).is_some() {
-            return None;
-        }
-        let others = draft.map.live_cells().map(|it| it.0).filter(|&other| other != cell);
-        let mut rooms = rooms(&draft.map, others.filter_map(|it| self.bids.recent(self.now, it)));
-        rooms.retain(|&(_, room_bytes)| room_bytes > 0);
-        let slots = homes::last_share(&report.slots, report.lacking_bytes, report.bytes);
-        (!rooms.is_empty() && !slots.is_empty()).then(|| {
-            probe::hit("coordinator: a cell gave up slots to make room for a drain");
-            let goal = &mut draft.to_mut().goal;
-            slots.into_iter().for_each(|it| goal.assign(it, leaver));
-            *goal = homes::share_by_room(goal, leaver, &rooms);
-        })
     }
 
     /// Moves one of the coordinator's seats out of a draining cell, if that is safe now.

@@ -57,19 +57,6 @@ pub(crate) fn share_by_room(goal: &Homes, leaver: CellId, rooms: &[(CellId, u64)
     Homes::from_slots(homes)
 }
 
-/// The last of the `held` slots, which are `part` in `whole` of them, rounded up.
-pub(crate) fn last_share(held: &[(SlotRange, u32)], part: u64, whole: u64) -> Vec<SlotRange> {
-    let held_count: usize = held.iter().map(|it| slot_count(it.0)).sum();
-    let wanted = (held_count as u128 * u128::from(part.min(whole))).div_ceil(whole.max(1).into());
-    let mut wanted = wanted as usize;
-    let take = |&(slots, _): &(SlotRange, u32)| {
-        let count = slot_count(slots).min(wanted);
-        wanted -= count;
-        Some(SlotRange { first: Slot(slots.last.0 - count.checked_sub(1)? as u16), ..slots })
-    };
-    held.iter().rev().filter_map(take).collect()
-}
-
 /// A range in a cell's report may end before it begins. It then has no slots.
 pub(crate) fn slot_count(slots: SlotRange) -> usize {
     (slots.first.0..=slots.last.0).len()

@@ -118,8 +118,6 @@ pub struct Report {
     pub demand: Demand,
     /// The slots that it is home to, each with its handover count: how often it has had a new home.
     pub slots: Vec<(SlotRange, u32)>,
-    /// The room that it lacks for a draining cell's slot, and can make only by giving up slots of its own.
-    pub lacking_bytes: u64,
     /// How far it has got, while it takes part in a recovery.
     pub recovery: Option<Progress>,
     /// Of its disk with the least room. The coordinator fills this in, from heartbeats.

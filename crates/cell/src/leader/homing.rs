@@ -180,7 +180,7 @@ impl Homing {
 
 /// Whether its directory may fit in no cell, though a drain leaves a tenth of all capacity free.
 pub(super) fn is_bulky(context: &Context, handover: Handover) -> bool {
-    (context.capacity_bytes() / 10..=context.capacity_bytes()).contains(&handover.reserve_bytes)
+    (context.capacity_bytes() / 10..context.capacity_bytes()).contains(&handover.reserve_bytes)
 }
 
 /// Whether `cell` is another cell, and takes things in.
@@ -232,16 +232,6 @@ impl Leader {
         }
     }
 
-    /// The room that a drain has asked for in vain, less that of the items which are about to go home.
-    pub(super) fn bytes_lacking_for_drain(&self, now: Time, context: &Context) -> u64 {
-        let totals = &context.state.totals;
-        let leaving_bytes = totals.homing.saturating_mul(totals.bytes / totals.items.max(1));
-        self.ledger.room_that_it_cannot_make(now).map_or(0, |asked_bytes| {
-            let needed_bytes = totals.bytes.saturating_sub(leaving_bytes) + asked_bytes;
-            needed_bytes.saturating_sub(context.capacity_bytes())
-        })
-    }
-
     /// Hands over the next of the slots that the coordinator asked for, one move at a time.
     pub(super) fn hand_over(&mut self, now: Time, context: &mut Context) {
         let Some((wanted, target)) = self.handover else { return };
@@ -273,7 +263,7 @@ impl Leader {
         let (homing, state, table) = (&mut self.homing, &context.state, context.replica.table());
         homing.crowded.take_if(|it| !wanted.contains(it.slot) || !state.slots.is_home(it.slot));
         if let Some(crowded) = &mut homing.crowded {
-            return crowded.measure(state, table).inspect(|_| homing.crowded = None);
+            return crowded.measure(table).inspect(|_| homing.crowded = None);
         }
         match plan_handover(state, table, homing.skip_oversized(wanted), homing.slots.failures) {
             Ok(handover) => return Some(handover),

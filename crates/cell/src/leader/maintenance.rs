@@ -177,7 +177,6 @@ impl Leader {
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,
             slots: context.state.slots.held().collect(),
-            lacking_bytes: self.bytes_lacking_for_drain(now, context),
             recovery: totals.recovery.progress,
             disk: None,
         }

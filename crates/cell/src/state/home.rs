@@ -60,7 +60,7 @@ impl CrowdedSlot {
     }
 
     /// Measures some more keys. After the last, it gives the slot's handover.
-    pub fn measure(&mut self, state: &State, table: &dyn Table) -> Option<Handover> {
+    pub fn measure(&mut self, table: &dyn Table) -> Option<Handover> {
         let (after, mut keys) = (self.after.take(), 0);
         let from = first_hash(self.slot);
         scan_keys_after(table, Section::Records, from, after.as_deref(), |key, _| {
@@ -72,7 +72,8 @@ impl CrowdedSlot {
             self.after.is_none()
         });
         let slots = SlotRange { first: self.slot, last: self.slot };
-        self.after.is_none().then(|| handover_of(state, slots, self.bytes))
+        let reserve_bytes = reserve_bytes(self.bytes, HANDOVER_SLACK_BYTES);
+        self.after.is_none().then_some(Handover { slots, reserve_bytes })
     }
 }
 
@@ -99,15 +100,8 @@ pub(crate) fn plan_handover(
         measured => measured,
     }
     .map_err(NoHandover::Crowded)?;
-    Ok(handover_of(state, slots, bytes))
-}
-
-/// The room for new keys takes at most half of what the directory leaves of a cell, so that an empty one has it.
-fn handover_of(state: &State, slots: SlotRange, directory_bytes: u64) -> Handover {
-    let capacity_bytes = state.totals.capacity_bytes;
-    let slack_bytes = HANDOVER_SLACK_BYTES.min(capacity_bytes / 16 + 1);
-    let bytes_max = directory_bytes.midpoint(capacity_bytes).max(directory_bytes);
-    Handover { slots, reserve_bytes: reserve_bytes(directory_bytes, slack_bytes).min(bytes_max) }
+    let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
+    Ok(Handover { slots, reserve_bytes: reserve_bytes(bytes, slack_bytes) })
 }
 
 /// Cuts `slots` short after enough keys, and returns what their directory counts for, or else the

@@ -93,7 +93,6 @@ impl Leader {
         }
         self.vacating = observations.advance_successions(&mut draft, &self.vacating);
         observations.spread_groups(&mut draft);
-        observations.make_room_for_drains(&mut draft);
         // Only for a drain that is committed, so that a caught-up host has answered since its
         // order.
         let is_due = !draining::leaving_hosts(&committed.map).is_empty();

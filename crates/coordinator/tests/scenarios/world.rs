@@ -305,7 +305,6 @@ impl World {
                 tally: None,
                 last_event: Default::default(),
                 free_of_panels_at: Some(map.version),
-                lacking_bytes: 0,
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,

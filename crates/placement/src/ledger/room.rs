@@ -80,11 +80,6 @@ impl Ledger {
         self.room.asked = Some((bytes, now));
     }
 
-    /// That room, unless evictions are making it.
-    pub fn room_that_it_cannot_make(&self, now: Time) -> Option<u64> {
-        self.room.asked_bytes(now).filter(|_| self.evictions.is_idle())
-    }
-
     pub(super) fn foresee_room(&mut self, now: Time, holdings: &impl Holdings) {
         let asked_bytes = self.room.asked_bytes(now).unwrap_or(0);
         let Room { reported_bytes, kept_bytes, .. } = &mut self.room;
@@ -165,11 +160,7 @@ impl Ledger {
         let mut cold = self.sample(holdings, sampled + SAMPLE_ITEMS.1);
         let is_pressed = self.is_pressed(holdings);
         let frees_room = |held: &Held| held.home != self.me || held.bytes >= PRESSED_ITEM_BYTES_MIN;
-        // A drain may need all the cluster's room, and a small item takes twice as much away from its home.
-        let takes_small = self.room.asked_bytes(now).is_none();
-        cold.retain(|held| {
-            takes_small && self.is_cold(now, held) || is_pressed && frees_room(held)
-        });
+        cold.retain(|held| self.is_cold(now, held) || is_pressed && frees_room(held));
         cold.sort_by_key(|held| {
             (!self.is_cold(now, held)).then(|| MoveHistory::of(held.tag).recent_moves)
         });
