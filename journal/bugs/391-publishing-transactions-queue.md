@@ -13,4 +13,4 @@
 **Cost.** Transactions that share a commit also share its `UNKNOWN`. One that needs a cell which has just died still holds up those behind it once, for up to a deadline.
 
 **Scripts that need a dead cell** for an undeclared key failed the transactions that were joined with them, or waited behind them. Such a transaction now gives up its turn after 200 ms, awaits that key, and asks for another turn, as in [bug 424](424-script-fails-for-anothers-dead-key.md).
-The case is `record/publishing_script_needs_a_dead_cell`.
+The tests are `they_hold_nobody_up_and_each_runs_once_when_the_cell_is_back`, and the case `record/publishing_script_needs_a_dead_cell`.

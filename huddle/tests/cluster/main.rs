@@ -45,6 +45,7 @@ mod strangers;
 mod support;
 mod talk;
 mod transactions;
+mod undeclared_keys;
 mod verdicts;
 mod watching;
 mod watching_clients;
