@@ -12,15 +12,17 @@
 
 **What failed.** The first fix let the silent server's last reading cast the doubt. That was dropped after 7 s, and when it was kept, after the next step of the reader's own clock. Models testing the fix showed both.
 
-**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step` and `record/neighbouring_cells_are_fast`.
+The first count of all clocks had a hole too, as a model testing it showed. A server of the coordinator that had just started had heard few votes, and that passed for a count without a majority. A rolling restart then deleted the key in 4 of 5 runs. A count now says whether it is complete, and the last one stands until it is.
+
+**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, and `record/restarted_tellers_let_fast_cells_delete`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait 1.2 s for their count. If most clocks are wrong alike, the cells whose clocks are right are in doubt.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too. If most clocks are wrong alike, the cells whose clocks are right are in doubt.
 
 ## What is left, and why no system could do better
 
-Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, half of all clocks must also be wrong or silent, or else two of the coordinator's servers must be silent.
+Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, half of all clocks must also be wrong or silent, or else all three of the coordinator's servers must be.
 
 Take a cluster of three servers, which are switched off at noon with a key that expires at one. They start again, and two clocks show two o'clock while the third shows noon.
 
@@ -32,6 +34,6 @@ The same holds for a drift, since the monotonic clock drifts with the time of da
 
 The argument carries over to any size. A run in which most clocks are fast looks just like one in which that much time has passed, and the others are slow. A program that keeps the key in the first must refuse in the second, where a cell's own clocks and most others are right. So it would let a minority of wrong clocks stop expiry everywhere. A silent clock says nothing, and waiting for it would let a dead server do the same.
 
-One part is a choice, and not a proof. While two of the coordinator's servers are silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
+One part is a choice, and not a proof. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

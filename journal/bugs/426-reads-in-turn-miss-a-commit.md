@@ -36,7 +36,7 @@ The tests are `a_commit_that_follows_both_reads_finds_the_twin_expired_in_a_slow
 
 ## What is left
 
-The slower cell must have heard of the faster one's time. It hasn't if the two are cut off from each other while clients reach both, or if two of the coordinator's servers are silent in a large cluster.
+The slower cell must have heard of the faster one's time. It hasn't if the two are cut off from each other while clients reach both, or if the coordinator's servers are all silent in a large cluster.
 No fix is possible for the first. To each cell the other looks dead, and a dead cell may stop neither the expiry of another's keys nor its transactions. `and_even_if_only_clients_reach_both_cells` is expected to fail.
 
 By reading, a follower could also lack its cell's very first notice for 2 s, while both lack a later entry and elect nobody. Closing that would cost clusters that use no expiry.

@@ -125,6 +125,8 @@ pub struct Tally {
     pub asked_at: Time,
     /// The least and the most of the time on which over half of the seated servers' clocks agree.
     pub majority_micros: Option<(i64, i64)>,
+    /// Whether every running server has had time to vote. Until then, the lack of a majority says nothing.
+    pub is_complete: bool,
 }
 
 /// Where a message goes in a link's queue. That bears only on speed.

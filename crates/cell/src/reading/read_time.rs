@@ -72,7 +72,7 @@ impl ReadTime {
     /// An expiry that its query shows and the table's time hasn't passed, if an entry can see to that.
     pub fn open_expiry(self, read: &Read) -> Option<UnixMillis> {
         let expired = read.repeat.as_ref()?.expired;
-        let is_near = expired.since(self.span.earliest) <= CLOCK_WAIT_MAX;
+        let is_near = expired.since(self.of_table) <= CLOCK_WAIT_MAX;
         let is_open = self.closed_through() < expired;
         (is_open && (is_near || self.is_closed_by_date(read, expired))).then_some(expired)
     }

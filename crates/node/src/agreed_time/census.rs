@@ -34,6 +34,8 @@ pub(crate) struct Census {
     foremost: Option<i64>,
     /// When those two are next worked out.
     counts_at: Time,
+    /// Since when it has been asked without a break, such as a restart or a pause.
+    open_since: Option<Time>,
 }
 
 impl Census {
@@ -56,12 +58,14 @@ impl Census {
 
     /// Adds what it knows to its own `answer`.
     pub fn tell(&mut self, now: Time, map: &Map, answer: &mut TimeOfDay) {
+        self.open_since.take_if(|_| now - self.counts_at > AGREEMENT_SPAN);
+        let is_complete = now - *self.open_since.get_or_insert(now) >= AGREEMENT_SPAN;
         if now >= self.counts_at {
             self.count(now, map);
         }
         let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
         let majority_micros = self.majority.map(|it| (at(it.least), at(it.most)));
-        answer.tally = Some(Tally { asked_at: now, majority_micros });
+        answer.tally = Some(Tally { asked_at: now, majority_micros, is_complete });
         answer.foremost_micros = answer.foremost_micros.max(self.foremost.map(at));
     }
 

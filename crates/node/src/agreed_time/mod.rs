@@ -50,8 +50,10 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 const OUTSIDERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a cell that has just started waits for a silent server's clock. Guessed: less than its election takes.
 const FIRST_ANSWERS_WAIT: Duration = Duration::from_millis(300);
-/// The same for the tellers' count, if they answer. Derived: every server is asked twice more meanwhile.
+/// The same for tellers that report no majority. Derived: servers that have just started vote twice meanwhile.
 const FIRST_TALLIES_WAIT: Duration = Duration::from_millis(1200);
+/// And for a count that isn't complete. Derived: a running teller has completed one by then.
+const OPEN_TALLIES_WAIT: Duration = AGREEMENT_SPAN.saturating_add(FIRST_TALLIES_WAIT);
 /// An operator's order to accept the clocks counts once they have been compared so long after it. Guessed: enough to
 /// have heard of a step that came just before.
 const ORDER_DELAY: Duration = Duration::from_millis(300);
@@ -70,8 +72,9 @@ struct Reading {
     recent: (u32, Duration),
     /// The least that its answer's foremost time may be.
     foremost: Option<i64>,
-    /// Only a teller knows this.
+    /// Only a teller knows this. It stands while that is counting anew.
     majority: Option<Span>,
+    is_counting: bool,
 }
 
 /// Times of day are offsets from the monotonic clock, in microseconds.
@@ -208,6 +211,7 @@ impl AgreedTime {
         // A silent server's last reading stays, since it may be of the only right clock.
         let is_outdated = |it: &Reading| it.is_left && now - it.asked_at > ANSWER_DELAY_MAX;
         self.readings.retain(|server, it| {
+            it.majority = it.majority.filter(|_| !is_outdated(it));
             peers.contains(server)
                 || (outsiders.contains(server) || tellers.contains(server)) && !is_outdated(it)
         });
@@ -286,6 +290,8 @@ impl AgreedTime {
             memory: remembered_micros.map(offsets),
             round_trip_micros: if is_measured { quickest.as_micros() as i64 } else { 0 },
         };
+        let is_counting = tally.is_some_and(|it| !it.is_complete);
+        let kept = last.filter(|_| is_counting).and_then(|it| it.majority);
         self.readings.insert(
             from,
             Reading {
@@ -296,7 +302,8 @@ impl AgreedTime {
                 quickest,
                 recent,
                 foremost: foremost_micros.map(|it| it.saturating_sub_unsigned(now.micros)),
-                majority: tally.and_then(|it| it.majority_micros).map(offsets),
+                majority: tally.and_then(|it| it.majority_micros).map(offsets).or(kept),
+                is_counting,
             },
         );
         self.find_foremost(now);
@@ -364,10 +371,14 @@ impl AgreedTime {
         let is_heard = |it: &ServerId| self.readings.contains_key(it);
         let has_waited = |wait| self.admitted_at.is_some_and(|at| now - at >= wait);
         let has_heard_all = self.peers.iter().chain(&self.outsiders).all(is_heard);
-        let can_tell = self.tellers.iter().filter(|it| is_heard(it)).count() > 1;
+        let tallies_wait = |it: &Reading| match it.is_counting {
+            true => OPEN_TALLIES_WAIT,
+            false => FIRST_TALLIES_WAIT,
+        };
+        let waits = self.tellers.iter().filter_map(|it| self.readings.get(it)).map(tallies_wait);
         let has_tallies = self.tellers.is_empty()
-            || clocks.majorities.len() > 1
-            || has_waited(if can_tell { FIRST_TALLIES_WAIT } else { FIRST_ANSWERS_WAIT });
+            || !clocks.majorities.is_empty()
+            || has_waited(waits.max().unwrap_or(FIRST_ANSWERS_WAIT));
         clocks.peer.memory.is_some()
             || has_tallies && (has_heard_all || has_waited(FIRST_ANSWERS_WAIT))
     }

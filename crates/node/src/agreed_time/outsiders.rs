@@ -43,7 +43,9 @@ pub(super) fn rival(voted: Span, inside: &[Clock], outside: &[Clock]) -> Option<
     candidates.find(is_rival).map(|it| it.0)
 }
 
-/// The time of most of the cluster's clocks, if that is a rival. One teller may be wrong, as after a freeze.
+/// The time of most of the cluster's clocks, if that is a rival. A teller may be wrong, as after a freeze, so
+/// more of them must report a rival than not.
 pub(super) fn rival_majority(voted: Span, majorities: &[Span]) -> Option<Span> {
-    majorities.iter().copied().filter(|it| it.distance(voted) > APART_MICROS).nth(1)
+    let mut rivals = majorities.iter().copied().filter(|it| it.distance(voted) > APART_MICROS);
+    rivals.nth(majorities.len() / 2)
 }

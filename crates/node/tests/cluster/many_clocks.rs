@@ -7,7 +7,7 @@ use crate::items::{HOUR_MILLIS, set_clocks};
 use crate::seconds;
 use crate::shop::Shop;
 
-const SERVERS: u32 = 21;
+const SERVERS: u32 = 24;
 
 fn servers_of(shop: &Shop, cells: std::ops::Range<u16>) -> Vec<u32> {
     let seats = cells.flat_map(|it| shop.map().cell(CellId(it)).unwrap().seats.servers);
@@ -21,7 +21,8 @@ fn outlives(trouble: impl FnOnce(&mut Shop, &[u32])) {
     shop.commit(on_all("set", &keys, &["cart", "ex", "3600"])).unwrap();
     trouble(&mut shop, &wrong);
     shop.run(seconds(10));
-    shop.write(0..30);
+    let plain = shop.keys_of(3, 2).split_off(1);
+    shop.commit(on_all("set", &plain, &["tea"])).unwrap();
     set_clocks(&mut shop, wrong, 0);
     assert_eq!(shop.values(&keys), ["cart"], "it went early");
 }
@@ -33,18 +34,34 @@ fn restart_fast(shop: &mut Shop, servers: &[u32]) {
 }
 
 #[test]
-fn three_cells_that_start_with_fast_clocks_dont_overrule_the_other_four() {
+fn three_cells_that_start_with_fast_clocks_dont_overrule_the_other_five() {
     outlives(restart_fast);
 }
 
 #[test]
-fn nor_do_they_by_leaping_while_one_of_the_coordinators_servers_is_dead() {
+fn nor_do_they_by_leaping_while_two_of_the_coordinators_servers_are_dead() {
     outlives(|shop, wrong| {
-        let host = shop.map().coordinator.servers.into_iter().find(|it| !wrong.contains(&it.0));
-        shop.kill(host.unwrap().0);
+        let hosts = shop.map().coordinator.servers.into_iter().filter(|it| !wrong.contains(&it.0));
+        hosts.take(2).for_each(|it| shop.kill(it.0));
         shop.run(seconds(10));
         set_clocks(shop, wrong.iter().copied(), 2 * HOUR_MILLIS);
     });
+}
+
+#[test]
+fn nor_while_the_coordinators_servers_restart_with_them_or_later() {
+    for (pause_millis, is_later) in (0..4).flat_map(|it| [(500 * it, false), (500 * it, true)]) {
+        outlives(|shop, wrong| {
+            shop.run(seconds(pause_millis) / 1000);
+            let hosts = shop.map().coordinator.servers.map(|it| it.0);
+            restart_fast(shop, wrong);
+            shop.run(seconds(5 * u64::from(is_later)));
+            for host in hosts.into_iter().filter(|it| !wrong.contains(it)) {
+                shop.kill(host);
+                shop.start(host);
+            }
+        });
+    }
 }
 
 #[test]

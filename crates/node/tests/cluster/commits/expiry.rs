@@ -455,6 +455,20 @@ fn keys_without_an_expiry_are_read_beside_one_that_has_expired_in_a_cell_far_ahe
     assert_eq!(shop.values(&keys), ["1", "1", "?"]);
 }
 
+/// The story of seed 73000177. After a step back, every key counts as a note of an expiry at the cell's new time.
+#[test]
+fn a_missing_key_is_read_in_a_long_doubt_that_follows_a_step_back() {
+    let mut shop = Shop::open(3, 3);
+    let keys = shop.keys_of(0, 2);
+    set_ahead(&mut shop, 0, 3 * 3_600_000);
+    shop.commit(on_all("set", &keys[1..], &["1", "px", "1"])).unwrap();
+    shop.run(seconds(1));
+    set_ahead(&mut shop, 0, 2 * 3_600_000);
+    set_clocks(&mut shop, 1..3, 3_600_000);
+    shop.run(seconds(3));
+    assert_eq!(shop.values(&keys[..1]), ["-"]);
+}
+
 #[test]
 fn no_query_is_torn_after_a_cells_clocks_were_set_far_back() {
     let (mut shop, keys) = set_back_after(set_ahead, 1);
