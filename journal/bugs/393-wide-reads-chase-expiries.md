@@ -12,4 +12,4 @@
 
 **Tests.** `wide_queries_get_through_while_others_keep_deleting_their_keys`, in `crates/node/tests/cluster/commits/expiry.rs`. The case is `record/wide_reads_chase_expiries`.
 
-**Cost.** A reader of a key that has just expired waits while a query holds it, as a writer does. Each replica remembers its last 32,768 to 65,536 sweeps, in about 2 MB.
+**Cost.** A reader of a key that has just expired waits while a query holds it, as a writer does. A model testing the fix saw 1.3 s beside wide queries that needed a dead cell, where it had been 0.04 s. Each replica remembers its last 32,768 to 65,536 sweeps, in about 2 MB.

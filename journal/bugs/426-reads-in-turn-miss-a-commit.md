@@ -34,6 +34,9 @@ The tests are `a_commit_that_follows_both_reads_finds_the_twin_expired_in_a_slow
 
 **Cost.** A commit on several keys waits if one of them expires between its cell's time and the foremost. So does one across cells that tells a time to live. It fails if that takes longer than its deadline.
 
+A model testing the fix measured that. With one cell 0.6 s ahead, a transaction in another always failed on a lease of 0.5 s that kept being renewed, where it had taken 10 ms. Writes in one pipeline are one commit, so plain ones waited 0.85 s beside such a key, and rate limiters' pipelines took up to 9 s.
+After all clocks stepped back beside a dead server of the coordinator, commands on expiring keys stopped for 3.3 s, where it had been under 0.7 s. By its reading, a running server whose clocks stand still for good would keep its foremost time through such a step.
+
 ## What is left
 
 The slower cell must have heard of the faster one's time. It hasn't if the two are cut off from each other while clients reach both, or if the coordinator's servers are all silent in a large cluster.
