@@ -41,9 +41,10 @@ Without it, at a load of 200 on 32 cores, three runs of four served the old valu
 - In one, all had it, and the old value was served for a moment. The new leader's first entry had taken the lost one's place, so its replicas had got far enough, until the comparison was committed.
   Each replica now compares the terms by itself (`cell/src/reached.rs`). That also notices it after a second election, which the leader's rule had missed for good.
 
-Reading the code showed two more. Old disks may elect a second leader in the very term of the word, which only that leader can tell. It now does, and grants no read leases. And a cell served once two keepers had answered, though a third might be the only one with the last word. It now gives all of them 0.6 s.
+Reading the code showed one more. Old disks may elect a second leader in the very term of the word, which only that leader can tell. It now does, and grants no read leases.
+A cell serves once two keepers have answered, though under steady writes only one has the very last word. We made it ask all for 0.6 s, and took that out again: the election after a restart takes longer, so it changed nothing.
 A model checking the promises then saw the case fail on a slow disk, with the wait. The keepers were killed before their syncs had ended. They now also write the file `last-reached`, without a sync, which outlasts the process. The form `--all --hung` shows that.
 The case has no wait any more. The tests are `unseen_rollbacks::nor_do_they_once_new_entries_…`, `…_a_second_leader_in_a_lost_term` and `the_word_of_a_write_leaves_before_its_reply`.
 If that second leader was elected before any keeper was heard, its followers serve for the time of one sync. `not_even_for_a_moment_…` is expected to fail. [A write that waits for a keeper](../roll-calls.md#why-no-write-waits-for-a-keeper) would close nothing more of the proof's case.
 
-The cost is one system call before each batch's replies, which used to come after them, and six after a lull. A whole cell that restarts beside a dead keeper serves 0.6 s after its start at the earliest.
+The cost is one system call before each batch's replies, which used to come after them, and six after a lull. Keepers write one more small file each second.

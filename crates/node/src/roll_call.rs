@@ -30,8 +30,6 @@ const INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// Once it asks that slowly, it also tries so many further servers each time, in case no host of the
 /// coordinator runs. Guessed: few enough for a thousand servers that all wait.
 const STRANGERS_MAX: usize = 4;
-/// It asks all keepers so many times before it does without some. Derived: that takes 0.6 s.
-const KEEPER_ROUNDS: u32 = 6;
 
 /// What a server has said to the question of `asked_at`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,8 +164,7 @@ impl RollCall {
         self.ask_at
     }
 
-    /// It takes two, since one may have been down while the cell wrote. Only one may have the last word, so it
-    /// gives the others a moment.
+    /// It takes two, since one may have been down while the cell wrote.
     fn has_heard_keepers(&self, now: Time, membership: &Membership, map: &Map) -> bool {
         let own = map.cell_of(membership.me().id).filter(|&it| !membership.is_surely_new(it));
         let Some(cell) = own else { return true };
@@ -176,8 +173,7 @@ impl RollCall {
         let answers = Vec::from_iter(seated_keepers(map, cell).map(answer));
         peers.filter_map(answer).any(|it| !it.pass.is_zero())
             || !answers.contains(&None)
-            || self.rounds >= KEEPER_ROUNDS
-                && answers.iter().flatten().filter(|it| it.has_disk).count() >= 2
+            || answers.iter().flatten().filter(|it| it.has_disk).count() >= 2
     }
 
     fn answer(&self, now: Time, server: ServerId, within: Duration) -> Option<Answer> {
