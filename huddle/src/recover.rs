@@ -39,6 +39,11 @@ pub struct Args {
     /// Confirm that no machine of this cluster runs, or will run, out of this command's reach
     #[arg(long)]
     others_are_off: bool,
+    // Gains a plan while another cluster has a lost machine's address. Off because a member that refuses
+    // the call would be given up. Give it for no member. See journal/bugs/413-recovery-gives-up-the-old-release.md.
+    /// Confirm that what refuses this command at these addresses is no server of this cluster
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    strangers: Vec<String>,
     /// The name that the servers must have [default: any]
     #[arg(long, value_name = "NAME")]
     cluster: Option<String>,
@@ -88,6 +93,7 @@ async fn recover(
     let options = Options { apply: args.apply, keep, others_are_off: args.others_are_off };
     let security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let mut recoverer = Recoverer::new(args.cluster.clone(), security);
+    recoverer.strangers = args.strangers.clone();
     let random = getrandom::u64().map_err(|error| anyhow!("no randomness: {error}"))?;
     match recoverer.run(&args.seeds, &options, random).await {
         Outcome::Planned(plan) => {

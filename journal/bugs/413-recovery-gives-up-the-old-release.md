@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**A regression.** The same model gave a lost machine's address to another cluster's server on 0.6, whose refusal names no cluster. No plan could then be made. `--others-are-off` now says that such a server is a stranger. The case is `salvages/another_cluster_blocks_a_recovery`.
+**A regression.** The same model gave a lost machine's address to another cluster's server on 0.6, whose refusal names no cluster. No plan could then be made. The operator can now name that address in `--strangers`. The case is `salvages/another_cluster_blocks_a_recovery`.
+We first let `--others-are-off` pass every refusal. A model testing that followed the advice for one stranger, and lost a cell whose servers ran 0.6 (`salvages/stranger_hides_running_members`). So each address must be named.

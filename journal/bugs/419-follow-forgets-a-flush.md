@@ -15,4 +15,5 @@ A model testing that fix lost the keys again, when the connections broke just be
 **Cost.** Each batch of up to 500 changes waits up to 20 ms more. After a break there is one more pass, and the import stops if clients have really deleted that many keys meanwhile.
 
 **A third fix.** An old file with the same keys passed that survey, and all 3,000 newer values were overwritten. To stop after any break at which four fifths differ would stop every import of a few busy counters.
-But `INFO` counts the calls of `DEBUG`, so each now counts as a flush. The case is `tools/follow_mirrors_a_reload_of_old_values`. The cost is that any `DEBUG` during an export fails it.
+But `INFO` counts the calls of `DEBUG`, so a break counts as a flush if there has been one since the last break. The case is `tools/follow_mirrors_a_reload_of_old_values`.
+At first every `DEBUG` counted, and a model testing that stopped an import of busy counters with one `DEBUG OBJECT` (`tools/follow_stops_for_a_harmless_debug`). That now takes a break too.

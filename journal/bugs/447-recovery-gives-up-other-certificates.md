@@ -10,4 +10,4 @@
 
 **Test.** `salvages/recovery_gives_up_servers_with_other_certificates` in `checks/finds`.
 
-**Cost.** If a stranger has taken over a lost server's address, a recovery needs `--others-are-off`. A seed that is a data port is now an error.
+**Cost.** If a stranger has taken over a lost server's address, a recovery needs `--strangers`. A seed that is a data port is now an error.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """`huddle recover` makes no plan while a lost machine's address belongs to a server of another cluster that is on 0.6.
 
-It says to upgrade or stop that stranger,
-even if the operator vouches that the others are off. It needs release 0.6 as $HUDDLE_OLD.
+It says to upgrade or stop that stranger, even if the operator names it.
+It needs release 0.6 as $HUDDLE_OLD.
 With `--control` the stranger runs this release, and is ignored.
 """
 
@@ -22,7 +22,7 @@ def case(cluster):
     cluster.start(8, extra=["--cluster", "other"])
     cluster.program = rig.HUDDLE
     time.sleep(5)
-    tool = cluster.tool("recover", "--seeds", cluster.seeds([0, 9]), "--cluster", "huddle", "--others-are-off")
+    tool = cluster.tool("recover", "--seeds", cluster.seeds([0, 9]), "--strangers", cluster.seeds([8]))
     return "--apply" not in tool.stdout, f"it exits with {tool.returncode}: {(tool.stderr or tool.stdout)[:200]!r}"
 
 

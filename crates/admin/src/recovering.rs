@@ -35,6 +35,8 @@ pub struct Recoverer {
     security: Security,
     /// Why each address that was called gave no answer, the last time.
     pub failures: BTreeMap<String, String>,
+    /// The addresses whose refusals count as silence.
+    pub strangers: Vec<String>,
     /// A server that runs, but can't be surveyed.
     obstacle: Option<Obstacle>,
 }
@@ -43,15 +45,14 @@ impl Recoverer {
     /// For the cluster called `name`, or else for that of the first server that answers.
     pub fn new(name: Option<String>, security: Security) -> Self {
         let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
-        Self { hello, security, failures: BTreeMap::new(), obstacle: None }
+        Self { hello, security, failures: BTreeMap::new(), strangers: Vec::new(), obstacle: None }
     }
 
     /// Runs the tool to its end. `seeds` are peer addresses, and `random` must differ in every run.
     pub async fn run(&mut self, seeds: &[String], options: &Options, random: u64) -> Outcome {
         let mut surveys = 1;
         loop {
-            let outcome =
-                self.run_once(Recovery::new(seeds.into(), options.clone(), random), options).await;
+            let outcome = self.run_once(Recovery::new(seeds.into(), options.clone(), random)).await;
             let is_heard = matches!(outcome, Outcome::Refused(Obstacle::StillRunning { .. }));
             if !is_heard || surveys == SURVEYS_MAX {
                 return outcome;
@@ -82,7 +83,7 @@ impl Recoverer {
         }
     }
 
-    async fn run_once(&mut self, mut recovery: Recovery, options: &Options) -> Outcome {
+    async fn run_once(&mut self, mut recovery: Recovery) -> Outcome {
         let (mut answers, mut has_answer) = (Vec::new(), false);
         loop {
             match recovery.step(answers) {
@@ -92,10 +93,7 @@ impl Recoverer {
             // If all refuse, the fault is more likely the tool's own.
             has_answer |= !answers.is_empty();
             let counts = |it: &Obstacle| has_answer || !matches!(it, Obstacle::Refuses(_));
-            // If the operator says that no member is out of reach, it is a stranger.
-            if let Some(obstacle) = self.obstacle.take().filter(counts)
-                && !options.others_are_off
-            {
+            if let Some(obstacle) = self.obstacle.take().filter(counts) {
                 return Outcome::Refused(obstacle);
             }
         }
@@ -128,6 +126,7 @@ impl Recoverer {
         let mut answers = Vec::new();
         for (address, answer) in all {
             match &answer {
+                _ if self.strangers.contains(&address) => {}
                 Err(Error::EarlierRelease(_)) => {
                     self.obstacle = Some(Obstacle::EarlierRelease(address.clone()));
                 }

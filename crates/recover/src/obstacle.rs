@@ -40,7 +40,7 @@ pub enum Obstacle {
     NotCommitted,
 }
 
-const IF_A_STRANGER: &str = "Only if it belongs to another cluster, add --others-are-off";
+const IF_A_STRANGER: &str = "Only if it belongs to another cluster, add its address to --strangers";
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

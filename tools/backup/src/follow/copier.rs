@@ -55,6 +55,8 @@ pub struct Record {
     pub evicted: u64,
     /// The keys that each process of Redis had ever evicted, at the last count.
     pub evicted_ever: HashMap<String, u64>,
+    /// Its calls of `DEBUG` when the last session began.
+    pub debugs: HashMap<String, u64>,
     /// Whether a pass has come to all of the cluster's keys.
     pub has_compared_all: bool,
     /// The worst that may have happened to Redis since the last survey.

@@ -83,6 +83,12 @@ impl<'a> Session<'a> {
         let record = &mut *copier.record();
         (record.extra, record.skipped, record.survey) = Default::default();
         record.upheaval = record.upheaval.max(History::all_since(&this.histories(), earlier));
+        for History { process, debugs, .. } in this.histories() {
+            // A listener would have heard a reload, unless its connection had broken.
+            if record.debugs.insert(process, debugs).is_some_and(|before| before != debugs) {
+                record.upheaval = record.upheaval.max(Some(Upheaval::Flushed));
+            }
+        }
         if record.upheaval.is_some() || copier.is_pruning(record) {
             this.pass = Pass::Survey(whole_cluster());
         }

@@ -40,6 +40,8 @@ pub struct History {
     pub parent: Option<(String, u64)>,
     flushes: u64,
     swaps: u64,
+    /// The calls of `DEBUG`. Most do no harm, but a reload shows only here.
+    pub debugs: u64,
     /// The calls of `INFO`, which fall only if the counts are reset.
     pub questions: u64,
     pub replicas: Vec<Replica>,
@@ -81,8 +83,8 @@ impl History {
             is_primary: !info.contains_key(&"master_host"),
             stream: info.get("master_replid").zip(info.get("master_repl_offset")),
             parent: info.get("master_replid2").zip(info.get("second_repl_offset")),
-            // `DEBUG RELOAD` flushes too, and its count is that of every `DEBUG`.
-            flushes: calls("flushall") + calls("flushdb") + calls("debug"),
+            flushes: calls("flushall") + calls("flushdb"),
+            debugs: calls("debug"),
             swaps: calls("swapdb"),
             questions: calls("info"),
             replicas: lines.filter_map(replica).collect(),
@@ -146,7 +148,6 @@ mod tests {
             (own("x", "cmdstat_swapdb:calls=0,rejected_calls=1"), None),
             (own("w", "master_replid2:000 second_repl_offset:-1"), None),
             (own("x", "cmdstat_flushdb:calls=1"), Some(Flushed)),
-            (own("x", "cmdstat_debug:calls=1"), Some(Flushed)),
             (own("x", "cmdstat_swapdb:calls=1"), Some(Swapped)),
             (node("a", "x", "cmdstat_info:calls=2"), Some(Swapped)),
             (own("w", "master_replid2:z second_repl_offset:99"), Some(Replaced)),
