@@ -14,3 +14,4 @@
 
 **A second fix.** The same model then wrote during the order. A write that had missed the lower figure left a note of the room that it lacked, and the cell evicted 204 of 2,000 keys for that once the old figure was back. A note is now dropped if the capacity has changed since.
 Without a policy such writes got `FULL`. They now wait too. The tests are `a_write_that_meets_a_refused_capacity_…` and `caches/refused_capacity_hurts_writes`.
+One run in seven still gave one `FULL`. By the code, its entry was proposed under the lower figure and applied under the old one, or its request was repeated. Both now wait too. We didn't trace that run.

@@ -9,7 +9,7 @@
 **Fix.** It remembers the longest-lived key of each of the first 4,096 pages of a database, and fails unless all exist at the end. It also fails if the target's generation has changed, provided that its user may ask for that.
 A count of flushes in the cells would be exact, but 0.6 has none, and an export is the way back to it.
 
-A model testing that fix saw `--only-missing` fail for a key that the target already had, and that expired there. With that option, only keys that it writes are now remembered.
+A model testing that fix saw `--only-missing` fail for a key that the target already had, and that expired there. We then remembered only the keys that it wrote, and the same model lost half of a repeated export to a flush (`tools/repeated_export_misses_a_flush`). A key that is kept now counts by the target's expiry.
 
 **Tests.** `tools/export_misses_a_flush_of_huddle` and `tools/export_fails_for_a_key_that_it_left_alone` in `checks/finds`.
 

@@ -131,17 +131,13 @@ impl Export {
         page: Vec<Entry>,
         clock: Clock,
     ) -> anyhow::Result<()> {
-        // With --only-missing, a key that is kept may have any expiry.
-        self.other
-            .iter()
-            .filter(|_| !self.mode.only_missing)
-            .for_each(|it| it.note(database, &page));
         // This also selects the database. A key that Huddle couldn't hold has no digest.
         let keys = page.iter().filter(|_| !self.mode.replace).map(|it| it.key.clone()).collect();
-        let mut existing = HashMap::new();
+        let (mut existing, mut expiries) = (HashMap::new(), Vec::new());
         redis.read(database, keys, clock, &mut |found| {
             match found {
                 Found::Entry(entry) => {
+                    expiries.push((entry.item.expires_at, entry.key.clone()));
                     existing.insert(entry.key.clone(), Some(entry.into_digest()))
                 }
                 Found::Skipped(key, _) => existing.insert(key, None),
@@ -171,7 +167,10 @@ impl Export {
         }
         totals.written += due.len() as u64;
         drop(totals);
-        self.other.iter().filter(|_| self.mode.only_missing).for_each(|it| it.note(database, &due));
+        if let Some(other) = &self.other {
+            expiries.extend(due.iter().map(|it| (it.item.expires_at, it.key.clone())));
+            other.note(database, expiries);
+        }
         let bytes = due.iter().map(memory_bytes).sum::<usize>() as u64;
         let _room = (memory.headroom.reserve(bytes, || memory.check(redis))?)
             .with_context(|| format!("it is full, and would evict keys to take more. {CURE}"))?;

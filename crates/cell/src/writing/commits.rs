@@ -49,7 +49,12 @@ impl Writing<'_> {
             }
             CommitRequest::Decide { .. } if planted::is_on(Bug::RepeatUnknownWrite) => None,
             CommitRequest::Decide { id, .. } | CommitRequest::Cancel(id) => {
-                context.state.outcomes.outcome(context.replica.table(), *id)
+                match context.state.outcomes.outcome(context.replica.table(), *id) {
+                    Some(Outcome::Full { .. }) if id.since < context.cramped_through => {
+                        Some(Outcome::Busy)
+                    }
+                    outcome => outcome,
+                }
             }
             _ => None,
         };

@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_launch::convert;
-use huddle_wire::dump::Entry;
 use redis::cmd;
 
 use super::layout::Layout;
@@ -34,9 +33,9 @@ impl OtherHuddle {
         Ok(Some(Self { generation: generation(&source)?, samples: Mutex::default() }))
     }
 
-    /// Each of these keys is there already, or is about to be written.
-    pub fn note(&self, database: usize, page: &[Entry]) {
-        let ends = page.iter().map(|it| (it.item.expires_at.unwrap_or(UnixMillis::NEVER), &it.key));
+    /// Each of these keys is there already, or is about to be written, with this expiry.
+    pub fn note(&self, database: usize, keys: Vec<(Option<UnixMillis>, Bytes)>) {
+        let ends = keys.iter().map(|(at, key)| (at.unwrap_or(UnixMillis::NEVER), key));
         let samples = &mut self.samples.lock().expect("no thread panics")[database];
         let last = ends.max().filter(|_| samples.len() < SAMPLES_MAX);
         samples.extend(last.map(|(end, key)| (end, Bytes::copy_from_slice(key))));
