@@ -10,8 +10,11 @@
 With a wait of 1.2 s, which outlasts an election, 18 of 29 sound calls failed beside the dead cell.
 
 **Fix.** A run says which of its calls lack keys. Once their fetch has taken 200 ms, each of those leaves the queue, *only awaits its first such key*, and then comes back at the front (`crates/script/src/seeking.rs`). The others go on at once.
-So nobody fights over the counter, and a short wait is safe in an election. A call's patience doubles each time that it comes back, so slow reads still end.
+So nobody fights over the counter, and a short wait is safe in an election. One that has come back may wait 800 ms, and after that runs by itself.
 
-**Tests.** The cases `connectors/script_fails_for_anothers_dead_key` and `connectors/paused_leader_scatters_queued_scripts`.
+**A model testing that** let scripts for the dead cell keep arriving. Each joined the sound calls of the last stalled group, which so stalled again until their deadline. Calls that have stalled are now grouped only with their like.
+Scripts that read a sound key before the dead one also came back for ever, which is why they now do so only once. In that form of the case, four sound calls had failed, and now the slowest took 2.0 s.
 
-**Cost.** Beside a dead cell, a sound call may wait some tenths of a second. A group whose undeclared keys take over 200 ms to read runs again.
+**Tests.** The cases `connectors/script_fails_for_anothers_dead_key`, `connectors/sound_scripts_starve_among_arrivals` and `connectors/paused_leader_scatters_queued_scripts`.
+
+**Cost.** Beside a dead cell, a sound call may wait some tenths of a second, and up to 2 s just after its death. A group whose undeclared keys take over 200 ms to read runs again.

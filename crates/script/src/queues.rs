@@ -32,6 +32,8 @@ const GROUP_REPLY_BYTES_MAX: usize = 8 << 20;
 const QUICK_GROUP_TIME_MAX: Duration = Duration::from_millis(100);
 /// A group may be this many times as large as a quick one before it. Guessed.
 const GROWTH_FACTOR: usize = 4;
+/// That of a call which has come back. Derived: a call that waits out two of these still has time to run.
+const SECOND_PATIENCE: Duration = Duration::from_millis(800);
 
 /// Some keys have a queue exactly while a task is draining it. Each connection adds at most one call.
 #[derive(Default)]
@@ -44,6 +46,8 @@ struct Job {
     is_alone: bool,
     /// How long its group may wait for undeclared keys.
     patience: Duration,
+    /// Whether it has been in a group that stalled. Newer calls could make its next one stall too.
+    has_stalled: bool,
 }
 
 impl Queues {
@@ -56,7 +60,11 @@ impl Queues {
     ) -> Result<Vec<Reply>, Unrun> {
         let (answer, answered) = oneshot::channel();
         let patience = call.patience.unwrap_or(FIRST_PATIENCE);
-        self.enter(driver, keys, Job { call, answer, is_alone: false, patience });
+        self.enter(
+            driver,
+            keys,
+            Job { call, answer, is_alone: false, patience, has_stalled: false },
+        );
         answered.await.unwrap_or_else(|_| Err(failed(ClientError::Stopped)))
     }
 
@@ -82,7 +90,7 @@ impl Queues {
             if group.len() > 1 {
                 call.client = call.client.noting(&contacts);
             }
-            let patience = group.iter().map(|job| job.patience).max().expect("a group has a call");
+            let patience = group[0].patience;
             let (tasks, mut seeking) = (call.tasks.len(), Seeking::begin(&driver, call));
             let (result, has_conflicted) = match &group[..] {
                 [job] if job.call.patience.is_none() => {
@@ -118,7 +126,7 @@ impl Queues {
         }
     }
 
-    /// Each call that lacks a key awaits that by itself, and then comes back. Gives the others.
+    /// Each call that lacks a key awaits that by itself, and then comes back once. Gives the others.
     fn send_out(
         self: &Arc<Self>,
         driver: &Arc<Driver>,
@@ -129,7 +137,7 @@ impl Queues {
         let (mut others, mut start) = (Vec::new(), 0);
         for mut job in group {
             let own = start..start + job.call.tasks.len();
-            start = own.end;
+            (start, job.has_stalled) = (own.end, true);
             match first_lack(lacks, own.clone()) {
                 None => others.push(job),
                 Some(_) if job.call.patience.is_some() => {
@@ -137,9 +145,11 @@ impl Queues {
                     let lacks = lacks.map(|(place, key)| (place - own.start, key.clone()));
                     job.end(Err(Unrun::Stalled(lacks.collect())));
                 }
+                // It may lack a further key, which only running it shows.
+                Some(_) if job.patience > FIRST_PATIENCE => disperse(driver, vec![job]),
                 Some(key) => {
                     let (queues, driver, keys) = (self.clone(), driver.clone(), keys.to_vec());
-                    job.patience *= 2;
+                    job.patience = SECOND_PATIENCE;
                     tokio::spawn(async move {
                         match await_key(&job.call.client, key).await {
                             Ok(()) => queues.enter(&driver, keys, job),
@@ -162,10 +172,11 @@ impl Queues {
             queues.remove(keys);
             return None;
         }
+        let kind = |job: &Job| (job.has_stalled, job.patience);
         let mut tasks = 0;
         let together = queue.iter().take_while(|job| {
             tasks += job.call.tasks.len();
-            !job.is_alone && tasks <= tasks_max
+            !job.is_alone && kind(job) == kind(&queue[0]) && tasks <= tasks_max
         });
         let count = together.count().max(1);
         Some(queue.drain(..count).collect())

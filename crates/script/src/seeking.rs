@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::driving::{Call, Driven, Driver, Unrun, failed, unreachable};
 use crate::work::Lacks;
 
-/// How long a call may at first keep others waiting for its undeclared keys. That doubles each time that it comes
+/// How long a call may at first keep others waiting for its undeclared keys. It gets longer when it comes
 /// back. Guessed: far longer than a read, while several such waits fit in a deadline.
 pub const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 
