@@ -93,7 +93,7 @@ Before each batch of that client, the gateway now looks whether it has hung up, 
 | Huddle before | 1 of 3 |
 | Huddle now | 0 of 3 |
 
-`a_paused_gateway_drops_the_write_that_redis_py_has_given_up` is the test. It costs one `poll` for each batch of that client.
+`a_paused_gateway_drops_the_write_that_redis_py_has_given_up` is the test. It costs one `poll` for each batch of that client. A command that such a client sends just before it closes, without awaiting the reply, may now be dropped.
 
 **No server can mend the rest.**
 
