@@ -1,6 +1,6 @@
 # 462. A read of a missing key fails in a long doubt that follows a step back
 
-**Fixed.** No release had it. The simulation found it at `ab22455a`, in seed 73000177 of `--workload scripts --siblings --freezes`.
+**Fixed.** No release had it. The simulation found it at `ab22455a`, in seed 73000177 of `--workload scripts --siblings --freezes`. Seed 71000421 of `--workload scripts` showed it at `21bf1764`, and passes there with only this fix.
 
 **How it showed.** A cell's time was set back by hours. Before any further write, two of its clocks leapt back again. A read of a key that didn't exist then got `UNAVAILABLE`, though no clock concerned it.
 
