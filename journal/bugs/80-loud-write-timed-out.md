@@ -45,14 +45,16 @@ The cells also had about 5 to 35 elections in 40 s.
 
 | build | writes that failed with no fault, in each run |
 |---|---|
-| 0.6 | 3, 0 |
+| 0.6 | 3, 0, 0 |
 | `a37e8629` | 8 |
 | `e6164481` | 11, 13 |
-| `cf7b3aaa`, a development build | 15, 23 |
-| and the limit on bytes allows for no wait | 15 |
-| and a query gives its hold up after 80 ms of waiting for another cell, as in 0.6 | 8 |
-| and a write ends the holds in its way after 0.75 s | 7 |
+| with this release's fix | 18, 6; in a development build 15, 23 |
+| and the limit on bytes allows for no wait | in a development build 15 |
+| and a query gives its hold up after 80 ms of waiting for another cell, as in 0.6 | 10; in a development build 8 |
+| and a write ends the holds in its way after 0.75 s | 4; in a development build 7 |
+| and a new hold lets the writes pass that have waited for 0.1 s | 9, 4 |
 
-**So it is worse than in 0.6,** probably because every `MGET` is now a snapshot, and so may hold its keys. We kept neither of the last two rows: they cure half at best, the first brings back [bug 396](396-mixed-writers-starve-a-read.md), and the second lets writes overtake a query without bound.
+**So it is worse than in 0.6,** probably because every `MGET` is now [a snapshot](228-mget-is-no-snapshot.md), and so may hold its keys. We kept none of the last four rows, since none cures it, and the noise is as large as their gains.
+The second of them undoes a part of [bug 396's fix](396-mixed-writers-starve-a-read.md), the fourth failed that bug's test, and the third lets writes overtake a query without bound.
 
 `nor_do_slow_queries_that_began_before_it`, in the node's `snapshots.rs`, is expected to fail.

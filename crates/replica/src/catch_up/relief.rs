@@ -4,13 +4,15 @@
 //! is far behind and moving. A follower that has stopped moving is waited for no more than a dead one.
 //!
 //! From when it begins to wait until it is back, the leader goes at that follower's *pace*. What the follower may lack
-//! shrinks steadily, and writers get the rest of what it can take. In the end it may lack only two pages. More would
-//! fill the link on which the leader's lease now depends, and bring elections.
+//! shrinks steadily, and writers get the rest of what it can take. In the end it may lack only a page more than
+//! it takes between two pings. More would fill the link on which the leader's lease now depends, and bring elections.
+//! For a follower that turns out to be fast, that bound grows with each ping, and so holds nobody back.
 
 use std::time::Duration;
 
 use huddle_base::Time;
 
+use crate::log::memory_log::MemoryLog;
 use crate::{Config, Seat, Timing};
 
 /// A follower counts as moving for this many times `disk_stall`. Guessed: it may be syncing a copied table.
@@ -19,13 +21,13 @@ const STALLS_WITHOUT_PROGRESS_MAX: u32 = 5;
 const DRAIN_MAX: Duration = Duration::from_secs(90);
 /// It shrinks by at least so many pages a second: 1 MiB on a server. Measured (`journal/bugs`, 437).
 const DRAINED_PAGES_MIN: usize = 4;
-/// What may be on its way to a follower without a backlog. Guessed: 512 KiB on a server, which pings can wait for.
-const LACKED_PAGES_MAX: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Relief {
     /// As a leader.
     pub backlogs: [Backlog; 3],
+    /// Whether each follower was last told that it is needed.
+    pub was_needed: [bool; 3],
     pace: Option<Pace>,
     /// As a follower: until when the leader's word holds that it is needed.
     needed_until: Time,
@@ -63,6 +65,8 @@ impl Relief {
             backlog_bytes,
             drained_per_second: (backlog_bytes / DRAIN_MAX.as_secs() as usize)
                 .max(DRAINED_PAGES_MIN * config.page_bytes()),
+            held_index: u64::MAX,
+            taken_bytes: 0,
             kept_at: now,
             ends_at: now,
         });
@@ -73,6 +77,15 @@ impl Relief {
 
     pub fn pace(&self, now: Time) -> Option<Pace> {
         self.pace.filter(|it| now < it.ends_at)
+    }
+
+    /// Call it at each ping, with how far each follower's log matches.
+    pub fn measure_pace(&mut self, log: &MemoryLog, held_index: impl Fn(Seat) -> u64) {
+        if let Some(pace) = &mut self.pace {
+            let before = std::mem::replace(&mut pace.held_index, held_index(pace.slow));
+            pace.taken_bytes =
+                log.bytes_after(before).saturating_sub(log.bytes_after(pace.held_index));
+        }
     }
 
     pub fn note_elected(&mut self) {
@@ -87,13 +100,16 @@ pub(crate) struct Pace {
     /// What it may still lack of its backlog.
     backlog_bytes: usize,
     drained_per_second: usize,
+    /// What it held at the last ping, and what it had taken since the one before.
+    held_index: u64,
+    taken_bytes: usize,
     kept_at: Time,
     ends_at: Time,
 }
 
 impl Pace {
     pub fn has_room(&self, config: &Config, lacked_bytes: Option<usize>) -> bool {
-        let bytes_max = self.backlog_bytes + LACKED_PAGES_MAX * config.page_bytes();
+        let bytes_max = self.backlog_bytes + self.taken_bytes + config.page_bytes();
         lacked_bytes.is_some_and(|it| it < bytes_max)
     }
 

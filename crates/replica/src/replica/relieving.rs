@@ -52,6 +52,7 @@ impl Replica {
     pub(super) fn advance_relief(&mut self) {
         let Some(leases) = &self.leader_leases else { return };
         let (now, seat) = (self.now, self.seat);
+        self.relief.measure_pace(self.consensus.log(), |peer| leases.held_index(peer));
         let is_alone =
             |&slow: &Seat| leases.held_index_if_heard(now, third_seat(seat, slow)).is_none();
         let left_alone = self.relief.pace(now).map(|it| it.slow).filter(is_alone);
@@ -60,8 +61,9 @@ impl Replica {
             self.keep_pace(slow);
         }
         for peer in self.peers() {
-            if self.relief.is_catching_up(now, third_seat(seat, peer)) {
-                self.send(peer, Body::Needed(true));
+            let is_needed = self.relief.is_catching_up(now, third_seat(seat, peer));
+            if std::mem::replace(&mut self.relief.was_needed[peer], is_needed) || is_needed {
+                self.send(peer, Body::Needed(is_needed));
             }
         }
     }

@@ -158,6 +158,37 @@ fn the_pace_ends_once_the_replica_is_back() {
     assert!(runs_ahead, "the slow follower still sets the pace");
 }
 
+/// As after a restart.
+fn let_follower_catch_up(flood: &mut Flood) {
+    flood.group.heal();
+    flood.link.drain(..).for_each(|(_, packet)| flood.group.deliver(packet));
+    flood.run(1000);
+}
+
+#[test]
+fn nobody_waits_for_a_follower_that_has_just_caught_up() {
+    let mut flood = Flood::new();
+    let_follower_catch_up(&mut flood);
+    assert!(!flood.waits(0) && !flood.waits(1));
+}
+
+#[test]
+fn the_pace_of_a_follower_that_turns_out_to_be_fast_holds_nobody_back() {
+    let written = [false, true].map(|waits| {
+        let mut flood = Flood::new();
+        assert!(!waits || flood.waits(1));
+        let_follower_catch_up(&mut flood);
+        flood.group.crash(1);
+        flood.group.delay_millis = 15..=15;
+        flood.writers_due = vec![flood.group.millis; 150];
+        flood.run(2000);
+        let applied = flood.group.checker.applied();
+        flood.run(3000);
+        flood.group.checker.applied() - applied
+    });
+    assert!(written[1] >= written[0] * 95 / 100, "{written:?}");
+}
+
 #[test]
 fn nobody_waits_for_a_follower_that_stops_too() {
     let mut flood = Flood::new();
