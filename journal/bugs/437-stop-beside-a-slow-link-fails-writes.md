@@ -27,7 +27,8 @@ Below, each client writes 200 KB, waits, and pauses for 0.5 s, beside a link of 
 
 A write that the cell refuses after 1.5 s comes back at the end of the same queue, and so fails. Hence the longer wait. In the tester's case, 1 and 2 of about 500 writes then failed. Stopping all three took 5.2 s, where it had taken 12.3.
 
-**What failed.** We first let every large write wait 2.5 s. With 60 clients, none then succeeded: each had already waited in its gateway's window, and was served just after its deadline. So the longer wait holds only at such a pace, and only for a short queue.
+**What failed.** We first let every large write wait 2.5 s. With 60 clients, none then succeeded: each had already waited in its gateway's window, and was served just after its deadline. So the longer wait holds only at such a pace, and only for a queue of under 7 MiB.
+With 6 MiB, the writes that had run out of time pushed it over that, and 132 to 149 of the 30 clients' failed. With 7, 30 and 44 did, and 60 clients still got about 7 writes a second.
 A slow shrinking also exposed the follower for longer. Once a ping took over a second, the leader trimmed its log, and the copy of the table outlasted the two minutes.
 
 **A regression.** That bound was at first a fixed 512 KiB. A model testing the fix showed that a plain rolling restart met it too: the leader's word that a follower was needed outlived the other's catching up by 5 s.

@@ -45,7 +45,7 @@ const WAIT_MAX: Duration = Duration::from_millis(1500);
 /// The same at a slow follower's pace, where it would come back behind a queue as long. Derived: most of the deadline.
 const PACED_WAIT_MAX: Duration = Duration::from_millis(2500);
 /// That holds only for a lane with less than this. Derived: with more, writes may have spent their time in a router's window.
-const PACED_WAITING_BYTES_MAX: usize = 6 << 20;
+const PACED_WAITING_BYTES_MAX: usize = 7 << 20;
 /// The most memory that one lane's waiting writes take. Guessed: the windows of eight routers.
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// How often waiting writes are looked at when nothing else happens. Guessed.
