@@ -110,6 +110,10 @@ def killed(maker: Maker) -> None:
     maker.cluster.command(maker.program, "restore", f"--from={backup}", *replace).check_returncode()
     maker.cluster.call("DEL", "restored-if-missing")
     maker.cluster.command(maker.program, "restore", f"--from={backup}", "--only-missing").check_returncode()
+    if float(release(maker.program)) >= 0.7:
+        shard = f"{maker.program} backup --gateway 127.0.0.1:{maker.cluster.gateway_port(0)} --shard 1/1"
+        shard += f" --snapshot $HUDDLE_SNAPSHOT --to {backup}-shard"
+        maker.cluster.command(maker.program, "backup", "--run", shard).check_returncode()
     maker.move(0, ITEMS[30:60])
     maker.write_to_logs()
     maker.cluster.stop_all()
@@ -196,6 +200,8 @@ def open_commit(maker: Maker) -> None:
     for cell, keys in [(0, waiting[0] + confirmed[:2]), (1, confirmed[2:]), (2, waiting[1])]:
         maker.move(cell, keys)
     maker.write_to_logs()
+    # Two cells keep the verdict of a commit that has three.
+    maker.sample.write(0, "MSET", [waiting[0][0], waiting[1][0], confirmed[2]], "an item")
     maker.cluster.send([6, 7, 8], signal.SIGSTOP)
     gateway = ("127.0.0.1", maker.cluster.gateway_port(0))
     with contextlib.ExitStack() as sockets:

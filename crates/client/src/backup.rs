@@ -291,7 +291,7 @@ impl Client {
         let (control, started) =
             (Control::Backup { id: REQUEST_ID, backup, request }, Instant::now());
         loop {
-            match self.ask_leader(Group::Cell(cell), &control, ANSWER_WAIT).await {
+            match self.ask_needed_leader(cell, &control, ANSWER_WAIT).await {
                 Ok(Notice::Backup { reply: BackupReply::NotYet, .. })
                     if started.elapsed() < STILLING_MAX =>
                 {

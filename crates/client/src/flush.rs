@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
+use huddle_wire::CellId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
 use huddle_wire::keyspace::Database;
-use huddle_wire::{CellId, Group, KeyHash};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -23,10 +23,6 @@ const HOLD_AGE_MAX: Duration = HOLD_SPAN.checked_div(2).unwrap();
 const HOLDING_MAX: Duration = HOLD_AGE_MAX.saturating_sub(Duration::from_secs(1));
 /// The pause before a cell that isn't ready is asked again. Guessed.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
-/// While an answer is awaited, the cell's leader is read from after each such pause. Guessed: several syncs.
-const LEADER_READ_INTERVAL: Duration = Duration::from_millis(100);
-/// A cell that drains may be home to no key. Derived: many times the most cells.
-const KEY_TRIES_MAX: u32 = 10_000;
 /// A hasty flush waits for its holds for one part in this many of a deadline. Guessed: several syncs.
 const HASTE_DIVISOR: u32 = 10;
 
@@ -161,22 +157,8 @@ async fn ask(
 
 async fn ask_leader(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
     tokio::select! {
-        notice = client.ask_leader(Group::Cell(cell), control, ANSWER_TIMEOUT) => notice.ok(),
-        () = need_leader(client, cell) => None,
+        notice = client.ask_needed_leader(cell, control, ANSWER_TIMEOUT) => notice.ok(),
     }
-}
-
-/// Never ends. A leader that this client can't reach hands over only if the router misses it, so that reads a record.
-async fn need_leader(client: &Client, cell: CellId) {
-    sleep(LEADER_READ_INTERVAL).await;
-    let (map, mut keys) = (client.map(), (0..KEY_TRIES_MAX).map(|it| format!("huddle.flush.{it}")));
-    if let Some(key) = keys.find(|key| map.home(KeyHash::of(key.as_bytes())) == cell) {
-        loop {
-            _ = client.records(vec![key.clone().into()], 0).await;
-            sleep(LEADER_READ_INTERVAL).await;
-        }
-    }
-    std::future::pending().await
 }
 
 fn some_are_left(reason: impl std::fmt::Display) -> Error {

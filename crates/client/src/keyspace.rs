@@ -201,11 +201,7 @@ impl Client {
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
         match self
-            .ask_leader(
-                huddle_wire::Group::Cell(cell),
-                &Control::CountKeys { id: REQUEST_ID },
-                ANSWER_TIMEOUT,
-            )
+            .ask_needed_leader(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT)
             .await
         {
             Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),

@@ -14,6 +14,7 @@ mod flush;
 mod heavy;
 mod keyspace;
 mod link;
+mod needed_leader;
 pub mod peer_calls;
 mod per_key;
 mod questions;
