@@ -463,3 +463,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [459](459-spares-clock-stops-transactions.md) | One wrong clock on a former member stops transactions on expiring keys in every cell | fixed |
 | [460](460-waiting-copy-passes-the-budget.md) | A copy that waits is sent after its permit's minute has begun | fixed |
 | [461](461-drained-cell-frees-a-used-permit.md) | A drained cell frees a permit that its copies had begun to use | fixed |
+| [462](462-miss-fails-in-a-doubt-after-a-step-back.md) | A read of a missing key fails in a long doubt that follows a step back | fixed |
+| [463](463-broken-link-stops-backups.md) | A gateway that loses its link to one leader can't take a backup | fixed |
