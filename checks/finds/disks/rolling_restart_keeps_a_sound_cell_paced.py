@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a rolling restart with no slow server, a cell writes at a slow follower's pace until the stopped server is back.
 
-Every sync takes 20 ms. 300 clients each write 1 MB about every 11 s, which any two of the servers can take. One follower
+Every sync takes 20 ms. 300 clients each write 1 MB about every 11 s, which any two servers can take. One follower
 is restarted, and the other gets SIGTERM once that is ready. Promise O6 says that no write fails. Only writes that begin
 4 to 20 s after its exit count. `--control` waits 8 s before the second stop.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A gateway that loses its link to one leader can't take a backup any more, though a write would get through in under 2 s.
+"""A gateway that loses its link to one leader can't take a backup, though a write would get through in under 2 s.
 
 The gateway's packets to one server are dropped, and a backup may retry for 20 s. The control sends one SET
 to that cell first, for which the leader hands over.
