@@ -49,4 +49,4 @@ The tests are in `crates/router/tests/scenarios/windows.rs`.
 **What is left.** `gateway_surge` is no better, and `server_surge` has had too few runs, so both stay excused. In a crowd, `it_refuses_nothing_for_distant_servers_that_report_no_wait` is expected to fail.
 
 We then compared `gateway_surge` with the program before those windows, in turn, on a busy machine. `a37e8629` answered 47 and 28% of its capacity, and `e6164481` 62 and 66%. So it is no worse, and still under the 80% that the case asks for.
-The crowd of 180 gateways couldn't be compared there: `e6164481` answered nothing in its one run, and `a37e8629` hadn't started after three minutes.
+Nor is the crowd of 210 servers and 180 gateways worse. In two alternating runs each, on a quieter machine, this release answered 99% of its 400 queries a second from the 21st second on, and `a37e8629` from the 21st and the 27th.

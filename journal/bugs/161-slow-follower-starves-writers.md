@@ -91,6 +91,6 @@ On a disk that builds shared, the gap reached 1.9 s, so they keep their data in 
 
 One run still waited out the two minutes, and then had no write for 8 s. We take it that the follower had needed a copy of the table, and that copy was slow for a reason of its own.
 A follower asks for a page again after 100 ms. On a slow link the second copy made the next page late too, so **every page crossed twice:** 136 were sent for 68.
-A page now isn't repeated for as long as it would take at 1 MiB a second, up to 0.6 s (`replica/src/catch_up/sender.rs`). With a follower that had been paused off the log, the stop then took 42 s, against 103 s, in one run each.
+A page now isn't repeated for as long as it would take at 1 MiB a second (`replica/src/catch_up/sender.rs`). With a follower that had been paused off the log, the stop then took 42 s, against 103 s, in one run each.
 
-**Test.** `a_slow_link_carries_each_page_of_a_table_once`. **Cost.** A large page that is really lost is repeated after 0.3 or 0.7 s, where it was 0.1.
+**Test.** `a_slow_link_carries_each_page_of_a_table_once`. **Cost.** A large page that is really lost is repeated only after that time, and not after 0.1 s.

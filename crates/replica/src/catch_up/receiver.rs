@@ -18,10 +18,15 @@ use crate::log::recovery::{APPLIED_KEY, encode_applied};
 const ATTEMPTS_MAX: u32 = 8;
 /// The wait for an answer doubles this often, so that repeats don't flood a slow link. Guessed.
 const DOUBLINGS_MAX: u32 = 3;
+/// Each transfer that a source lets run out doubles the attempts for its pages, up to so many times, since one large
+/// item may take longer than they last. Derived: 16 MiB then have time to cross a link of 400 KB a second.
+const TIMEOUTS_MAX: u32 = 3;
 
 pub(crate) struct Receiver {
     activity: Activity,
     last_transfer: u64,
+    /// How many transfers from each source have run out of attempts since the last one that was complete.
+    timeouts: [u32; 3],
 }
 
 enum Activity {
@@ -55,7 +60,7 @@ pub(crate) enum Action {
 impl Receiver {
     /// A peer may answer an earlier process's pull with this one's token, so their numbers must differ.
     pub fn new(first: Incarnation) -> Self {
-        Self { activity: Activity::Idle, last_transfer: first.0 / 2 }
+        Self { activity: Activity::Idle, timeouts: [0; 3], last_transfer: first.0 / 2 }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -119,8 +124,13 @@ impl Receiver {
                 // while the first page of the old one may still be on its way.
                 let is_new_token = token_of(request.source)
                     .is_some_and(|token| *request.token.get_or_insert(token) != token);
-                let would_restart = is_new_token && matches!(request.pull, Pull::Page { .. });
-                if request.attempts == ATTEMPTS_MAX || would_restart {
+                let is_page = matches!(request.pull, Pull::Page { .. });
+                let timeouts = &mut self.timeouts[request.source];
+                if request.attempts >= ATTEMPTS_MAX << if is_page { *timeouts } else { 0 } {
+                    *timeouts = TIMEOUTS_MAX.min(*timeouts + u32::from(is_page));
+                    return Some(Action::GiveUp);
+                }
+                if is_new_token && is_page {
                     return Some(Action::GiveUp);
                 }
                 request.due = now + retry_wait * (1 << request.attempts.min(DOUBLINGS_MAX));
@@ -153,6 +163,7 @@ impl Receiver {
         }
         changes.push((Bytes::from_static(APPLIED_KEY), Some(encode_applied(applied).into())));
         table.extend_replacement(changes);
+        self.timeouts = [0; 3];
         self.activity = Activity::Swapping { ticket: table.finish_replacement(), applied };
     }
 

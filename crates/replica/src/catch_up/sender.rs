@@ -24,8 +24,6 @@ const QUIET_MAX: Duration = Duration::from_secs(30);
 /// A page isn't sent again while it may still be crossing a link that takes so many bytes a second. A second copy
 /// would make the next page late too, and so waste half of a slow link. Guessed: the throttle's lowest rate.
 const SLOW_LINK_BYTES: f64 = (1 << 20) as f64;
-/// Derived: the peer asks for the fourth time after 0.7 s.
-const CROSSING_MAX: Duration = Duration::from_millis(600);
 
 /// Stands for a spare that copies the group before it gets a seat.
 pub(crate) const GUEST: Seat = 3;
@@ -221,7 +219,7 @@ impl Sender {
 fn crossing_time(page: &Page) -> Duration {
     let sizes =
         page.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
-    Duration::from_secs_f64(sizes.sum::<usize>() as f64 / SLOW_LINK_BYTES).min(CROSSING_MAX)
+    Duration::from_secs_f64(sizes.sum::<usize>() as f64 / SLOW_LINK_BYTES)
 }
 
 fn entries_after(after: Position, source: &Source<'_>) -> Pulled {

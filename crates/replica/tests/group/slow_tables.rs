@@ -156,21 +156,20 @@ fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
     assert!(millis < 5000, "{millis}");
 }
 
-/// Each page takes that link longer than its receiver waits before it asks again.
-#[test]
-fn a_slow_link_carries_each_page_of_a_table_once() {
+/// Has a replica copy the table over a link that takes so long for each page. Gives the numbers of those that were sent.
+fn copy_table(values: usize, value_bytes: usize, page_millis: u64) -> Vec<u64> {
     let mut group = group();
     (0..3).for_each(|server| group.replica_mut(server).set_table_bytes(0));
     group.crash(2);
-    for _ in 0..300 {
-        _ = group.replica_mut(0).propose(Bytes::from(vec![7; 200_000]));
-        group.run(50);
+    for _ in 0..values {
+        _ = group.replica_mut(0).propose(Bytes::from(vec![7; value_bytes]));
+        group.run(value_bytes as u64 / 4000);
     }
     group.start(2);
     group.cuts.extend([(0, 2), (1, 2)]);
     let (mut link, mut numbers) = (VecDeque::<(u64, Packet)>::new(), Vec::new());
     while !group.joined(2) {
-        assert!(group.millis < 100_000, "it never joins");
+        assert!(group.millis < 200_000, "it never joins");
         group.run(1);
         for packet in std::mem::take(&mut group.swallowed) {
             let ReplicaMessage::Linked { body: Body::Pulled(Pulled::Page(page)), .. } = &packet.2
@@ -179,16 +178,28 @@ fn a_slow_link_carries_each_page_of_a_table_once() {
                 continue;
             };
             numbers.push(page.number);
-            link.push_back((link.back().map_or(group.millis, |it| it.0) + 150, packet));
+            link.push_back((link.back().map_or(group.millis, |it| it.0) + page_millis, packet));
         }
         while let Some((_, packet)) = link.pop_front_if(|it| it.0 <= group.millis) {
             group.deliver(packet);
         }
     }
+    numbers
+}
+
+/// Each page takes that link longer than its receiver waits before it asks again.
+#[test]
+fn a_slow_link_carries_each_page_of_a_table_once() {
+    let numbers = copy_table(300, 200_000, 150);
     let pages = numbers.iter().max().unwrap() + 1;
     assert!(
         pages > 20 && numbers.len() as u64 <= pages + 2,
         "{} of {pages} were sent",
         numbers.len()
     );
+}
+
+#[test]
+fn a_table_is_copied_though_its_items_each_take_longer_than_a_pull_lasts() {
+    assert!(copy_table(5, 10_000_000, 5500).len() > 2);
 }
