@@ -30,6 +30,8 @@ use crate::work::{Ending, Ran, Task, Work};
 const SMALL_RUNNERS_MAX: usize = 16;
 /// Derived: the fewest with which a script that never ends delays no other.
 const LARGE_RUNNERS_MAX: usize = 2;
+/// A guess that outgrows a small runner with fewer keys may grow for ever, so it gets no large one. Guessed.
+const LARGE_GUESS_KEYS_MIN: usize = 64;
 /// Derived: a few copies of the largest hash, beside the program's own data and a thread's stack.
 const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
 /// Derived: twice what a union of the most short members that a run may read takes.
@@ -115,6 +117,11 @@ impl Runners {
     async fn run_on_any(&self, work: &Work, caller: &Caller<'_>) -> io::Result<Ran> {
         Ok(match self.small.run(work, caller).await? {
             Ok(ran) => ran,
+            Err(Ending::Wants { keys, lacks, has_read_clock })
+                if keys.len() < LARGE_GUESS_KEYS_MIN =>
+            {
+                Ending::Wants { keys, lacks, has_read_clock }.into()
+            }
             Err(_) => self.large.run(work, caller).await?.unwrap_or_else(Ran::from),
         })
     }
@@ -192,5 +199,30 @@ impl Runner {
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         Ok(Self { _child: child, input, output: BufReader::new(output) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives the pool an idle runner that makes this report, and then breaks.
+    async fn prepare(pool: &Pool, report: Report) {
+        let mut echo = Command::new("cat");
+        echo.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        let mut child = echo.spawn().unwrap();
+        let (mut input, output) = child.stdin.take().zip(child.stdout.take()).unwrap();
+        input.write_all(&[frame(&report), vec![0xff; 4]].concat()).await.unwrap();
+        lock(&pool.idle).push(Runner { _child: child, input, output: BufReader::new(output) });
+    }
+
+    #[tokio::test]
+    async fn a_guess_of_few_keys_takes_no_large_runner() {
+        let (runners, keys) = (Runners::default(), vec!["step".into()]);
+        let wants = Ending::Wants { keys, lacks: Default::default(), has_read_clock: false };
+        prepare(&runners.small, Report::IfNeverEnding(wants)).await;
+        prepare(&runners.large, Report::Ran(crashed(0).into())).await;
+        let ran = runners.run_on_any(&Work::default(), &Caller::default()).await.unwrap();
+        assert!(matches!(ran.ending, Ending::Wants { .. }), "{ran:?}");
     }
 }
