@@ -1,6 +1,6 @@
 # 258. Two fast clocks delete keys early, under a leader whose clock is right
 
-**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. What is left can't be fixed without letting a few wrong clocks stop all expiry.
+**Partly fixed.** The journal admitted it, and a model that read the journal listed it as a loss. Most of what is left can't be fixed without letting a few wrong clocks stop all expiry.
 
 **Cause.** The median of a cell's three clocks won, whatever had happened before, and whatever other clocks showed.
 
@@ -14,15 +14,19 @@
 
 The first count of all clocks had a hole too, as a model testing it showed. A server of the coordinator that had just started had heard few votes, and that passed for a count without a majority. A rolling restart then deleted the key in 4 of 5 runs. A count now says whether it is complete, and the last one stands until it is.
 
-**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, and `record/restarted_tellers_let_fast_cells_delete`.
+Another such model then showed that a complete count could still have too few votes. Six of 21 clocks were fast. The coordinator's servers were cut off for 12 s, and each counted only itself, so the key went when the cut healed. It also went if five servers with right clocks died. Each of the three now keeps its last majority until half of all seats vote against it, or no clock that it hears shows that time any more.
+
+The finder proposed to call such a count incomplete. That was rejected by argument: cells would keep the old majority for as long as half of the servers are dead, so a right step of all clocks would leave a lasting doubt. Cold starts would wait longer too.
+
+**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, `record/restarted_tellers_let_fast_cells_delete`, and `record/healed_tellers_let_fast_cells_delete`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too. If most clocks are wrong alike, the cells whose clocks are right are in doubt.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all.
 
 ## What is left, and why no system could do better
 
-Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, half of all clocks must also be wrong or silent, or else all three of the coordinator's servers must be.
+Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, the coordinator's servers must also know of no right majority. So either half of all clocks are wrong, or the cell has no count from any of the three, or half are wrong or silent and the three have no earlier majority to keep.
 
 Take a cluster of three servers, which are switched off at noon with a key that expires at one. They start again, and two clocks show two o'clock while the third shows noon.
 
@@ -34,6 +38,8 @@ The same holds for a drift, since the monotonic clock drifts with the time of da
 
 The argument carries over to any size. A run in which most clocks are fast looks just like one in which that much time has passed, and the others are slow. A program that keeps the key in the first must refuse in the second, where a cell's own clocks and most others are right. So it would let a minority of wrong clocks stop expiry everywhere. A silent clock says nothing, and waiting for it would let a dead server do the same.
 
-One part is a choice, and not a proof. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
+Two parts are choices, and not proofs. The coordinator's servers don't save their last majority. Each loses it in a restart, or if it hears no right clock, as when it is cut off and its own is wrong. `nor_if_the_coordinators_servers_then_restart` shows the former, and is expected to fail.
+
+And while the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

@@ -30,6 +30,7 @@ struct Vote {
 #[derive(Default)]
 pub(crate) struct Census {
     votes: BTreeMap<ServerId, Vote>,
+    /// It stands while the servers that are silent could still make it one.
     majority: Option<Span>,
     foremost: Option<i64>,
     /// When those two are next worked out.
@@ -61,7 +62,7 @@ impl Census {
         self.open_since.take_if(|_| now - self.counts_at > AGREEMENT_SPAN);
         let is_complete = now - *self.open_since.get_or_insert(now) >= AGREEMENT_SPAN;
         if now >= self.counts_at {
-            self.count(now, map);
+            self.count(now, map, is_complete);
         }
         let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
         let majority_micros = self.majority.map(|it| (at(it.least), at(it.most)));
@@ -69,15 +70,20 @@ impl Census {
         answer.foremost_micros = answer.foremost_micros.max(self.foremost.map(at));
     }
 
-    fn count(&mut self, now: Time, map: &Map) {
+    fn count(&mut self, now: Time, map: &Map, is_complete: bool) {
         self.counts_at = now + URGENT_INTERVAL;
         self.votes.retain(|_, it| now - it.heard_at <= ANSWER_DELAY_MAX);
         let fresh = self.votes.values().filter(|it| now - it.heard_at <= AGREEMENT_SPAN);
         self.foremost = fresh.filter_map(|it| it.foremost).max();
         let shown = Vec::from_iter(self.votes.values().map(|it| it.shown));
         let seats: usize = map.live_cells().map(|it| it.1.seats.servers.len()).sum();
-        self.majority = (!shown.is_empty()).then(|| median(&shown)).filter(|&middle| {
-            2 * shown.iter().filter(|it| it.distance(middle) <= ALIKE_MICROS).count() > seats
-        });
+        let backers = |time| shown.iter().filter(|it| it.distance(time) <= ALIKE_MICROS).count();
+        let found =
+            (!shown.is_empty()).then(|| median(&shown)).filter(|&it| 2 * backers(it) > seats);
+        // Silence overturns no majority. One that nobody shows any more must go, since all clocks may have stepped.
+        let stands = |&last: &Span| {
+            2 * (shown.len() - backers(last)) < seats && (backers(last) > 0 || !is_complete)
+        };
+        self.majority = found.or(self.majority.filter(stands));
     }
 }

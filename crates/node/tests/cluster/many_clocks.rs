@@ -3,6 +3,7 @@
 use huddle_wire::CellId;
 
 use crate::commits::on_all;
+use crate::harness::Packet;
 use crate::items::{HOUR_MILLIS, set_clocks};
 use crate::seconds;
 use crate::shop::Shop;
@@ -73,6 +74,70 @@ fn nor_by_booting_first() {
         shop.run(seconds(10));
         others.into_iter().for_each(|server| shop.start(server));
     });
+}
+
+#[test]
+fn nor_when_the_coordinators_servers_come_back_from_being_cut_off() {
+    for millis in [12_000, 12_500, 13_000, 13_500] {
+        outlives(|shop, wrong| {
+            restart_fast(shop, wrong);
+            shop.run(seconds(5));
+            let hosts = shop.map().coordinator.servers;
+            shop.loses = Box::new(move |it| {
+                matches!(it, Packet::Peer { from, to, .. }
+                    if from != to && (hosts.contains(from) || hosts.contains(to)))
+            });
+            shop.run(seconds(millis) / 1000);
+            shop.loses = Box::new(|_| false);
+        });
+    }
+}
+
+/// Eleven right clocks are left against nine.
+fn restart_fast_and_lose_four_others(shop: &mut Shop, wrong: &[u32]) {
+    restart_fast(shop, wrong);
+    shop.run(seconds(5));
+    for cell in [1, 2, 6, 7] {
+        let server = servers_of(shop, cell..cell + 1)[0];
+        shop.kill(server);
+    }
+    shop.run(seconds(10));
+}
+
+#[test]
+fn nor_when_so_many_others_die_that_the_rest_are_no_majority() {
+    outlives(restart_fast_and_lose_four_others);
+}
+
+/// What is left of bug 258: a teller doesn't save its last majority.
+#[test]
+#[should_panic(expected = "it went early")]
+fn nor_if_the_coordinators_servers_then_restart() {
+    outlives(|shop, wrong| {
+        restart_fast_and_lose_four_others(shop, wrong);
+        for host in shop.map().coordinator.servers {
+            shop.kill(host.0);
+            shop.start(host.0);
+        }
+    });
+}
+
+#[test]
+fn the_last_majority_leaves_no_doubt_if_half_of_the_servers_are_dead_and_the_rest_step_together() {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let (keys, mut alive) = (shop.keys_of(0, 1), servers_of(&shop, 0..8));
+    shop.run(seconds(5));
+    alive.split_off(12).into_iter().for_each(|server| shop.kill(server));
+    shop.run(seconds(10));
+    // The first commit takes longer, whatever the clocks show.
+    shop.commit(on_all("set", &keys, &["tea"])).unwrap();
+    for millis in [HOUR_MILLIS, 2 * HOUR_MILLIS] {
+        set_clocks(&mut shop, alive.iter().copied(), millis);
+        shop.run(seconds(10));
+        let start = shop.now;
+        shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+        assert!(shop.now - start < seconds(1) / 10, "it was in doubt");
+    }
 }
 
 #[test]
