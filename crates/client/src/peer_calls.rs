@@ -216,6 +216,12 @@ impl AdminConnections {
                 if changes && !self.is_responsive(server).await {
                     continue;
                 }
+                // Those who ask for figures may give up before a silent server is passed over.
+                let is_brief =
+                    matches!(control, Control::CountKeys { .. } | Control::GetOverview { .. });
+                if let Some(&other) = untried.first().filter(|_| is_brief) {
+                    lock(&self.leaders).insert(group, other);
+                }
                 let answer = match changes {
                     true => self.ask_while_it_runs(server, control, wait_max).await,
                     false => self.ask(server, control, wait_max).await,
