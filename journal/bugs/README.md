@@ -466,4 +466,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [462](462-miss-fails-in-a-doubt-after-a-step-back.md) | A read of a missing key fails in a long doubt that follows a step back | fixed |
 | [463](463-broken-link-stops-backups.md) | A gateway that loses its link to one leader can't take a backup | fixed |
 | [464](464-large-item-keeps-a-server-out.md) | One large item on a slow link keeps an emptied server out for good | fixed |
+| [465](465-moved-note-stops-a-cell-after-a-step-back.md) | A cell answers no read if clocks are set back after a note has moved there | fixed |
 | [467](467-info-shows-no-keys.md) | `INFO` shows no keys while a cell's former leader is silent | fixed |

@@ -7,7 +7,7 @@
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_replica::ProposeError;
 use huddle_wire::commit::UsedTimes;
-use huddle_wire::snapshot::{CELLS_APART_MAX, STEP_BACK_MAX};
+use huddle_wire::snapshot::{CELLS_APART_MAX, CLOCK_WAIT_MAX, STEP_BACK_MAX};
 
 use crate::Cell;
 use crate::context::Context;
@@ -128,10 +128,15 @@ impl Context {
     /// Keys may arrive that are notes of this expiry.
     pub fn inherit_note(&mut self, now: Time, expiry: UnixMillis) -> Result<(), ProposeError> {
         let earliest = self.clock.at(now).earliest;
-        match expiry.since(earliest).max(earliest.since(expiry)) < CELLS_APART_MAX {
-            true => self.change_time(TimeCommand::Noted(expiry)),
-            false => Ok(()),
+        if expiry.since(earliest).max(earliest.since(expiry)) >= CELLS_APART_MAX {
+            return Ok(());
         }
+        // A step back shows only against the cell's time, so no note may be far ahead of that.
+        if expiry.since(self.time_in_log().unwrap_or_default().reached) > CLOCK_WAIT_MAX {
+            let used = UsedTimes::default();
+            self.change_time(TimeCommand::Inherited { used, date: earliest })?;
+        }
+        self.change_time(TimeCommand::Noted(expiry))
     }
 
     /// The cell's time, once this leader's changes to it have been applied.

@@ -184,6 +184,28 @@ fn pay_after_a_far_note(meanwhile: fn(&mut Shop)) {
     assert_eq!([shop.values(&[hold]), shop.values(&[paid])], [["1"], ["-"]]);
 }
 
+/// The story of seed 72000241. The cell that gets the note has had no entry with a date.
+#[test]
+fn a_cell_is_read_if_clocks_are_set_back_after_a_note_has_moved_there() {
+    for back_millis in [3_600_000, 4000] {
+        let mut shop = Shop::open(9, 9);
+        set_clocks(&mut shop, 0..9, 7_200_000);
+        shop.run(seconds(10));
+        let (offer, item) = (shop.keys_of(2, 1), shop.native_of(CellId(1)));
+        shop.commit(on_all("set", &offer, &["1", "px", "100"])).unwrap();
+        shop.run(seconds(1) / 8);
+        let noting = vec![step("exists", &offer[0], &[]), step("set", &key(item), &["lapsed"])];
+        shop.commit(Commit::of(noting)).unwrap();
+        assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+
+        set_clocks(&mut shop, 0..9, 7_200_000 - back_millis);
+        shop.run(seconds(1) / 2);
+        let (start, keys) = (shop.now, [key(item), shop.keys_of(0, 1).remove(0)]);
+        assert_eq!(shop.values(&keys), ["lapsed", "-"], "{back_millis} ms back");
+        assert!(shop.now - start < seconds(1), "it waited for the clocks");
+    }
+}
+
 #[test]
 fn keys_without_an_expiry_are_read_beside_a_note_at_once_though_their_cell_is_behind() {
     let mut shop = Shop::open(6, 6);
