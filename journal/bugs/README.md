@@ -467,4 +467,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [463](463-broken-link-stops-backups.md) | A gateway that loses its link to one leader can't take a backup | fixed |
 | [464](464-large-item-keeps-a-server-out.md) | One large item on a slow link keeps an emptied server out for good | fixed |
 | [465](465-moved-note-stops-a-cell-after-a-step-back.md) | A cell answers no read if clocks are set back after a note has moved there | fixed |
+| [466](466-told-life-waits-for-a-faster-cell.md) | A slightly fast cell starves transactions that ask for a time to live in other cells | fixed |
 | [467](467-info-shows-no-keys.md) | `INFO` shows no keys while a cell's former leader is silent | fixed |

@@ -110,6 +110,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         foremost: Some(context.clock.lead_millis)
             .filter(|&it| it > 0)
             .map(|it| context.clock.at(now).earliest.plus(it)),
+        first_expiry: context.state.first_expiry_in(&outcome),
         expired_early: context.state.early_expiry_in(context.replica.table(), &outcome),
         expiry_seen: match outcome {
             Outcome::Done { index, .. } => context.state.expiry_seen_at(index),

@@ -163,6 +163,8 @@ pub struct CommitReply {
     pub time_committed: UnixMillis,
     /// The time by which another server takes keys for expired, if that is ahead of its own.
     pub foremost: Option<UnixMillis>,
+    /// No item that the prepared share relies on expires before this. Its times end sooner if it tells a life.
+    pub first_expiry: UnixMillis,
     /// The latest expiry for which a key of the prepared share may have gone before clocks were set back.
     pub expired_early: Option<UnixMillis>,
     /// The latest expiry that the share has seen, if that was recent, or else zero.

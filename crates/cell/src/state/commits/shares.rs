@@ -41,6 +41,9 @@ pub(crate) struct PreparedShare {
     pub index: u64,
     pub sharing: Sharing,
     times: Times,
+    /// Of the items that it relies on. None after a restart.
+    #[serde(skip)]
+    pub first_expiry: Option<UnixMillis>,
     /// What it counts toward capacity, beside its claims.
     reserved_bytes: u64,
     changed_bytes: u64,
@@ -299,6 +302,7 @@ impl Applier<'_> {
             index: self.index,
             sharing,
             times: run.times,
+            first_expiry: Some(run.first_expiry),
             reserved_bytes: if has_claims || pooled.is_some() { 0 } else { growth_bytes },
             changed_bytes: run.changed_bytes(),
             keys: run.keys.into_iter().map(change).collect(),

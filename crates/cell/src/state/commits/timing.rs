@@ -14,6 +14,17 @@ use super::{Setting, Sharing};
 use crate::state::{Applier, ItemKey, State};
 
 impl State {
+    /// No later than the first expiry of the items that the share with this outcome relies on.
+    pub fn first_expiry_in(&self, outcome: &Outcome) -> UnixMillis {
+        match *outcome {
+            Outcome::Done { index, times, .. } if times.until < UnixMillis::NEVER => {
+                let share = self.shares.prepared().values().find(|it| it.index == index);
+                share.and_then(|it| it.first_expiry).unwrap_or(times.until)
+            }
+            _ => UnixMillis::NEVER,
+        }
+    }
+
     /// If this is a prepared share's outcome, the latest expiry for which one of its keys may have gone early.
     pub fn early_expiry_in(&self, table: &dyn Table, outcome: &Outcome) -> Option<UnixMillis> {
         let (latest, &Outcome::Done { index, .. }) = (self.time?.expired_early()?, outcome) else {

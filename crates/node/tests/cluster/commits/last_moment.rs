@@ -340,6 +340,18 @@ fn nor_does_a_share_that_was_prepared_in_time_let_a_later_one_follow_both_reads(
     assert_eq!(replies(shop.end(buying))[0], Reply::Integer(-2), "it paid after both reads");
 }
 
+#[test]
+fn but_a_commit_that_tells_a_long_life_waits_for_no_faster_cell() {
+    let mut shop = Shop::open(9, 9);
+    set_ahead(&mut shop, 0, 600);
+    let [session, count] = [1, 2].map(|cell| shop.keys_of(cell, 1));
+    shop.commit(on_all("set", &session, &["1", "ex", "3600"])).unwrap();
+    let start = shop.now;
+    let steps = vec![step("pttl", &session[0], &[]), step("incr", &count[0], &[])];
+    assert_eq!(replies(shop.commit(Commit::of(steps)))[1], Reply::Integer(1));
+    assert!(shop.now - start < seconds(3) / 10, "it waited for the faster cell");
+}
+
 /// Bug 457.
 #[test]
 #[should_panic(expected = "it waited for the election")]

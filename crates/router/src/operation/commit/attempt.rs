@@ -42,6 +42,7 @@ pub(super) struct Run {
     pub yielded: Committed,
     pub changed_bytes: u64,
     pub times: Times,
+    pub first_expiry: UnixMillis,
     pub expired_early: Option<UnixMillis>,
     pub expiry_seen: UnixMillis,
     /// Its time of day as it said so, and when that was heard.
@@ -278,7 +279,7 @@ impl Attempt {
         self.locked_at.get_or_insert(now);
         if !self.shares[number].is_repeated {
             // Until now its keys could be read, after a faster cell had shown the expiry of another share's twin.
-            let passed = foremost.filter(|&it| self.runs().any(|run| run.times.until < it));
+            let passed = foremost.filter(|&it| self.runs().any(|run| run.first_expiry < it));
             self.time = self.time.max(Some(locked_by)).max(self.awaited_time).max(passed);
         }
         let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };

@@ -385,6 +385,7 @@ impl Committing {
                     yielded,
                     changed_bytes,
                     times,
+                    first_expiry: reply.first_expiry,
                     expired_early: reply.expired_early,
                     expiry_seen: reply.expiry_seen,
                     clock: (reply.time, now),

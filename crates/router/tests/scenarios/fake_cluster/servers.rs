@@ -75,6 +75,7 @@ impl FakeCluster {
                     time_reached: Default::default(),
                     time_committed: Default::default(),
                     foremost: None,
+                    first_expiry: huddle_base::UnixMillis::NEVER,
                     expired_early: None,
                     expiry_seen: Default::default(),
                     applied: 1,
