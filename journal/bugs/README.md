@@ -469,3 +469,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [465](465-moved-note-stops-a-cell-after-a-step-back.md) | A cell answers no read if clocks are set back after a note has moved there | fixed |
 | [466](466-told-life-waits-for-a-faster-cell.md) | A slightly fast cell starves transactions that ask for a time to live in other cells | fixed |
 | [467](467-info-shows-no-keys.md) | `INFO` shows no keys while a cell's former leader is silent | fixed |
+| [468](468-broken-connections-slow-a-copy.md) | Connections that keep breaking slow the copy of large items | **open** |

@@ -1,0 +1,39 @@
+# The checks before release 0.7
+
+These runs are of 2027-01-09, on one machine with 32 cores. Other work kept its load average between 60 and 590, so a miss of a time limit may be the machine's doing.
+
+## Upgrades
+
+    checks/upgrade/run.py OLD NEW
+
+All seven scenarios passed from each of 0.3, 0.4, 0.5 and 0.6 to `a24ea293`, and lost no write. Two of them kill the cluster under load, and one kills it again during the upgrade.
+
+## New seeds of the simulation
+
+    huddle-fault-sim --workload clocks --first 70000000 --seeds 4000
+
+| commit | first seed | seeds, by workload | failures |
+|---|---|---|---|
+| `037274cb` | 70000000 | 4,000 `clocks` | none |
+| `21bf1764` | 71000000 | 6,000 `clocks`, 2,000 `transactions`, 1,000 `expiries`, 600 `scripts`, and 600 `transactions` with freezes, ambushes and bundles | [bug 462](../bugs/README.md) |
+| `7b824204` | 72000000 | 2,000 each of `scripts`, `commands` and `strings`, 1,000 with eviction, 1,000 `overwrites`, 500 `collections`, 500 `--wide`, 500 `--death` and 1,500 `--recoveries` | [bug 465](../bugs/README.md) |
+
+The seeds that the tests run found bugs 460 and 461 at `037274cb`. We stopped a run of 20,000 `clocks` seeds on `7b824204` about halfway, without a result, because three more fixes of time had landed.
+
+## The audit
+
+    sudo checks/independent-audit/run.py huddle --seed 70401 --seconds 30 --at-once 5 --skip thousand
+
+That is 30 s of faults in each scenario, where the default is 150 s. It ran on `a24ea293`, before the fixes from bug 438 on.
+**163 of 176 scenarios passed. None had a wrong answer or lost a write,** in 996 faults, 2.0 million reads and 0.5 million writes.
+
+| scenario | what failed |
+|---|---|
+| `limits` | A hash of over 16 MiB was accepted. That is bug 421, which is now fixed. |
+| `sabotage` | No scan happened to list the sabotaged database. The scenario now scans it, and passes. |
+| `written_set`, `written_set_busy`, `written_set_limited` | 6 to 15 writes to a hot set ran out of time. That is bug 80, which is worse than in 0.6. |
+| `full_script_turns` | Six plain writes failed behind 96 gateways' scripts, and three servers saw an election. 0.6 failed it too. |
+| `one_down`, `rolling` | Service returned after up to 4.1 s, and four requests failed. Their records suggest slow syncs of the shared disk. |
+| `two_down` | One request took over 3 s to fail. We didn't trace it. |
+| `together_in_a_crowd` | Eleven servers weren't ready in time after a fault. 0.6 did likewise on a crowded machine. |
+| `together`, `shed_sets`, `shed_sets_when_full` | Too few copies were revoked, or no set was shed. On a crowded machine the last two failed for 0.6 too. |
