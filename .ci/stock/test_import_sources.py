@@ -79,6 +79,9 @@ class ImportFromRedis7(BesideRedis):
         nodes = self.start_cluster()
         for node in nodes:
             node.execute_command(*BARE_READER, "+cluster|nodes")
+        self.assert_fails("its user needs +info", nodes[0], login="reader:word@")
+        for node in nodes:
+            node.execute_command("ACL", "SETUSER", "reader", "+info")
         self.assert_is_whole(nodes[0], login="reader:word@")
 
     def test_nodes_are_reached_as_clients_reach_them_whatever_names_they_announce(self):

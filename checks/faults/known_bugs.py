@@ -37,7 +37,9 @@ FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 # This one tests nothing unless a server starts within 0.15 s.
 DELICATE = "follower_that_crashes_whenever_it_is_ready"
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
-BULKY_BUGS = {161, 217, 280, 281, 298, 304, 315, 327, 329}
+BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
+# These allow a gap of 2 s, and other cases' syncs alone can cause nearly that.
+STOPS = {"stop_beside_a_slow_follower", "sound_follower_stops_beside_a_slow_one"}
 
 
 class Row(NamedTuple):
@@ -116,7 +118,7 @@ def objection(row: Row, exit_code: int | None, output: str, is_release: bool = F
 def run(row: Row, program: Path, is_release: bool) -> bool:
     exit_code: int | None
     # Not in /tmp, which may be in memory: some cases need a real disk.
-    parent = "/dev/shm" if row.bug in BULKY_BUGS else "/var/tmp"
+    parent = "/dev/shm" if row.bug in BULKY_BUGS or row.case in STOPS else "/var/tmp"
     with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as folder:
         os.chmod(folder, 0o755)  # or no case could show that files are readable by others
         log = Path(folder, "output.txt")

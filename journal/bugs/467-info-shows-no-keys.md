@@ -10,4 +10,4 @@
 
 **Test.** The case `record/info_shows_no_keys_after_a_leader_falls_silent`, which fails without the fix.
 
-**Cost.** Of several such questions at once, some first go to a follower.
+**Cost.** Of several such questions at once, some first go to a follower. Beside a paused follower, a model testing the fix saw 2 of 671 `INFO`s lack the cluster's figures, where none had before.
