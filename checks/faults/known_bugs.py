@@ -118,7 +118,7 @@ def objection(row: Row, exit_code: int | None, output: str, is_release: bool = F
 def run(row: Row, program: Path, is_release: bool) -> bool:
     exit_code: int | None
     # Not in /tmp, which may be in memory: some cases need a real disk.
-    parent = "/dev/shm" if row.bug in BULKY_BUGS or row.case in STOPS else "/var/tmp"
+    parent = "/dev/shm" if row.bug in BULKY_BUGS or row.test in STOPS else "/var/tmp"
     with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as folder:
         os.chmod(folder, 0o755)  # or no case could show that files are readable by others
         log = Path(folder, "output.txt")
