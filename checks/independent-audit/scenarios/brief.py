@@ -163,8 +163,15 @@ def brief_sabotage(run):
     faults.restart(giver, 0, lambda: [server.back_up() for server in giver])
     run.await_everyone("a restart")
     wait_for(lambda: cluster.call("HUDDLE.MOVE", 1, *keys), WAIT_SECONDS)
-    # The other cell restarts too, or it would remember how far this one had got.
-    faults.restart(cluster.servers, 0, lambda: [server.roll_back() for server in giver])
+
+    def roll_back_unseen():
+        """The other cell must forget how far this one had got, or it would stop it."""
+        for server in giver:
+            server.roll_back()
+        for path in [path for server in taker for path in server.files() if path.name in ("reached", "last-reached")]:
+            path.unlink()
+
+    faults.restart(cluster.servers, 0, roll_back_unseen)
     run.await_everyone("a restart")
     wait_for(lambda: check_owners(run, keys) and run.verdicts["no two cells claim one item (3)"], WAIT_SECONDS)
 
