@@ -6,6 +6,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 | date | release | log | what it has |
 |---|---|---|---|
 | 2027-01-09 | 0.7, and just before | [the release's checks](0.7-checks.md) | upgrades, new seeds of the simulation, and the audit |
+| 2027-01-09 | 0.7 (`f25214ed`), and `e6164481` | [the check of the promises](0.7-promises.md) | 165 promises against what clients saw, and each that was broken or unchecked |
 | 2027-01-09 | 0.6, and on the way to 0.7 | [what the fixes cost](0.7-costs.md) | reads and writes, before and after |
 | 2027-01-08 | 0.6, and just before | [the fault simulation](0.6-simulation.md) | new seeds in every mode, and the five bugs that they found |
 | 2027-01-08 | 0.6, 0.5 and 0.1 | [the release's figures](0.6-release.md) | every run behind BENCHMARKS.md's reads on one machine |
