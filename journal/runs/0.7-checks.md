@@ -15,8 +15,9 @@ All seven scenarios passed from each of 0.3, 0.4, 0.5 and 0.6 to `a24ea293`, and
 | commit | first seed | seeds, by workload | failures |
 |---|---|---|---|
 | `037274cb` | 70000000 | 4,000 `clocks` | none |
-| `21bf1764` | 71000000 | 6,000 `clocks`, 2,000 `transactions`, 1,000 `expiries`, 600 `scripts`, and 600 `transactions` with freezes, ambushes and bundles | [bug 462](../bugs/README.md) |
-| `7b824204` | 72000000 | 2,000 each of `scripts`, `commands` and `strings`, 1,000 with eviction, 1,000 `overwrites`, 500 `collections`, 500 `--wide`, 500 `--death` and 1,500 `--recoveries` | [bug 465](../bugs/README.md) |
+| `21bf1764` | 71000000 | 6,000 `clocks`, 2,000 `transactions`, 1,000 `expiries`, 600 `scripts`, and 600 `transactions` with freezes, ambushes and bundles | bug 462 |
+| `7b824204` | 72000000 | 2,000 each of `scripts`, `commands` and `strings`, 1,000 with eviction, 1,000 `overwrites`, 500 `collections`, 500 `--wide`, 500 `--death` and 1,500 `--recoveries` | bug 465 |
+| `f25214ed`, the release's code | 74000000 | **20,000 `clocks`** | none |
 
 The seeds that the tests run found bugs 460 and 461 at `037274cb`. We stopped a run of 20,000 `clocks` seeds on `7b824204` about halfway, without a result, because three more fixes of time had landed.
 
@@ -37,3 +38,13 @@ That is 30 s of faults in each scenario, where the default is 150 s. It ran on `
 | `two_down` | One request took over 3 s to fail. We didn't trace it. |
 | `together_in_a_crowd` | Eleven servers weren't ready in time after a fault. 0.6 did likewise on a crowded machine. |
 | `together`, `shed_sets`, `shed_sets_when_full` | Too few copies were revoked, or no set was shed. On a crowded machine the last two failed for 0.6 too. |
+
+## Tests that became easier
+
+Models that hadn't changed them compared the tests that changed after `e6164481`. These are easier in some way, and we left them.
+
+- Bug 161's two cases of stops keep their data in memory, where they had a real disk. Their limit went from 5 s to 2 s, and both passed once on a real disk at `f25214ed`.
+- Bug 57's second case may now pass CI without testing anything, if servers start too slowly.
+- `idling.rs` holds the clocks' messages to a fixed number, where it had compared their growth.
+- `or_if_they_have_lacked_it_for_seconds` no longer covers a cell's first commit that relies on an expiry, and `read_in_turn` lets that one be late. Three cases of bugs 260 and 426 now seldom reach their race.
+- The clients of `a_reply_of_repeated_random_members…` send their load again, and the audit's `sabotage` no longer shows that the usual scanner would notice.
