@@ -5,11 +5,12 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-09 | just before 0.7 (`b17ad952`), and 0.6 | [the release's figures](0.7-release.md) | every run behind BENCHMARKS.md's reads on one machine |
 | 2027-01-09 | 0.7, and just before | [the release's checks](0.7-checks.md) | upgrades, new seeds of the simulation, and the audit |
 | 2027-01-09 | 0.7 (`f25214ed`), and `e6164481` | [the check of the promises](0.7-promises.md) | 165 promises against what clients saw, and each that was broken or unchecked |
 | 2027-01-09 | 0.6, and on the way to 0.7 | [what the fixes cost](0.7-costs.md) | reads and writes, before and after |
 | 2027-01-08 | 0.6, and just before | [the fault simulation](0.6-simulation.md) | new seeds in every mode, and the five bugs that they found |
-| 2027-01-08 | 0.6, 0.5 and 0.1 | [the release's figures](0.6-release.md) | every run behind BENCHMARKS.md's reads on one machine |
+| 2027-01-08 | 0.6, 0.5 and 0.1 | [the release's figures](0.6-release.md) | reads on one machine beside Redis, and the CPU time of one read |
 | 2027-01-08 | 0.5, and on the way to 0.6 | [writes](0.6-writes.md) | writes, loads, rebuilds and backups beside 0.5 and Redis; a cell of 15 million items |
 | 2027-01-08 | 0.6 | [Tallow's size](0.6-scale.md) | 399 servers and 400 gateways on separate machines, with faults, beside bare sockets and Redis behind twemproxy |
 | 2027-01-08 | on the way to 0.6 (`69648383` and earlier) | [beside twemproxy](0.6-rival.md) | `tallow` and `bazaar` on 12 to 399 servers on one machine, with default options, against Redis behind twemproxy |
