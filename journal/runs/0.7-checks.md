@@ -39,6 +39,11 @@ That is 30 s of faults in each scenario, where the default is 150 s. It ran on `
 | `together_in_a_crowd` | Eleven servers weren't ready in time after a fault. 0.6 did likewise on a crowded machine. |
 | `together`, `shed_sets`, `shed_sets_when_full` | Too few copies were revoked, or no set was shed. On a crowded machine the last two failed for 0.6 too. |
 
+## The cases that CI leaves out
+
+We ran the `release` rows of `checks/finds/bugs.txt` once on `f25214ed`, five at a time on an otherwise idle machine. Of the 27, 25 passed. Those of bugs 337 and 437, which are open, failed.
+Bug 284's first ran against the wrong earlier program, and passed against 0.5.
+
 ## Tests that became easier
 
 Models that hadn't changed them compared the tests that changed after `e6164481`. These are easier in some way, and we left them.
