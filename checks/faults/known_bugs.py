@@ -34,8 +34,15 @@ SECONDS_MAX = 700
 STATES = ("fixed", "open", "rare", "timed", "release")
 # These write 600 MB/s, which delays every sync on that disk by seconds.
 FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
-# This one tests nothing unless a server starts within 0.15 s.
-DELICATE = "follower_that_crashes_whenever_it_is_ready"
+# These keep servers on certain cores, which two of them could choose at once.
+PINNED = ("overload:", "audit: loud_sets", "audit: written_set")
+# These need a disk to themselves. The first tests nothing unless a server starts within 0.15 s. In the others the
+# links take half of a write's deadline, and other cases' syncs can take the rest.
+DELICATE = {
+    "follower_that_crashes_whenever_it_is_ready",
+    "large_writes_fail_with_no_fault",
+    "slow_follower_fails_large_writes",
+}
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
 BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
 # These allow a gap of 2 s, and other cases' syncs alone can cause nearly that.
@@ -159,8 +166,8 @@ def lacking_for(rows: list[Row]) -> str | None:
 
 
 def print_case(row: Row, program: Path) -> None:
-    lane = "last" if row.test in FLOODS else "pinned" if row.test.startswith("overload:") else "timed"
-    lane = "alone" if row.test == DELICATE else lane
+    lane = "last" if row.test in FLOODS else "pinned" if row.test.startswith(PINNED) else "timed"
+    lane = "alone" if row.test in DELICATE else lane
     words = [sys.executable, "-B", __file__, str(program), row.name]
     print("case", json.dumps({"name": row.name, "command": words, "lane": lane}))
 

@@ -31,14 +31,14 @@ pub enum Lane {
     Urgent,
     /// It has no timeouts. It starts at once, at a low priority.
     Background,
-    /// It runs in virtual time, on whatever the other lanes leave of the cores.
+    /// It runs in virtual time, on whatever the builds leave of the cores.
     Idle,
-    /// It has real timeouts, so it starts only when there are cores for it.
+    /// It has real timeouts, so it starts after those three lanes, when there are cores for it.
     #[default]
     Timed,
-    /// The same, and it pins its processes to the first cores, so one runs at a time.
+    /// The same, and it pins its processes to certain cores, so one runs at a time.
     Pinned,
-    /// Its set-up needs quick syncs, so no other timed job runs beside it.
+    /// It needs quick syncs, so no other timed job runs beside it.
     Alone,
     /// It would disturb timed jobs, as by flooding the disk, so it starts when they have ended.
     Last,

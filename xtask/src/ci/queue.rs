@@ -7,7 +7,7 @@ use super::times::Times;
 /// Guessed.
 const HEADROOM: f64 = 2.0;
 /// And at least this many, which also bounds how many clusters share the disk. Guessed.
-const TIMED_CORES_MIN: f64 = 0.75;
+const TIMED_CORES_MIN: f64 = 1.0;
 /// At least this many idle jobs run at once, since some end on a single thread.
 const IDLE_AT_ONCE_MIN: f64 = 4.0;
 
@@ -38,7 +38,8 @@ impl<'a> Queue<'a> {
             let (seconds, cores) = match job.lane {
                 Lane::Urgent | Lane::Background => (wall_seconds, 0.0),
                 Lane::Idle => (cpu_seconds, used.min(self.cores / IDLE_AT_ONCE_MIN).max(1.0)),
-                Lane::Alone => (wall_seconds, self.cores),
+                // It goes first, when no other has to end for it or has left work for the disk.
+                Lane::Alone => (f64::INFINITY, self.cores),
                 Lane::Timed | Lane::Pinned | Lane::Last => {
                     (wall_seconds, (HEADROOM * used).clamp(TIMED_CORES_MIN, self.cores))
                 }
@@ -76,13 +77,13 @@ impl<'a> Queue<'a> {
 
     fn is_ready(&self, job: &Job) -> bool {
         let unended = || self.waiting.iter().map(|it| &it.0).chain(&self.running);
+        // A low priority isn't enough for what computes: Linux may share the cores out by session.
+        let is_computing = || unended().any(|it| pool(it.lane) != Lane::Timed);
         let is_held = match job.lane {
-            Lane::Pinned => self.running.iter().any(|it| it.lane == Lane::Pinned),
-            // An urgent job may yet list timed ones.
-            Lane::Last => {
-                unended().any(|it| !matches!(it.lane, Lane::Background | Lane::Idle | Lane::Last))
-            }
-            _ => false,
+            Lane::Urgent | Lane::Background | Lane::Idle => false,
+            Lane::Timed | Lane::Alone => is_computing(),
+            Lane::Pinned => is_computing() || self.running.iter().any(|it| it.lane == Lane::Pinned),
+            Lane::Last => unended().any(|it| it.lane != Lane::Last),
         };
         !is_held
             && job.uses.iter().chain(job.after).all(|name| unended().all(|it| it.name != *name))
@@ -119,15 +120,29 @@ mod tests {
 
     #[test]
     fn the_longest_starts_first_and_a_wide_one_is_not_overtaken() {
-        let times = Times::parse("long\t90\t9\nwide\t60\t600\nshort\t5\t1\nidle\t9\t99").unwrap();
+        let times = Times::parse("long\t90\t9\nwide\t60\t600\nshort\t5\t1").unwrap();
         let mut queue = Queue::new(4, &times);
         queue.add(["short", "wide", "long"].map(|name| job(name, Lane::Timed)).into());
-        queue.add(vec![job("idle", Lane::Idle)]);
-        assert_eq!(started(&mut queue), ["idle", "long"]);
+        assert_eq!(started(&mut queue), ["long"]);
         queue.end("long");
         assert_eq!(started(&mut queue), ["wide"]);
         queue.end("wide");
         assert_eq!(started(&mut queue), ["short"]);
+    }
+
+    #[test]
+    fn no_timed_job_runs_beside_a_build_or_a_simulation() {
+        for ends in [["build", "simulation"], ["simulation", "build"]] {
+            let times = Times::default();
+            let mut queue = Queue::new(32, &times);
+            queue.add(vec![job("timed", Lane::Timed), job("pinned", Lane::Pinned)]);
+            queue.add(vec![job("build", Lane::Background), job("simulation", Lane::Idle)]);
+            assert_eq!(started(&mut queue), ["build", "simulation"]);
+            queue.end(ends[0]);
+            assert!(started(&mut queue).is_empty());
+            queue.end(ends[1]);
+            assert_eq!(started(&mut queue), ["timed", "pinned"]);
+        }
     }
 
     #[test]
@@ -139,7 +154,7 @@ mod tests {
             job("alone", Lane::Alone),
             job("long", Lane::Timed),
         ]);
-        for name in ["long", "alone", "short"] {
+        for name in ["alone", "long", "short"] {
             assert_eq!(started(&mut queue), [name]);
             queue.end(name);
         }
