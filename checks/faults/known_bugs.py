@@ -35,13 +35,16 @@ STATES = ("fixed", "open", "rare", "timed", "release")
 # These write 600 MB/s, which delays every sync on that disk by seconds.
 FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 # These keep servers on certain cores, which two of them could choose at once.
-PINNED = ("overload:", "audit: loud_sets", "audit: written_set")
-# These need a disk to themselves. The first tests nothing unless a server starts within 0.15 s. In the others the
-# links take half of a write's deadline, and other cases' syncs can take the rest.
+PINNED = ("overload:", "audit: loud_sets")
+# These need the machine to themselves.
 DELICATE = {
+    # It tests nothing unless a server starts within 0.15 s.
     "follower_that_crashes_whenever_it_is_ready",
+    # Their links take half of a write's deadline, and other cases' syncs can take the rest.
     "large_writes_fail_with_no_fault",
     "slow_follower_fails_large_writes",
+    # Its 70 clients take every core that they can get.
+    "audit: written_set_limited --seed 4711",
 }
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
 BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}

@@ -38,7 +38,7 @@ pub enum Lane {
     Timed,
     /// The same, and it pins its processes to certain cores, so one runs at a time.
     Pinned,
-    /// It needs quick syncs, so no other timed job runs beside it.
+    /// It needs quick syncs or many cores, so no other timed job runs beside it.
     Alone,
     /// It would disturb timed jobs, as by flooding the disk, so it starts when they have ended.
     Last,

@@ -149,12 +149,12 @@ mod tests {
     fn no_timed_job_runs_beside_one_that_must_be_alone() {
         let times = Times::parse("long\t90\t9\nalone\t60\t1\nshort\t5\t1").unwrap();
         let mut queue = Queue::new(32, &times);
-        queue.add(vec![
-            job("short", Lane::Timed),
-            job("alone", Lane::Alone),
-            job("long", Lane::Timed),
-        ]);
-        for name in ["alone", "long", "short"] {
+        queue.add(vec![job("long", Lane::Timed)]);
+        assert_eq!(started(&mut queue), ["long"]);
+        queue.add(vec![job("short", Lane::Timed), job("alone", Lane::Alone)]);
+        assert!(started(&mut queue).is_empty());
+        queue.end("long");
+        for name in ["alone", "short"] {
             assert_eq!(started(&mut queue), [name]);
             queue.end(name);
         }
