@@ -5,6 +5,8 @@ The cluster, each Redis and each tool has a Unix session of its own, and so its 
 
 import json
 import signal
+import socket
+import threading
 from pathlib import Path
 
 import case_rig
@@ -51,6 +53,43 @@ def tool(*words, **options):
     """Runs a tool to its end, and gives its exit code and its output."""
     process = start(*words, **options)
     return process.wait(300), process.output()
+
+
+def pump(source, target, hold=lambda data: None):
+    while data := source.recv(1 << 16):
+        hold(data)
+        target.sendall(data)
+
+
+def proxy(port, to, hold):
+    """Shows each piece of a request to `hold` before it passes it on."""
+    listener = socket.create_server(("127.0.0.1", port))
+
+    def serve():
+        while True:
+            near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", to))
+            threading.Thread(target=pump, args=(near, far, hold), daemon=True).start()
+            threading.Thread(target=pump, args=(far, near), daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+
+
+def export_beside_a_flush(target, passed_bytes, *options):
+    """Exports to port 6600, and flushes that once so many bytes have gone there. Gives the exit code and the output."""
+    sent, flushes, lock = 0, [], threading.Lock()
+
+    def hold(data):
+        nonlocal sent
+        with lock:
+            if sent >= passed_bytes and not flushes:
+                flushes.append((target("DBSIZE"), target("FLUSHALL")))
+            sent += len(data)
+
+    proxy(7001, 6600, hold)
+    ending = tool("export", "--to=redis://127.0.0.1:7001", "--connections=1", *options)
+    [(keys, reply)] = flushes
+    assert keys > 0 and reply == "OK", flushes
+    return ending
 
 
 def status(follower):

@@ -4,10 +4,8 @@
 `--control` exports to a Redis, where the flush fails it.
 """
 
-import signal
-
 import case_rig
-from data_tools import huddle, redis, start, until
+from data_tools import export_beside_a_flush, huddle, redis
 
 KEYS = 60_000
 
@@ -15,13 +13,9 @@ KEYS = 60_000
 def case():
     source, target = huddle(6400), redis(6600) if case_rig.CONTROL else huddle(6600)
     source.many(("MSET", *(it for i in range(at, KEYS, 100) for it in (f"k{i}", "v" * 100))) for at in range(100))
-    export = start("export", "--to=redis://127.0.0.1:6600", "--connections=1")
-    until("some keys are there", lambda: target("DBSIZE"))
-    export.send_signal(signal.SIGSTOP)
-    assert target("DBSIZE") < KEYS and target("FLUSHALL") == "OK"
-    export.send_signal(signal.SIGCONT)
-    code, keys = export.wait(120), target("DBSIZE")
-    return code == 0 and keys < KEYS, f"exit {code} with {keys} of {KEYS} keys: {export.output()}"
+    code, output = export_beside_a_flush(target, KEYS * 100 // 10)
+    keys = target("DBSIZE")
+    return code == 0 and keys < KEYS, f"exit {code} with {keys} of {KEYS} keys: {output}"
 
 
 case_rig.run(case)

@@ -5,31 +5,13 @@ A proxy holds it at its last question to Redis. With `--control` the cell's serv
 """
 
 import signal
-import socket
 import threading
 import time
 
 import case_rig
+from data_tools import proxy
 
 KEYS = [f"order:{i}" for i in range(300)]
-
-
-def pump(source, target, hold=lambda data: None):
-    while data := source.recv(1 << 16):
-        hold(data)
-        target.sendall(data)
-
-
-def proxy(port, to, hold):
-    listener = socket.create_server(("127.0.0.1", port))
-
-    def serve():
-        while True:
-            near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", to))
-            threading.Thread(target=pump, args=(near, far, hold), daemon=True).start()
-            threading.Thread(target=pump, args=(far, near), daemon=True).start()
-
-    threading.Thread(target=serve, daemon=True).start()
 
 
 def case(cluster):
