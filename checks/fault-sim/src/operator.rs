@@ -32,7 +32,7 @@ impl World {
         let keys = self.clients.keys.iter().filter(|_| self.random.random_bool(odds));
         let (id, keys) = (RequestId(self.tally.steps), keys.cloned().collect());
         let leads = |node: &Node| node.cell().is_some_and(|cell| cell.replica().leads());
-        self.tell(leads, Control::Move { id, target, keys })
+        self.tell(leads, |_| Control::Move { id, target, keys })
     }
 
     pub fn order_change(&mut self) -> Checked {
@@ -85,7 +85,9 @@ impl World {
         if self.awake(leads).is_empty() {
             self.checks.settings.withdraw(id);
         }
-        self.tell(leads, Control::Order { id, order })
+        self.tell(leads, |node| {
+            Control::Order { id, ticket: node.issue_ticket().expect("it leads"), order }
+        })
     }
 
     /// Changes one of the settings that no other order does. None of these values makes a run any easier.
@@ -132,9 +134,10 @@ impl World {
         awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect()
     }
 
-    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: Control) -> Checked {
+    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: impl FnOnce(&mut Node) -> Control) -> Checked {
         let suitable = self.awake(suits);
         let Some(server) = suitable.into_iter().choose(&mut self.random) else { return Ok(()) };
+        let control = control(self.servers[server].node.as_mut().expect("it runs"));
         self.note(format_args!("operator -> server {server}: {control:?}"));
         self.step_server(server, |node, now| node.handle_control(now, CONNECTION, control))
     }

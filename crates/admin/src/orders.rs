@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use huddle_client::peer_calls::{REQUEST_ID, Unanswered};
+use huddle_client::peer_calls::Unanswered;
 use huddle_client::{Client, Error};
-use huddle_wire::Group;
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 
 /// How long an order or a move may take once a leader has it. Guessed.
@@ -13,8 +12,7 @@ pub(crate) const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
 pub async fn order(client: &Client, order: Order) -> Result<Effect, Error> {
-    let order = Control::Order { id: REQUEST_ID, order };
-    match client.ask_leader(Group::Coordinator, &order, CHANGE_TIMEOUT).await {
+    match client.give_order(&order, CHANGE_TIMEOUT).await {
         Ok(Notice::Ordered { result: Ok(Effect::Unknown), .. }) => Err(Error::Unknown(
             "the coordinator changed leaders: the order may or may not be carried out".into(),
         )),

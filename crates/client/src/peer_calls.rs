@@ -13,6 +13,7 @@ use bytes::Bytes;
 use huddle_net::{Connection, Port};
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::{Order, Question};
 use huddle_wire::{CellId, Map, RequestId, ServerEntry, ServerId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -78,7 +79,15 @@ impl Client {
     ) -> Result<Notice, Unanswered> {
         let is_brief = matches!(control, Control::GetOverview { .. });
         let deadline = Instant::now() + if is_brief { Duration::ZERO } else { self.inner.deadline };
-        self.inner.admin.ask_leader(|| self.map(), group, control, wait_max, deadline).await
+        let errand = Errand::Ask(control);
+        self.inner.admin.ask_leader(|| self.map(), group, errand, wait_max, deadline).await
+    }
+
+    /// Gives the coordinator's leader an order, in the same way.
+    pub async fn give_order(&self, order: &Order, wait_max: Duration) -> Result<Notice, Unanswered> {
+        let (group, errand) = (huddle_wire::Group::Coordinator, Errand::Give(order));
+        let deadline = Instant::now() + self.inner.deadline;
+        self.inner.admin.ask_leader(|| self.map(), group, errand, wait_max, deadline).await
     }
 
     /// A connection of the caller's own to a server's peer port.
@@ -101,6 +110,13 @@ impl Client {
         };
         Ok(answered.keys.to_vec().into_iter().zip(answered.found).map(locate).collect())
     }
+}
+
+/// What a leader is wanted for.
+#[derive(Clone, Copy)]
+enum Errand<'a> {
+    Ask(&'a Control),
+    Give(&'a Order),
 }
 
 pub(crate) struct AdminConnections {
@@ -187,18 +203,19 @@ impl AdminConnections {
     }
 
     /// Looks for the leader of `asked` until `deadline`, and asks it. Each seat is tried at least
-    /// once. `control` goes to a second server only if the first did nothing, or if it only reads.
-    pub async fn ask_leader(
+    /// once. The errand goes to a second server only if the first did nothing, or if it only reads.
+    async fn ask_leader(
         &self,
         latest_map: impl Fn() -> Arc<Map>,
         asked: huddle_wire::Group,
-        control: &Control,
+        errand: Errand<'_>,
         wait_max: Duration,
         deadline: Instant,
     ) -> Result<Notice, Unanswered> {
-        let changes =
-            matches!(control, Control::Move { .. } | Control::Copy { .. } | Control::Order { .. });
-        let coordinates = matches!(control, Control::GetOverview { .. } | Control::Order { .. });
+        use Errand::{Ask, Give};
+        let moves = matches!(errand, Ask(Control::Move { .. } | Control::Copy { .. }));
+        let changes = moves || matches!(errand, Give(_));
+        let coordinates = matches!(errand, Ask(Control::GetOverview { .. }) | Give(_));
         let mut next = None;
         loop {
             // The client may learn meanwhile of a new address or holder, or that the cell is removed.
@@ -213,18 +230,19 @@ impl AdminConnections {
                 let id =
                     untried.remove(untried.iter().position(|&id| Some(id) == next).unwrap_or(0));
                 let Some(server) = map.server(id) else { continue };
-                if changes && !self.is_responsive(server).await {
+                if moves && !self.is_responsive(server).await {
                     continue;
                 }
                 // Those who ask for figures may give up before a silent server is passed over.
                 let is_brief =
-                    matches!(control, Control::CountKeys { .. } | Control::GetOverview { .. });
+                    matches!(errand, Ask(Control::CountKeys { .. } | Control::GetOverview { .. }));
                 if let Some(&other) = untried.first().filter(|_| is_brief) {
                     lock(&self.leaders).insert(group, other);
                 }
-                let answer = match changes {
-                    true => self.ask_while_it_runs(server, control, wait_max).await,
-                    false => self.ask(server, control, wait_max).await,
+                let answer = match errand {
+                    Give(order) => self.give(server, Control::asking, order, wait_max, deadline).await,
+                    Ask(control) if moves => self.ask_while_it_runs(server, control, wait_max).await,
+                    Ask(control) => self.ask(server, control, wait_max).await,
                 };
                 match answer {
                     Ok(Notice::NotLeader { leader, .. }) => {
@@ -243,7 +261,7 @@ impl AdminConnections {
             let host =
                 followers.iter().find(|(_, it)| coordinates && it.is_some_and(is_out_of_reach));
             if let Some(host) = host.and_then(|(&id, _)| map.server(id)) {
-                match self.ask_through(host, control, wait_max).await {
+                match self.ask_through(host, errand, wait_max, deadline).await {
                     Ok(Notice::NotLeader { .. }) | Err(Unanswered::NotAsked) => {}
                     answer => return answer,
                 }
@@ -255,21 +273,45 @@ impl AdminConnections {
         }
     }
 
-    /// Asks the coordinator's leader by way of another `host`. It gets an order only once its overview has
-    /// shown that it runs.
+    /// Asks the coordinator's leader by way of another `host`.
     async fn ask_through(
         &self,
         host: &ServerEntry,
-        control: &Control,
+        errand: Errand<'_>,
         wait_max: Duration,
+        deadline: Instant,
     ) -> Result<Notice, Unanswered> {
-        let forward = |order| Control::Forward { id: REQUEST_ID, order };
-        match (self.ask(host, &forward(None), ANSWER_TIMEOUT).await, control) {
-            (Ok(Notice::Overview { .. }), Control::Order { order, .. }) => {
-                self.ask(host, &forward(Some(order.clone())), wait_max).await
+        let forward = |id, question| Control::Forward { id, question };
+        match errand {
+            Errand::Give(order) => self.give(host, forward, order, wait_max, deadline).await,
+            Errand::Ask(_) => {
+                let question = forward(REQUEST_ID, Question::Overview);
+                self.ask(host, &question, ANSWER_TIMEOUT).await.or(Err(Unanswered::NotAsked))
             }
-            (answer, _) => answer.or(Err(Unanswered::NotAsked)),
         }
+    }
+
+    /// Gets a ticket, which also shows that the leader runs, and sends the order with it. If another order
+    /// has overtaken this one, the leader does nothing and answers with a new ticket.
+    async fn give(
+        &self,
+        server: &ServerEntry,
+        wrap: fn(RequestId, Question) -> Control,
+        order: &Order,
+        wait_max: Duration,
+        deadline: Instant,
+    ) -> Result<Notice, Unanswered> {
+        let first = wrap(REQUEST_ID, Question::Ticket);
+        let mut answer =
+            self.ask(server, &first, ANSWER_TIMEOUT).await.or(Err(Unanswered::NotAsked))?;
+        while let Notice::Ticket { ticket, .. } = answer {
+            let control = wrap(REQUEST_ID, Question::Order(ticket, order.clone()));
+            answer = self.ask_while_it_runs(server, &control, wait_max).await?;
+            if matches!(answer, Notice::Ticket { .. }) && Instant::now() >= deadline {
+                return Err(Unanswered::NotAsked);
+            }
+        }
+        Ok(answer)
     }
 }
 

@@ -36,6 +36,7 @@
 //! - No 60 seconds see more moves than the budget (`permits`).
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
 //! - A setting or a user is confirmed only once it would outlast the coordinator (`confirming`).
+//! - A delayed order never undoes a later one (`tickets`, `pending_orders`).
 //! - The format version rises only once every server supports the next (`upgrading`).
 //! - A seat gets a new holder only while its group's other two are caught up (`seat_assignment`).
 //!   If its holder runs, the new one has first copied the cell, unless an operator says not to wait (`successions`).
@@ -66,6 +67,7 @@ mod seat_assignment;
 mod spread;
 mod state;
 mod successions;
+mod tickets;
 mod unconfirmed;
 mod upgrading;
 
@@ -76,7 +78,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_replica::{Event, Replica};
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
+use huddle_wire::coordination::{Heartbeat, Order, OrderTicket, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings};
@@ -154,16 +156,22 @@ impl Coordinator {
         }
     }
 
+    /// A ticket for one order, if it leads.
+    pub fn issue_ticket(&mut self) -> Option<OrderTicket> {
+        Some(self.leader.as_mut()?.issue_ticket(&self.state))
+    }
+
     /// Takes an operator's order, and answers once it is committed or refused.
     pub fn handle_order(
         &mut self,
         now: Time,
         connection: ConnectionId,
         id: RequestId,
+        ticket: OrderTicket,
         order: Order,
     ) {
         if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_order(&mut context, connection, id, order);
+            leader.handle_order(&mut context, connection, id, ticket, order);
         } else {
             let notice = Notice::NotLeader { id: Some(id), leader: self.replica.leader() };
             self.outputs.push_back(Output::Notice(connection, notice));

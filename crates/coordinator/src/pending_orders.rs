@@ -4,6 +4,8 @@
 //! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
 //! and one that changes a setting only once that is saved and in force. Likewise, one that replaces a server
 //! is confirmed only once the seat has moved.
+//!
+//! A later order may pass one that waits, unless that one would then undo it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,6 +46,15 @@ impl PendingOrder {
 
     fn redirect(&self, leader: Option<ServerId>) -> Output {
         Output::Notice(self.connection, Notice::NotLeader { id: Some(self.id), leader })
+    }
+}
+
+/// Of the orders that may have to wait, only these set what another order can set differently.
+fn would_undo(waiting: &Order, later: &Order) -> bool {
+    match (waiting, later) {
+        (Order::SetCapacity(_), Order::SetCapacity(_)) => true,
+        (Order::DrainCell(drained), Order::CancelDrain(kept)) => drained == kept,
+        _ => false,
     }
 }
 
@@ -99,8 +110,9 @@ impl PendingOrders {
         self.vacating = None;
         for pending in std::mem::take(&mut self.waiting) {
             // One server at a time, or two of one cell might stop serving for the same spare.
-            if matches!(pending.order, Order::Replace(_) | Order::ReplaceAtOnce(_))
-                && self.vacating.is_some()
+            let needs_spare = matches!(pending.order, Order::Replace(_) | Order::ReplaceAtOnce(_));
+            if (needs_spare && self.vacating.is_some())
+                || self.waiting.iter().any(|earlier| would_undo(&earlier.order, &pending.order))
             {
                 self.waiting.push(pending);
                 continue;

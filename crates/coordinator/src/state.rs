@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use huddle_store::Table;
+use huddle_wire::generation::Generation;
 use huddle_wire::version::{FormatVersion, Supported, decode_reshaped, encode_stored};
 use huddle_wire::{EarlierMap, Map};
 use serde::de::DeserializeOwned;
@@ -73,6 +74,10 @@ impl State {
 
     pub fn map_version(&self) -> u64 {
         self.map().map_or(0, |map| map.version)
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.map().map(|map| map.generation()).unwrap_or_default()
     }
 
     /// The format of what is written next.

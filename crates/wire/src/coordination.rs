@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::{Call, Tally};
 use crate::channels::LastEvent;
+use crate::generation::Generation;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
 use crate::usage::{Accounts, Usage};
@@ -158,6 +159,29 @@ pub struct Drain {
     /// good) once it is empty. Once this has been true, it is true in every later state of the
     /// coordinator.
     pub may_seal: bool,
+}
+
+/// An order's place among all orders, which the coordinator's leader gives out before the order is sent.
+/// No leader takes the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderTicket {
+    /// That of the leader's map, since a recovery starts the terms anew.
+    pub generation: Generation,
+    /// The leader's.
+    pub term: u64,
+    /// Counts from 1 in each term.
+    pub number: u64,
+}
+
+/// What an operator may have a host of the coordinator pass on to its leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// What it knows of the cluster.
+    Overview,
+    /// A ticket for an order.
+    Ticket,
+    /// A change to the cluster.
+    Order(OrderTicket, Order),
 }
 
 /// An operator's change to the cluster.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
 use crate::control::survey::Charter;
-use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Order, Report};
+use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Question, Report};
 use crate::copies::{ToGrantor, ToHolder};
 use crate::data::Reply;
 use crate::feed::FeedMessage;
@@ -97,8 +97,8 @@ pub enum Forwarded {
     HeartbeatReply { to: ServerId, reply: HeartbeatReply },
     /// From the leader, for the replica of `cell` on the server `to`.
     Directive { to: ServerId, cell: CellId, message: CellMessage },
-    /// To the leader: an operator's order, or without one, a request for the overview.
-    Question { nonce: u64, id: RequestId, order: Option<Order> },
+    /// To the leader: what an operator asks.
+    Question { nonce: u64, id: RequestId, question: Question },
     /// From the leader: the answer to the question with that `nonce`.
     Answer { nonce: u64, notice: Notice },
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
+use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, OrderTicket, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerEntry, ServerId};
 
@@ -24,6 +24,7 @@ use crate::pending_orders::PendingOrders;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::successions::Vacating;
+use crate::tickets::Tickets;
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, census, layout, upgrading};
 
 /// The least time between cycles. Whatever arrives meanwhile shares one entry. Guessed.
@@ -65,6 +66,7 @@ pub(crate) struct Leader {
     elected_clock: Time,
     liveness: Liveness,
     bids: Bids,
+    tickets: Tickets,
     pending_orders: PendingOrders,
     vacating: Vacating,
     spread: Spread,
@@ -102,6 +104,7 @@ impl Leader {
                 config.calls_data_ports.then(|| DataPorts::new(config.me)),
             ),
             bids: Bids::new(term),
+            tickets: Tickets::new(term),
             pending_orders: PendingOrders::default(),
             vacating: Vacating::new(),
             spread: Spread::default(),
@@ -225,11 +228,16 @@ impl Leader {
         context.outputs.extend(self.bids.answer(context.now, cell, state));
     }
 
+    pub fn issue_ticket(&mut self, state: &State) -> OrderTicket {
+        self.tickets.issue(state.generation())
+    }
+
     pub fn handle_order(
         &mut self,
         context: &mut Context<'_>,
         connection: ConnectionId,
         id: RequestId,
+        ticket: OrderTicket,
         order: Order,
     ) {
         if context.state.layout.is_none() {
@@ -240,6 +248,10 @@ impl Leader {
         if self.is_outdated(context.now, context.state) {
             let reason = "the coordinator is older than the servers' map: run huddle recover";
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
+            return context.outputs.push_back(Output::Notice(connection, notice));
+        }
+        if !self.tickets.take(context.state.generation(), ticket) {
+            let notice = Notice::Ticket { id, ticket: self.issue_ticket(context.state) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
         context.outputs.extend(self.pending_orders.add(context.now, connection, id, order));

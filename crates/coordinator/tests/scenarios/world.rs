@@ -183,7 +183,8 @@ impl World {
     pub fn order(&mut self, order: Order) -> Result<Effect, String> {
         let host = &mut self.hosts[self.leader().expect("there is a leader")];
         let coordinator = host.coordinator.as_mut().expect("the leader runs");
-        coordinator.handle_order(host.clock, ConnectionId(1), RequestId(1), order);
+        let ticket = coordinator.issue_ticket().expect("it leads");
+        coordinator.handle_order(host.clock, ConnectionId(1), RequestId(1), ticket, order);
         for _ in 0..1000 {
             self.step();
             match self.notices.pop() {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use huddle_base::{Time, probe};
 use huddle_coordinator::{Coordinator, SILENCE};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::Question;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{CellMessage, Forwarded, Output, PeerMessage};
 use huddle_wire::{ConnectionId, RequestId, ServerId};
@@ -88,16 +88,16 @@ impl Node {
         now: Time,
         connection: ConnectionId,
         id: RequestId,
-        order: Option<Order>,
+        question: Question,
     ) {
         let Some(leader) = self.followed_host() else {
-            return self.handle_control(now, connection, question(id, order));
+            return self.handle_control(now, connection, Control::asking(id, question));
         };
         self.forwarding.passed_count += 1;
         let number = self.membership.incarnation().wrapping_add(self.forwarding.passed_count);
         let nonce = NONCES.start + number % (NONCES.end - NONCES.start);
         remember(&mut self.forwarding.passed, (nonce, connection));
-        self.forward(leader, Forwarded::Question { nonce, id, order });
+        self.forward(leader, Forwarded::Question { nonce, id, question });
     }
 
     pub(super) fn handle_forwarded(&mut self, now: Time, from: ServerId, forwarded: Forwarded) {
@@ -117,12 +117,12 @@ impl Node {
             Forwarded::Directive { to, cell, message } if is_directive(&message) => {
                 self.send(to, PeerMessage::Cell { cell, message });
             }
-            Forwarded::Question { nonce, id, order }
+            Forwarded::Question { nonce, id, question }
                 if NONCES.contains(&nonce)
                     && self.forwarding.taken.iter().all(|it| it.0 != nonce) =>
             {
                 remember(&mut self.forwarding.taken, (nonce, from));
-                self.handle_control(now, ConnectionId(nonce), question(id, order));
+                self.handle_control(now, ConnectionId(nonce), Control::asking(id, question));
             }
             Forwarded::Answer { nonce, notice } => {
                 let passed = &mut self.forwarding.passed;
@@ -144,8 +144,4 @@ impl Node {
         }
         self.handle_peer(now, sender, message);
     }
-}
-
-fn question(id: RequestId, order: Option<Order>) -> Control {
-    order.map_or(Control::GetOverview { id }, |order| Control::Order { id, order })
 }

@@ -7,6 +7,7 @@ use huddle_base::{Time, probe};
 use huddle_cell::{Arrival, Cell, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::OrderTicket;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
 use huddle_wire::usage::Packets;
@@ -142,6 +143,11 @@ impl Node {
         coordinator.is_some_and(|it| it.handle_data_port_call(now, server, result))
     }
 
+    /// A ticket for one order, if this server leads the coordinator.
+    pub fn issue_ticket(&mut self) -> Option<OrderTicket> {
+        self.replicas.coordinator.as_mut()?.issue_ticket()
+    }
+
     /// Takes a router's or an operator's message from the peer port.
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
         let notice = match control {
@@ -177,12 +183,16 @@ impl Node {
                 Some(overview) => Some(Notice::Overview { id, overview }),
                 None => Some(self.not_coordinator(now, id)),
             },
-            Control::Order { id, order } => match &mut self.replicas.coordinator {
-                Some(it) if it.leads() => return it.handle_order(now, connection, id, order),
+            Control::GetTicket { id } => match self.issue_ticket() {
+                Some(ticket) => Some(Notice::Ticket { id, ticket }),
+                None => Some(self.not_coordinator(now, id)),
+            },
+            Control::Order { id, ticket, order } => match &mut self.replicas.coordinator {
+                Some(it) if it.leads() => return it.handle_order(now, connection, id, ticket, order),
                 _ => Some(self.not_coordinator(now, id)),
             },
-            Control::Forward { id, order } => {
-                return self.forward_question(now, connection, id, order);
+            Control::Forward { id, question } => {
+                return self.forward_question(now, connection, id, question);
             }
             Control::AnnounceGateway { address, has_tls } => {
                 Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))

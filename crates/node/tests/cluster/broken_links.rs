@@ -3,7 +3,7 @@
 use huddle_commands::changes::{Change, Written};
 use huddle_router::Port;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Order, Question};
 use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, ConnectionId, RequestId, ServerId};
@@ -114,8 +114,11 @@ fn a_host_passes_an_order_on_and_it_is_carried_out_once_however_often_it_arrives
     shop.tell(far, Control::GetOverview { id: RequestId(1) });
     shop.run(seconds(1));
     assert!(matches!(shop.notices.pop(), Some(Notice::NotLeader { leader: None, .. })));
-    for order in [None, Some(Order::AddCell)] {
-        shop.tell(host, Control::Forward { id: RequestId(1), order });
+    shop.tell(host, Control::Forward { id: RequestId(1), question: Question::Ticket });
+    shop.run(seconds(1));
+    let Some(Notice::Ticket { ticket, .. }) = shop.notices.pop() else { panic!("no ticket") };
+    for question in [Question::Overview, Question::Order(ticket, Order::AddCell)] {
+        shop.tell(host, Control::Forward { id: RequestId(1), question });
         shop.step();
         let is_forwarded =
             |it: &&Packet| matches!(it, Packet::Peer { message: PeerMessage::Forwarded(_), .. });

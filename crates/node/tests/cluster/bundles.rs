@@ -425,7 +425,7 @@ fn a_lower_capacity_is_not_confirmed_while_a_holder_that_is_behind_holds_more() 
 
     let capacity = shop.nodes().map(|(_, node)| own_bytes(node, shop.now)).max().unwrap() + 10;
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::SetCapacity(capacity) });
+    shop.give(host, RequestId(1), Order::SetCapacity(capacity));
     let end = shop.now + seconds(5);
     while shop.now < end {
         shop.read(SET);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_node::Group;
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
@@ -67,7 +67,7 @@ fn a_capacity_that_a_cell_has_passed_since_its_last_report_is_refused() {
     lose_reports(&mut shop, true);
     assert!(fill(&mut shop, 0..2));
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.give(host, RequestId(1), LOWER);
     shop.run(seconds(1));
     assert!(shop.notices.is_empty());
 
@@ -120,7 +120,7 @@ fn a_lower_capacity_is_undone_if_the_coordinator_dies_halfway() {
     shop.run(seconds(2));
     lose_reports(&mut shop, true);
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.give(host, RequestId(1), LOWER);
     shop.run(seconds(1));
     assert_eq!(shop.status_of(CELL).capacity_bytes, 100_000);
     shop.kill(host);
@@ -180,7 +180,7 @@ fn a_lower_capacity_does_not_bind_if_the_coordinator_is_lost_before_it_is_confir
     shop.run(seconds(2));
     lose_reports(&mut shop, true);
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.give(host, RequestId(1), LOWER);
     shop.run(seconds(1));
     (0..2).for_each(|server| shop.kill(server));
     shop.run(seconds(10));

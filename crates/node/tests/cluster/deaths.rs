@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Want};
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
@@ -41,7 +40,7 @@ fn keep_behind(shop: &mut Shop, server: u32) {
 fn order_replacement(shop: &mut Shop, server: u32) {
     let order = Order::Replace(ServerId(server));
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order });
+    shop.give(host, RequestId(1), order);
 }
 
 #[track_caller]
@@ -128,7 +127,7 @@ fn a_former_holder_takes_another_seat_of_its_cell_just_as_a_server_dies() {
     shop.loses = Box::new(move |packet| is_lost(packet, true));
     let (host, order) =
         (shop.coordinator_leader().unwrap(), Order::ReplaceAtOnce(ServerId(second)));
-    shop.tell(host, Control::Order { id: RequestId(1), order });
+    shop.give(host, RequestId(1), order);
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(first)).is_some());
     shop.kill(leader);
     shop.run(Duration::from_millis(200));

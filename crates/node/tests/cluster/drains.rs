@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Want};
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::Notice;
 use huddle_wire::coordination::Order;
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
@@ -281,7 +281,7 @@ fn a_server_is_not_replaced_just_after_another_of_its_group_has_died() {
 
         shop.kill(dead);
         let order = Order::Replace(ServerId(leaver));
-        shop.tell(host, Control::Order { id: RequestId(1), order });
+        shop.give(host, RequestId(1), order);
         shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());
 
         let answer = shop.notices.remove(0);
@@ -302,7 +302,7 @@ fn set_short_of_space(shop: &Shop, cell: CellId, is_short: bool) {
 /// Gives an order without writing meanwhile, since a short cell refuses new keys.
 fn is_accepted(shop: &mut Shop, order: Order) -> bool {
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order });
+    shop.give(host, RequestId(1), order);
     shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());
     matches!(shop.notices.remove(0), Notice::Ordered { result: Ok(_), .. })
 }

@@ -5,7 +5,6 @@
 
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Options, Want};
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, RequestId, ServerId};
 
@@ -49,10 +48,7 @@ fn an_excluded_former_holder_and_two_empty_disks_lose_no_write() {
     assert!(tries.any(|it| matches!(it, Written::Applied { .. })), "set-up");
 
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(
-        host,
-        Control::Order { id: RequestId(1), order: Order::ReplaceAtOnce(ServerId(FORMER)) },
-    );
+    shop.give(host, RequestId(1), Order::ReplaceAtOnce(ServerId(FORMER)));
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(SUCCESSOR)).is_some());
     shop.run(seconds(1));
     shop.kill(SOUND);

@@ -139,7 +139,7 @@ fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
     keys.iter().for_each(|key| shop.change(vec![Change::set(key.clone(), value.clone())]));
 
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
+    shop.give(host, RequestId(1), Order::DrainCell(CellId(1)));
     shop.wait_until("the cell is gone", |cluster| {
         let bytes: usize = cluster.network.iter().map(move_bytes).sum();
         assert!(
@@ -172,7 +172,7 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
     let mut shop = Shop::open(6, 6);
     let hot = shop.native_of(CellId(1));
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
+    shop.give(host, RequestId(1), Order::DrainCell(CellId(1)));
     let mut writes = Vec::new();
     shop.wait_until("the cell is gone", |cluster| {
         writes.push(cluster.begin_write(vec![Change::set(key(hot), "write 1")]));

@@ -3,7 +3,6 @@
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Options, Want};
 use huddle_store::memory_disk::Image;
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::ReplicaMessage;
@@ -33,10 +32,7 @@ fn set_faults(shop: &mut Shop, uninformed: &'static [u32], cuts: &'static [[u32;
 
 fn replace(shop: &mut Shop, server: u32) {
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(
-        host,
-        Control::Order { id: RequestId(1), order: Order::ReplaceAtOnce(ServerId(server)) },
-    );
+    shop.give(host, RequestId(1), Order::ReplaceAtOnce(ServerId(server)));
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(server)).is_none());
     shop.run(seconds(1));
     shop.notices.clear();

@@ -165,12 +165,15 @@ fn operate(shop: &mut Shop, keys: Vec<Bytes>, random: &mut SmallRng) {
     let (id, target) = (RequestId(random.random()), CellId(random.random_range(0..2)));
     let backup = |request| Control::Backup { id, backup: BackupId(7), request };
     let channel = (TopicKind::Channel, keys[0].clone());
+    let leader = shop.coordinator_leader();
+    let ticket = leader.and_then(|it| shop.node(it).issue_ticket()).unwrap_or_default();
+    let order = |order| Control::Order { id, ticket, order };
     let control = match random.random_range(0..16) {
         0 => Control::Explain { id, key: keys[0].clone() },
         1 => Control::GetStatus { id },
         2 => Control::GetOverview { id },
-        3 => Control::Order { id, order: Order::SetMoveBudget(5000) },
-        4 => Control::Order { id, order: Order::AddCell },
+        3 => order(Order::SetMoveBudget(5000)),
+        4 => order(Order::AddCell),
         5 => backup(BackupRequest::Still),
         6 => backup(BackupRequest::Page { from: Cursor(0), to: Cursor::END, after: None }),
         7 => Control::Channels(ToHub::Subscribe(vec![((TopicKind::Pattern, "[A-M]*".into()), 1)])),

@@ -362,10 +362,7 @@ fn a_write_that_meets_a_refused_capacity_neither_evicts_nor_finds_the_cell_full(
         shop.run(seconds(5));
         let (host, order) =
             (shop.coordinator_leader().unwrap(), Order::SetCapacity(HUNDRED * 53 / 100));
-        shop.tell(
-            host,
-            huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
-        );
+        shop.give(host, huddle_wire::RequestId(1), order);
         shop.wait_until("it is logged", |it| {
             it.nodes().any(|(_, node)| node.status(it.now).cell.unwrap().capacity_bytes < HUNDRED)
         });

@@ -237,7 +237,7 @@ fn every_order_is_answered_while_the_coordinators_seats_move() {
         if let Some(leader) = shop.coordinator_leader() {
             given += 1;
             let order = Order::UsePanels(true);
-            shop.tell(leader, Control::Order { id: RequestId(given), order });
+            shop.give(leader, RequestId(given), order);
         }
         shop.step();
     }

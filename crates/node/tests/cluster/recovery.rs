@@ -26,7 +26,9 @@ pub fn order(shop: &mut Shop, order: Order) -> Result<Effect, String> {
     shop.wait_until("the coordinator leads", |cluster| {
         cluster.nodes().any(|(_, node)| node.coordinator().is_some_and(|it| it.leads()))
     });
-    ask(shop, shop.coordinator_leader().unwrap(), Control::Order { id: ID, order })
+    let leader = shop.coordinator_leader().unwrap();
+    let control = shop.with_ticket(leader, ID, order);
+    ask(shop, leader, control)
 }
 
 pub fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, String> {

@@ -380,10 +380,7 @@ fn with_two_seats_moved() -> Shop {
     shop.wait_until("a spare has the seat", |it| it.map().cell_of(ServerId(5)).is_none());
     shop.wait_until_ready();
     let (leader, order) = (shop.coordinator_leader().unwrap(), Order::Replace(ServerId(4)));
-    shop.tell(
-        leader,
-        huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
-    );
+    shop.give(leader, huddle_wire::RequestId(1), order);
     shop.run(seconds(10));
     assert_eq!(shop.map().cells[1].seats.generation, 2);
     shop
@@ -521,10 +518,7 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     revive_two_old_folders(&mut shop);
     shop.wait_until_ready();
     let (leader, order) = (shop.coordinator_leader().unwrap(), Order::DrainCell(CellId(1)));
-    shop.tell(
-        leader,
-        huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
-    );
+    shop.give(leader, huddle_wire::RequestId(1), order);
     shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
     shop.start(5);
     shop.run(seconds(20));

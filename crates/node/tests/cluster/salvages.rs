@@ -264,7 +264,7 @@ fn a_salvage_comes_at_a_random_moment_among_moves_and_handovers() {
         let order = [Order::PauseMoves(false), Order::AddCell, Order::DrainCell(drained)];
         let (id, order) = (RequestId(1), order[seed as usize % 3].clone());
         let coordinator = shop.coordinator_leader().unwrap();
-        shop.tell(coordinator, Control::Order { id, order });
+        shop.give(coordinator, id, order);
         stir(&mut shop);
         if shop.is_removed(CellId(1)) {
             continue;

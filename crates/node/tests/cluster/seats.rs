@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, Group, RequestId, ServerId};
@@ -23,7 +22,7 @@ fn open() -> Shop {
 /// former holder, and the two hosts that stay.
 fn move_a_seat(shop: &mut Shop, order: Order) -> (u32, [u32; 2]) {
     let leader = shop.coordinator_leader().unwrap();
-    shop.tell(leader, Control::Order { id: RequestId(1), order });
+    shop.give(leader, RequestId(1), order);
     shop.wait_until("a seat moves", |cluster| cluster.map().coordinator.generation == 1);
     let hosts = shop.map().coordinator.servers;
     let former = (0..3).find(|server| !hosts.contains(&ServerId(*server))).unwrap();
@@ -45,7 +44,7 @@ fn restart_with_empty_disk(shop: &mut Shop, host: u32) {
 fn assert_the_coordinator_takes_an_order(shop: &mut Shop) {
     shop.run(seconds(5));
     let leader = shop.coordinator_leader().expect("the coordinator has a leader");
-    shop.tell(leader, Control::Order { id: RequestId(2), order: Order::SetMoveBudget(70_000) });
+    shop.give(leader, RequestId(2), Order::SetMoveBudget(70_000));
     shop.wait_until("it is obeyed", |cluster| cluster.map().asked_move_budget() == 70_000);
 }
 

@@ -10,7 +10,7 @@ use huddle_base::WallClock;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::{Found, Port, Want};
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
@@ -301,7 +301,7 @@ fn a_panel_whose_cell_was_drained_speaks_for_nobody() {
                 if to.0 / 3 == drained.0.into() && map.cell(drained).unwrap().stage == CellStage::Removed)
         });
         let host = shop.coordinator_leader().unwrap();
-        shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(drained) });
+        shop.give(host, RequestId(1), Order::DrainCell(drained));
         shop.wait_until("it is gone", |it| {
             it.map().cell(drained).unwrap().stage == CellStage::Removed
         });

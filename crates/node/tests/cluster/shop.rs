@@ -221,7 +221,7 @@ impl Shop {
     pub fn order(&mut self, order: Order) -> Result<Effect, String> {
         self.trade_until("the coordinator leads", |shop| shop.coordinator_leader().is_some());
         let leader = self.coordinator_leader().expect("it leads");
-        self.tell(leader, Control::Order { id: ID, order });
+        self.give(leader, ID, order);
         self.trade_until("the order is answered", |shop| !shop.notices.is_empty());
         match self.notices.remove(0) {
             Notice::Ordered { result, .. } => result,

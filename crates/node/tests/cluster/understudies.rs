@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use huddle_commands::changes::Change;
-use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, Preparation, Pulled, ReplicaMessage};
@@ -92,7 +91,7 @@ fn a_holder_may_die_just_as_the_seat_moves_and_the_table_is_not_copied_again() {
             forbid_copies_after_seating(&mut shop);
             let (host, order) =
                 (shop.coordinator_leader().unwrap(), Order::Replace(ServerId(leaver)));
-            shop.tell(host, Control::Order { id: RequestId(1), order });
+            shop.give(host, RequestId(1), order);
             shop.trade_for(seconds(1) / 2);
             shop.wait_until("the seat moves", |it| is_seated(it, SPARE));
             shop.run(seconds(delay_ms) / 1000);

@@ -2,7 +2,6 @@
 
 use huddle_node::memory_folder::Folder;
 use huddle_router::Options;
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{RequestId, ServerId};
@@ -16,7 +15,7 @@ pub fn replace(cluster: &mut Cluster, server: u32) {
     let leads = |node: &huddle_node::Node| node.coordinator().is_some_and(|it| it.leads());
     let (host, _) = cluster.nodes().find(|(_, node)| leads(node)).unwrap();
     let order = Order::ReplaceAtOnce(ServerId(server));
-    cluster.tell(host, Control::Order { id: RequestId(1), order });
+    cluster.give(host, RequestId(1), order);
     cluster.wait_until("the seat moves", |it| it.map().cell_of(ServerId(server)).is_none());
 }
 

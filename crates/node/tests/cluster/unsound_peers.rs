@@ -1,6 +1,5 @@
 //! `REPLACE` beside a server that hears its leader, but that the cell can't rely on.
 
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, RequestId, ServerId};
 
@@ -23,7 +22,7 @@ fn replaces_beside_a_mute_follower(mute_seconds: u64) -> bool {
     shop.run(seconds(mute_seconds));
 
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::Replace(other) });
+    shop.give(host, RequestId(1), Order::Replace(other));
     shop.run(seconds(5));
     shop.map().cell_of(other).is_none()
 }

@@ -14,7 +14,7 @@ use self::survey::{RecoverRequest, Survey};
 use crate::backup::{BackupId, BackupReply, BackupRequest};
 use crate::bundles::{BundleCounts, CopyHolders};
 use crate::channels::{FromHub, ToHub};
-use crate::coordination::{Effect, Order, Overview};
+use crate::coordination::{Effect, Order, OrderTicket, Overview, Question};
 use crate::copies::{ToGrantor, ToHolder};
 use crate::feed::News;
 use crate::flush::{FlushId, FlushReply, FlushRequest};
@@ -63,11 +63,11 @@ pub enum Control {
     GetStatus { id: RequestId },
     /// Asks the coordinator's leader what it knows of the cluster.
     GetOverview { id: RequestId },
-    /// Asks the coordinator's leader to change the cluster.
-    Order { id: RequestId, order: Order },
-    /// Asks a host of the coordinator to pass on to its leader an order, or without one, a request for the
-    /// overview.
-    Forward { id: RequestId, order: Option<Order> },
+    /// Asks the coordinator's leader to change the cluster. If the ticket is no longer good, nothing is done,
+    /// and the answer is a new [`Notice::Ticket`].
+    Order { id: RequestId, ticket: OrderTicket, order: Order },
+    /// Asks a host of the coordinator to pass a question on to its leader.
+    Forward { id: RequestId, question: Question },
     /// Asks any server for a [`Notice::Survey`], and may first lock it or make it enter a generation.
     Recover(RecoverRequest),
     /// Asks a leader for the [`Notice::CopyHolders`] of an item.
@@ -92,6 +92,19 @@ pub enum Control {
     Flush { id: RequestId, flush: FlushId, request: FlushRequest },
     /// A client on `machine` has just reached this gateway. Any server names the first that it reached.
     ClaimClient { machine: std::net::IpAddr, address: String, has_tls: bool },
+    /// Asks the coordinator's leader for a [`Notice::Ticket`].
+    GetTicket { id: RequestId },
+}
+
+impl Control {
+    /// The question as it is put to the coordinator's leader itself.
+    pub fn asking(id: RequestId, question: Question) -> Self {
+        match question {
+            Question::Overview => Self::GetOverview { id },
+            Question::Ticket => Self::GetTicket { id },
+            Question::Order(ticket, order) => Self::Order { id, ticket, order },
+        }
+    }
 }
 
 /// From a server to a router or an operator.
@@ -159,6 +172,8 @@ pub enum Notice {
     Channels(FromHub),
     /// The answer to a step of a flush.
     Flush { id: RequestId, reply: FlushReply },
+    /// What one order must be sent with.
+    Ticket { id: RequestId, ticket: OrderTicket },
 }
 
 /// What a server says of itself.

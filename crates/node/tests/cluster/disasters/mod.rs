@@ -131,7 +131,7 @@ impl Run {
     fn give(&mut self, order: Order) {
         if let Some(leader) = self.shop.coordinator_leader() {
             self.log(&order);
-            self.shop.tell(leader, Control::Order { id: ID, order });
+            self.shop.give(leader, ID, order);
         }
     }
 
