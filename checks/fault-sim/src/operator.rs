@@ -85,8 +85,10 @@ impl World {
         if self.awake(leads).is_empty() {
             self.checks.settings.withdraw(id);
         }
-        self.tell(leads, |node| {
-            Control::Order { id, ticket: node.issue_ticket().expect("it leads"), order }
+        self.tell(leads, |node| Control::Order {
+            id,
+            ticket: node.issue_ticket().expect("it leads"),
+            order,
         })
     }
 
@@ -134,7 +136,11 @@ impl World {
         awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect()
     }
 
-    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: impl FnOnce(&mut Node) -> Control) -> Checked {
+    fn tell(
+        &mut self,
+        suits: impl Fn(&Node) -> bool,
+        control: impl FnOnce(&mut Node) -> Control,
+    ) -> Checked {
         let suitable = self.awake(suits);
         let Some(server) = suitable.into_iter().choose(&mut self.random) else { return Ok(()) };
         let control = control(self.servers[server].node.as_mut().expect("it runs"));

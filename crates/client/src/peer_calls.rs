@@ -84,7 +84,11 @@ impl Client {
     }
 
     /// Gives the coordinator's leader an order, in the same way.
-    pub async fn give_order(&self, order: &Order, wait_max: Duration) -> Result<Notice, Unanswered> {
+    pub async fn give_order(
+        &self,
+        order: &Order,
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
         let (group, errand) = (huddle_wire::Group::Coordinator, Errand::Give(order));
         let deadline = Instant::now() + self.inner.deadline;
         self.inner.admin.ask_leader(|| self.map(), group, errand, wait_max, deadline).await
@@ -240,8 +244,12 @@ impl AdminConnections {
                     lock(&self.leaders).insert(group, other);
                 }
                 let answer = match errand {
-                    Give(order) => self.give(server, Control::asking, order, wait_max, deadline).await,
-                    Ask(control) if moves => self.ask_while_it_runs(server, control, wait_max).await,
+                    Give(order) => {
+                        self.give(server, Control::asking, order, wait_max, deadline).await
+                    }
+                    Ask(control) if moves => {
+                        self.ask_while_it_runs(server, control, wait_max).await
+                    }
                     Ask(control) => self.ask(server, control, wait_max).await,
                 };
                 match answer {

@@ -40,6 +40,8 @@ pub(crate) struct Hub {
     listened_since: Option<Time>,
     turns: Turns,
     pub outputs: Vec<(ConnectionId, FromHub)>,
+    /// The open connections whose gateways have just ended them. No later request of theirs may be served.
+    pub ended: Vec<ConnectionId>,
 }
 
 impl Hub {
@@ -82,7 +84,13 @@ impl Hub {
                 self.end_link(from, Some(ConnectionId(link)));
                 answer.link = link;
             }
-            ToHub::MoveTo(_) => {}
+            ToHub::EndLink { term, link }
+                if term == self.term && self.links.contains(&ConnectionId(link)) =>
+            {
+                self.forget(ConnectionId(link));
+                self.ended.push(ConnectionId(link));
+            }
+            ToHub::MoveTo(_) | ToHub::EndLink { .. } => {}
             ToHub::List(kind) => {
                 let (topics, mut bytes) = (self.topics.range((kind, Bytes::new())..), 0);
                 for ((_, name), _) in topics.take_while(|(topic, _)| topic.0 == kind) {

@@ -132,6 +132,14 @@ pub enum ToHub {
     EndTurn(TurnId),
     /// Has these closed, since a transaction may have committed without its messages.
     Withhold(Audience),
+    /// Ends the link that it has left, if that was with the hub of this term. What is still on its way there would come
+    /// after later messages.
+    EndLink {
+        /// As in that link's answers.
+        term: u64,
+        /// The same.
+        link: u64,
+    },
 }
 
 /// From the hub to a gateway.

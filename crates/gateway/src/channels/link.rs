@@ -2,6 +2,8 @@
 //!
 //! While certificates are being replaced, it keeps moving to a new connection, without a gap. So it has the new ones
 //! at both ends by the time that the old ones are refused.
+//!
+//! Invariant: nothing is sent on a new link until the hub has ended the last one, so messages keep their order.
 
 use std::collections::VecDeque;
 
@@ -39,16 +41,20 @@ pub async fn keep_linked(
 ) {
     // A search ends a little sooner than its first asker's wait, who then learns that nothing was sent.
     let (search_span, mut has_no_hub) = (patience - patience / 10, false);
+    let mut greeting = CHECK;
     loop {
         while !has_no_hub && lock(&channels.state).unsent.is_empty() {
             channels.has_requests.notified().await;
         }
-        let search = async { find_hub(client.wait().await).await };
+        let search = async { find_hub(client.wait().await, &greeting).await };
         let found = timeout(search_span, search).await.context("no host leads").flatten();
         let was_missing = std::mem::replace(&mut has_no_hub, found.is_err());
         channels.note_search(&mut lock(&channels.state), has_no_hub);
         let ended = match found {
-            Ok(link) => follow(channels, (client.wait().await, security), link, patience).await,
+            Ok(link) => {
+                follow(channels, (client.wait().await, security), link, patience, &mut greeting)
+                    .await
+            }
             Err(error) => Err(error),
         };
         if !(was_missing && has_no_hub) {
@@ -68,21 +74,24 @@ struct Link {
     first: HubAnswer,
 }
 
-/// Ends once the hub has failed, has left its term, has been replaced, or has been silent for `patience`.
+/// Ends once the hub has failed, has left its term, has been replaced, or has been silent for `patience`. It leaves the
+/// `greeting` with which the next link must begin.
 async fn follow(
     channels: &Channels,
     (client, security): (&Client, &Security),
     mut link: Link,
     patience: Duration,
+    greeting: &mut ToHub,
 ) -> Result<()> {
     loop {
         let (host, term) = (link.host.clone(), link.first.term);
+        *greeting = ToHub::EndLink { term, link: link.first.link };
         let successor = async {
             sleep(RENEWAL_INTERVAL).await;
             while !security.is_changing_authority() {
                 sleep(RENEWAL_INTERVAL).await;
             }
-            await_leader(client, host).await
+            await_leader(client, host, &CHECK).await
         };
         link = tokio::select! {
             next = serve(channels, link, successor, patience) => next?,
@@ -96,7 +105,7 @@ async fn await_replacement(channels: &Channels, client: &Client, term: u64) {
     loop {
         sleep(SEARCH_PAUSE).await;
         if !channels.has_heard_within(CHECK_INTERVAL + SEARCH_PAUSE)
-            && let Ok(Ok(found)) = timeout(CHECK_INTERVAL, find_hub(client)).await
+            && let Ok(Ok(found)) = timeout(CHECK_INTERVAL, find_hub(client, &CHECK)).await
             && found.first.term > term
         {
             return;
@@ -104,16 +113,16 @@ async fn await_replacement(channels: &Channels, client: &Client, term: u64) {
     }
 }
 
-async fn find_hub(client: &Client) -> Result<Link> {
+async fn find_hub(client: &Client, greeting: &ToHub) -> Result<Link> {
     let map = client.map();
     let hosts = map.coordinator.servers.into_iter().filter_map(|id| map.server(id).cloned());
-    Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host)))).await?.0)
+    Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host, greeting)))).await?.0)
 }
 
-async fn await_leader(client: &Client, host: ServerEntry) -> Result<Link> {
+async fn await_leader(client: &Client, host: ServerEntry, greeting: &ToHub) -> Result<Link> {
     let ask = async || {
         let mut connection = client.dial(host.clone()).await?;
-        connection.writer.send(&Control::Channels(CHECK)).await.ok()?;
+        connection.writer.send(&Control::Channels(greeting.clone())).await.ok()?;
         match connection.reader.receive().await {
             Ok(Notice::Channels(FromHub::Answer(first))) => {
                 Some(Link { host: host.clone(), connection, first })

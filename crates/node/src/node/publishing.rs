@@ -24,8 +24,8 @@ pub(super) struct Publishing {
     /// Oldest first, each with the check that it waits for.
     held: VecDeque<(ReadCheck, ConnectionId, FromHub)>,
     ask_again_at: Time,
-    /// The open connections that were told that this server doesn't lead. Their gateways take every unanswered request
-    /// for void, so none may be served in a later term.
+    /// The open connections that were told that this server doesn't lead, or that their gateways have left. Those take
+    /// every unanswered request for void or past, so none may be served later.
     dismissed: BTreeSet<ConnectionId>,
 }
 
@@ -43,6 +43,7 @@ impl Node {
             true => self.publishing.hub.handle(now, from, request),
             false => self.dismiss(from),
         }
+        std::mem::take(&mut self.publishing.hub.ended).into_iter().for_each(|it| self.dismiss(it));
     }
 
     fn dismiss(&mut self, gateway: ConnectionId) {

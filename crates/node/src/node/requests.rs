@@ -188,7 +188,9 @@ impl Node {
                 None => Some(self.not_coordinator(now, id)),
             },
             Control::Order { id, ticket, order } => match &mut self.replicas.coordinator {
-                Some(it) if it.leads() => return it.handle_order(now, connection, id, ticket, order),
+                Some(it) if it.leads() => {
+                    return it.handle_order(now, connection, id, ticket, order);
+                }
                 _ => Some(self.not_coordinator(now, id)),
             },
             Control::Forward { id, question } => {

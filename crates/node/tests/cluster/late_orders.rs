@@ -85,7 +85,10 @@ fn a_sender_that_still_waits_may_use_the_new_ticket() {
     assert_void(&mut shop, late);
     let Some(Notice::Ticket { ticket, .. }) = shop.notices.pop() else { unreachable!() };
     let (leader, order) = (shop.coordinator_leader().unwrap(), evict(true));
-    assert_eq!(ask(&mut shop, leader, Control::Order { id: LATE, ticket, order }), Ok(Effect::Done));
+    assert_eq!(
+        ask(&mut shop, leader, Control::Order { id: LATE, ticket, order }),
+        Ok(Effect::Done)
+    );
     assert!(shop.map().service.policy.is_some());
 }
 
@@ -100,9 +103,8 @@ fn after_one_that_waits(first: Order, later: Order) -> Shop {
     shop.run(seconds(1));
     shop.loses = Box::new(|_| false);
     shop.run(seconds(3));
-    let is_done = |it: &Notice| {
-        matches!(it, Notice::Ordered { id: RequestId(8), result: Ok(Effect::Done) })
-    };
+    let is_done =
+        |it: &Notice| matches!(it, Notice::Ordered { id: RequestId(8), result: Ok(Effect::Done) });
     assert!(shop.notices.iter().any(is_done), "{:?}", shop.notices);
     shop
 }

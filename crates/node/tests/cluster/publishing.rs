@@ -84,6 +84,26 @@ fn a_hub_that_was_deposed_unawares_neither_delivers_nor_answers() {
 }
 
 #[test]
+fn a_message_that_comes_late_on_a_link_that_its_gateway_has_left_is_not_delivered() {
+    for (terms_ago, expected) in [(0, "ea,e"), (1, "a,ma")] {
+        let shop = &mut Shop::open(3, 3);
+        let hub = shop.coordinator_leader().unwrap();
+        subscribe(shop, hub);
+        let (now, old) = (shop.now, Cluster::operator(hub));
+        let term = shop.node(hub).coordinator().unwrap().replica().term() - terms_ago;
+        let (new, greeting) = (Cluster::operator(7), ToHub::EndLink { term, link: old.0 });
+        shop.node(hub).handle_control(now, new, Control::Channels(greeting));
+        shop.run(seconds(1));
+        let before = heard(shop);
+        let channel = (TopicKind::Channel, "news".into());
+        let late = ToHub::Publish(vec![Publication { channel, message: "tea".into() }], None);
+        shop.tell(hub, Control::Channels(late));
+        shop.run(seconds(1));
+        assert_eq!(format!("{before},{}", heard(shop)), expected);
+    }
+}
+
+#[test]
 fn events_that_are_lost_on_the_way_are_noticed() {
     let shop = &mut with_events(6);
     let_two_expire(shop);
