@@ -40,6 +40,8 @@ pub struct Eval {
     may_write: bool,
     /// Whether other commands are to take effect with it.
     pub is_in_transaction: bool,
+    /// Whether its connection has sent a script that was never read, and so isn't in the cache.
+    pub follows_unread_script: bool,
     /// As in a [`Script`].
     pub access: Option<Arc<Access>>,
     /// As in a [`Script`]. Clones share it.
@@ -93,6 +95,7 @@ impl Eval {
             is_digest,
             may_write,
             is_in_transaction: false,
+            follows_unread_script: false,
             access: None,
             counted: Arc::default(),
         })
@@ -141,10 +144,14 @@ impl Eval {
         (!self.is_digest).then(|| &self.words[0])
     }
 
-    /// Its transaction must not commit without it, if the cache may have dropped it.
+    /// Its transaction must not commit without it, if Redis might have had it.
     pub(crate) fn check_kept(&self, cache: &Cache) -> Result<(), Error> {
-        let may_be_dropped = self.is_in_transaction && self.is_digest && cache.has_dropped_any;
-        match may_be_dropped && cache.get(&self.words[0]).is_none() {
+        let may_be_dropped = cache.has_dropped_any || self.follows_unread_script;
+        match self.is_in_transaction
+            && self.is_digest
+            && may_be_dropped
+            && cache.get(&self.words[0]).is_none()
+        {
             true => Err(NO_SCRIPT.into()),
             false => Ok(()),
         }

@@ -432,3 +432,18 @@ fn no_transaction_commits_without_a_script_that_the_cache_has_dropped() {
     let replies = [(); 4].map(|()| talk.reply());
     assert!(replies[3].starts_with('-') && replies[3].contains("NOSCRIPT"), "{replies:?}");
 }
+
+#[test]
+fn no_transaction_commits_without_a_script_whose_call_was_too_large_to_read() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let (text, argument) = ("return 1", "x".repeat(33 << 20));
+    let words = ["EVAL", text, "0", &argument].map(|it| format!("${}\r\n{it}\r\n", it.len()));
+    talk.send(format!("*4\r\n{}", words.concat()));
+    assert!(talk.reply().starts_with("-ERR"));
+    let digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db";
+    talk.send(format!("MULTI\r\nEVALSHA {digest} 0\r\nINCR n\r\nEXEC\r\n"));
+    let replies = [(); 4].map(|()| talk.reply());
+    assert!(replies[3].starts_with('-') && replies[3].contains("NOSCRIPT"), "{replies:?}");
+    assert_eq!(talk.ask("EXISTS n"), ":0");
+}

@@ -66,6 +66,8 @@ pub struct Session {
     pub(crate) failed_scripts: Vec<Bytes>,
     /// These join them once the last command is answered, so that no earlier one sees them.
     pub(crate) refused_scripts: Vec<Bytes>,
+    /// Whether an `EVAL` has been dropped with its text. Its client may take that for cached.
+    has_unread_script: bool,
     pub(crate) has_ended: bool,
     pub(crate) is_subscribed: bool,
 }
@@ -88,6 +90,7 @@ impl Session {
             watching,
             failed_scripts: Vec::new(),
             refused_scripts: Vec::new(),
+            has_unread_script: false,
             has_ended: false,
             is_subscribed: false,
         }
@@ -190,7 +193,10 @@ impl Session {
         Oversized { name, limit, .. }: &Oversized,
     ) -> Request {
         use Own::{Command, Echo, Fetch, Function, Locate, Ping, Role};
-        self.has_ended |= name.as_deref().and_then(Spec::find).is_some_and(|spec| {
+        let spec = name.as_deref().and_then(Spec::find);
+        self.has_unread_script |=
+            spec.is_some_and(|spec| matches!(spec.action, Action::Eval { is_digest: false }));
+        self.has_ended |= spec.is_some_and(|spec| {
             matches!(spec.action, Action::Own(own)
                 if !matches!(own, Command | Echo | Fetch | Function | Locate | Ping | Role))
         });
@@ -266,6 +272,7 @@ impl Session {
             Action::Eval { is_digest } => {
                 let mut eval = Eval::parse(words.into_vec(), database?, is_digest, writes)?;
                 eval.access = self.settings.access().cloned();
+                eval.follows_unread_script = self.has_unread_script;
                 return Ok(Meaning::Data { part: Part::Eval(eval), writes });
             }
             Action::Own(Own::Client) if concerns_others() => TaskKind::Client,
@@ -368,7 +375,8 @@ impl Session {
     }
 
     pub(crate) fn reset(&mut self) -> Reply {
-        *self = Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.host.clone()) };
+        let Self { wrong_passwords, has_unread_script, .. } = *self;
+        *self = Self { wrong_passwords, has_unread_script, ..Self::new(self.host.clone()) };
         Reply::status("RESET")
     }
 }

@@ -1,0 +1,13 @@
+# 478. After one oversized `EVAL`, ioredis's transactions commit without their script
+
+**Fixed.** A model testing the clients found it. It is what the fixes of bugs [380](380-refused-eval-is-not-cached.md) and [406](406-aborted-eval-is-not-cached.md) left.
+
+**How it showed.** A script's first call had 33 MiB of arguments, and was refused. Each later transfer gave `NOSCRIPT` for its debit, and made its credit.
+
+**Cause.** ioredis sends a script's text once on each connection. A command that is too long, or finds no memory, is dropped unread, so its text wasn't cached.
+
+**Fix.** After such an `EVAL`, a missing script aborts that connection's transactions, as it does once the cache has dropped any. Keeping the text lost, because it needs memory just when there may be none.
+
+**Tests.** `no_transaction_commits_without_a_script_whose_call_was_too_large_to_read`, and the case `connectors/dropped_eval_halves_later_transactions`.
+
+**Cost.** Those transactions fail whole until the text is sent again. ioredis does that when the script is next called alone, or on a new connection.
