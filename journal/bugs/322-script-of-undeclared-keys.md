@@ -19,7 +19,7 @@
 **A guess that ends its runner.** A model testing the core found that a loop over 900 JSON items of 2 KB always failed, as did one that works for a third of a second. Its guess passed a small runner's memory, or its time, and only its first missing key had been reported.
 A guess now reports its keys whenever their number has doubled, and then gets its time anew. One that runs out of memory goes to a large runner, as any other run does. The tests are `a_guess_that_never_returns_has_reported_half_of_its_keys` and the case `connectors/killed_guess_finds_one_key`.
 
-**Wild guesses.** A model testing that fix found that a guess which fills a table for ever then held a large runner, of which there are two. With 32 such clients, 104 of 144 calls got `UNAVAILABLE`, as did a bystander. Now only a guess that has touched 64 keys goes to a large runner. Giving none to any guess lost: on a busy machine, 3 of 12 calls of the loop over 900 items ran out of time. A guess that touches 64 keys and then grows for ever still holds a large runner until its time is up. The tests are `a_guess_of_few_keys_takes_no_large_runner` and the case `connectors/wild_guesses_fill_the_large_runners`.
+**Wild guesses.** A model testing that fix found that a guess which fills a table for ever then held a large runner, of which there are two. With 32 such clients, 104 of 144 calls got `UNAVAILABLE`, as did a bystander. Now only a guess that has touched 64 keys goes to a large runner. Giving none to any guess lost: on a busy machine, 3 of 12 calls of the loop over 900 items ran out of time. A guess that touches 64 keys and then grows for ever could still fill both, so only one guess at a time gets one. The others don't wait, but go on from the keys that they have found, which takes them more runs. The tests are `a_guess_of_few_keys_takes_no_large_runner`, `only_one_guess_at_a_time_gets_a_large_runner` and the case `connectors/wild_guesses_fill_the_large_runners`.
 
 **Cost.** A script may read up to 8,192 keys that it doesn't need, in a few of its runs.
 A long chain, in which each key names the next, is [bug 386](386-long-chain-of-keys.md).

@@ -69,6 +69,8 @@ pub struct Caller<'a> {
 pub struct Runners {
     small: Pool,
     large: Pool,
+    /// Guesses leave a large runner to the scripts that are known to need one.
+    large_guesses: Semaphore,
 }
 
 struct Pool {
@@ -98,6 +100,7 @@ impl Default for Runners {
         Self {
             small: Pool::new(SMALL_RUNNERS_MAX, SMALL_RUNNER_BYTES_MAX),
             large: Pool::new(LARGE_RUNNERS_MAX, LARGE_RUNNER_BYTES_MAX),
+            large_guesses: Semaphore::new(LARGE_RUNNERS_MAX - 1),
         }
     }
 }
@@ -115,15 +118,19 @@ impl Runners {
     }
 
     async fn run_on_any(&self, work: &Work, caller: &Caller<'_>) -> io::Result<Ran> {
-        Ok(match self.small.run(work, caller).await? {
-            Ok(ran) => ran,
-            Err(Ending::Wants { keys, lacks, has_read_clock })
-                if keys.len() < LARGE_GUESS_KEYS_MIN =>
-            {
-                Ending::Wants { keys, lacks, has_read_clock }.into()
-            }
-            Err(_) => self.large.run(work, caller).await?.unwrap_or_else(Ran::from),
-        })
+        let ending = match self.small.run(work, caller).await? {
+            Ok(ran) => return Ok(ran),
+            Err(ending) => ending,
+        };
+        // A guess that gets no large runner goes on from the keys that it has found.
+        let _guess = match &ending {
+            Ending::Wants { keys, .. } => match self.large_guesses.try_acquire() {
+                Ok(place) if keys.len() >= LARGE_GUESS_KEYS_MIN => Some(place),
+                _ => return Ok(ending.into()),
+            },
+            _ => None,
+        };
+        Ok(self.large.run(work, caller).await?.unwrap_or_else(Ran::from))
     }
 }
 
@@ -224,5 +231,19 @@ mod tests {
         prepare(&runners.large, Report::Ran(crashed(0).into())).await;
         let ran = runners.run_on_any(&Work::default(), &Caller::default()).await.unwrap();
         assert!(matches!(ran.ending, Ending::Wants { .. }), "{ran:?}");
+    }
+
+    #[tokio::test]
+    async fn only_one_guess_at_a_time_gets_a_large_runner() {
+        let runners = Runners::default();
+        for is_taken in [true, false] {
+            let keys = Vec::from_iter((0..LARGE_GUESS_KEYS_MIN).map(|it| it.to_string().into()));
+            let wants = Ending::Wants { keys, lacks: Default::default(), has_read_clock: false };
+            prepare(&runners.small, Report::IfNeverEnding(wants)).await;
+            prepare(&runners.large, Report::Ran(crashed(0).into())).await;
+            let _other = is_taken.then(|| runners.large_guesses.try_acquire().unwrap());
+            let ran = runners.run_on_any(&Work::default(), &Caller::default()).await.unwrap();
+            assert_eq!(matches!(ran.ending, Ending::Wants { .. }), is_taken, "{ran:?}");
+        }
     }
 }
