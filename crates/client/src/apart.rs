@@ -106,7 +106,7 @@ impl Client {
                     let client = self.clone().hasty(self.patience.is_hasty || line.is_hasty);
                     let is_alone = lacks_room;
                     tasks.spawn(async move {
-                        (client.send_commit(joined(&group.runs), true).await, cell, group, is_alone)
+                        (client.send_group(&group.runs).await, cell, group, is_alone)
                     });
                 }
             }
@@ -121,6 +121,16 @@ impl Client {
                 matches!(ended, Err(CommitError::Other(Error::Rejected(Rejected::Overloaded))));
             groups =
                 if lacks_room && !was_alone { vec![group] } else { group.end(ended, &mut results) };
+        }
+    }
+
+    /// Too much work for a cell is first split up, and runs here only if it is one part.
+    async fn send_group(&self, runs: &[Run]) -> Ended {
+        match runs {
+            [run] if matches!(&run[..], [(_, it)] if it.expected.is_empty() && it.watched.is_empty()) => {
+                self.commit_however_heavy(|| joined(runs), true).await
+            }
+            _ => self.send_commit(joined(runs), true).await,
         }
     }
 

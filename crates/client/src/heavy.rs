@@ -14,13 +14,14 @@ use huddle_wire::step::{Limit, Step};
 use crate::{Client, CommitError, Committed, Error, Uncommitted};
 
 impl Client {
-    /// Like [`Self::commit`], for steps without a condition, which `steps` gives anew each time.
+    /// Like [`Self::send_commit`], for steps without a condition, which `steps` gives anew each time.
     pub(crate) async fn commit_however_heavy(
         &self,
         steps: impl Fn() -> Commit,
+        keeps_to_one_cell: bool,
     ) -> Result<Committed, CommitError> {
         let began_at = clock::now();
-        let mut ended = self.commit(steps()).await;
+        let mut ended = self.send_commit(steps(), keeps_to_one_cell).await;
         let Err(CommitError::Uncommitted(refusal @ Uncommitted::Limit { limit: Limit::Work, .. })) =
             ended
         else {

@@ -16,7 +16,7 @@ impl Client {
     pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
         let keys = changes.iter().map(|change| change.key.clone()).collect();
         let changes = self.checked(changes)?;
-        let ended = self.commit_however_heavy(|| commit_of(&changes)).await;
+        let ended = self.commit_however_heavy(|| commit_of(&changes), false).await;
         unsaved::check(keys, written(&changes, ending(ended)?))
     }
 

@@ -390,6 +390,22 @@ fn a_write_that_is_too_much_work_for_its_cell_is_made_all_the_same() {
 }
 
 #[test]
+fn write_each_makes_such_a_write_too_in_its_place_among_those_of_its_key() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client =
+        connect(&cluster, &runtime, RouterOptions { deadline: PATIENCE, ..Default::default() });
+    let set = |count: u32, value: &'static str| {
+        let fields = (0..count).map(|it| (it.to_string().into(), value.into())).collect();
+        Change::run("{shop}wide", vec![Operation::SetFields(fields)])
+    };
+    let changes = vec![set(1, "a"), set(300_000, "b"), Change::set("other", "tea"), set(1, "c")];
+    runtime.block_on(client.write_each(changes)).unwrap();
+    for (field, value) in [("0", "c"), ("299999", "b")] {
+        assert_eq!(runtime.block_on(client.hget("{shop}wide", field)).unwrap(), Some(value.into()));
+    }
+}
+
+#[test]
 fn unfinished_writes_hold_no_more_bytes_than_their_bound() {
     let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
     let options = RouterOptions { write_bytes_max: 2500, deadline: PATIENCE, ..Default::default() };
