@@ -39,6 +39,18 @@ fn a_rename_leaves_the_other_keys_of_its_transaction_in_their_cells() {
     assert_eq!(execute(&mut talk, &with_pages("RENAME version next")), "*-1");
 }
 
+// Expected to fail: bug 423.
+#[test]
+#[should_panic(expected = "the renames were refused")]
+fn a_transaction_may_rename_over_64_mebibytes() {
+    let (_cluster, mut talk) = start();
+    (0..5)
+        .for_each(|it| assert_eq!(talk.ask(&format!("SETRANGE page{it} 15000000 x")), ":15000001"));
+    let renames = Vec::from_iter((0..5).map(|it| format!("RENAME page{it} old{it}")));
+    let replies = execute(&mut talk, &renames);
+    assert!(!replies.starts_with("-EXECABORT"), "the renames were refused: {replies}");
+}
+
 #[test]
 fn many_small_additions_to_a_sketch_count_only_for_what_they_add() {
     let (_cluster, mut talk) = start();
