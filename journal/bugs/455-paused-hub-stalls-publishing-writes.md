@@ -12,3 +12,4 @@ Giving a silent hub less time lost, since each false alarm closes all subscriber
 **Test.** The case `transactions/paused_hub_stalls_publishing_writes`.
 
 **Cost.** A gateway that is linked to the hub wakes ten times a second. If no host leads at all, the first such transactions still wait a deadline before they write.
+That breaks no promise. It takes two faults, so the bound of 2 s (P28) doesn't apply. The writes go on (P30), and their replies come within 4 s (G7). With two hosts killed, the first took 3.3 s and the next 0.01 s. With two paused, the first two took 3.5 and 3.4 s. All of them committed.
