@@ -7,6 +7,8 @@ saves keys. The delayed order arrives, and those keys are evicted.
 
 With `--user`, a user whose deletion was confirmed comes into being (E7). With `--pause`, a confirmed `pause` is undone
 (O4), and with `--budget` a lower budget (B8). `--control` delays the packets by 0.3 s.
+With `--drop` they are lost for 3 s instead, the order is pipelined behind a write, and TCP repeats it after the gateway has
+closed that connection. One such run can miss it.
 """
 
 import subprocess
@@ -20,6 +22,7 @@ from clock_lab import bad, run_in_lab, within
 from harness.namespaces import nft
 
 DELAY = 0.3 if CONTROL else 9
+DROPS = "--drop" in sys.argv and not CONTROL
 
 
 def delayed(lab, client, *command):
@@ -30,9 +33,9 @@ def delayed(lab, client, *command):
     link = f"meta skgid {lab.port()} tcp dport {lab.data_port(hub.id) + 1}"
     nft(
         "add table ip t; add chain ip t c { type route hook output priority 0; };"
-        f"add rule ip t c {link} tcp flags psh ip length > 58 meta mark set 7"
+        f"add rule ip t c {link} tcp flags psh ip length > 58 {'drop' if DROPS else 'meta mark set 7'}"
     )
-    reply = client(*command)
+    reply = client.pipeline([*[("SET", "a", 1)] * DROPS, command])[-1]
     nft("delete table ip t")
     return reply[:7]
 
