@@ -2,8 +2,8 @@
 """One pipeline's messages reach an open subscriber out of order (X5).
 
 For 4.5 s, one gateway's packets to the coordinator's leader are delayed by 9 s. None is lost. A client pipelines four
-`PUBLISH`es. The first end as UNKNOWN, and the gateway sends the others on a new link. The old link's then arrive, and are
-delivered last. `--control` delays the packets by 0.3 s.
+`PUBLISH`es. The first end as UNKNOWN, and the gateway sends the others on a new link. The old link's then arrive, and
+are delivered last. `--control` delays the packets by 0.3 s.
 """
 
 import subprocess

@@ -7,8 +7,8 @@ saves keys. The delayed order arrives, and those keys are evicted.
 
 With `--user`, a user whose deletion was confirmed comes into being (E7). With `--pause`, a confirmed `pause` is undone
 (O4), and with `--budget` a lower budget (B8). `--control` delays the packets by 0.3 s.
-With `--drop` they are lost for 3 s instead, the order is pipelined behind a write, and TCP repeats it after the gateway has
-closed that connection. One such run can miss it.
+With `--drop` they are lost for 3 s instead, the order is pipelined behind a write, and TCP repeats it after the
+gateway has closed that connection. One such run can miss it.
 """
 
 import subprocess
