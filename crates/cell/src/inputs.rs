@@ -238,6 +238,11 @@ impl Cell {
         self.context.replica.note_backed_up_links(is_backed_up);
     }
 
+    /// What was on its way to that server may have been lost with a connection.
+    pub fn handle_broken_link(&mut self, server: ServerId) {
+        self.context.replica.handle_broken_link(server);
+    }
+
     /// Nobody listens at that server's peer port.
     pub fn handle_closed_port(&mut self, server: ServerId) {
         self.copies.grantor.iter_mut().for_each(|grantor| grantor.handle_ended_process(server));

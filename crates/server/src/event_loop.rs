@@ -203,6 +203,9 @@ impl Server {
         while let Some(server) = self.outbound.poll_closed_port() {
             self.node.handle_closed_port(server);
         }
+        while let Some(server) = self.outbound.poll_broken_link() {
+            self.node.handle_broken_link(server);
+        }
         self.node.advance(now);
         if let Some(version) = self.node.unsupported_version() {
             tracing::error!(%version, "stopping: the cluster's format version needs a newer release");

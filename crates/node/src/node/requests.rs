@@ -120,6 +120,13 @@ impl Node {
         }
     }
 
+    /// What was on its way to that server may have been lost with a connection.
+    pub fn handle_broken_link(&mut self, server: ServerId) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_broken_link(server);
+        }
+    }
+
     /// A call has found nobody listening at that server's peer port.
     pub fn handle_closed_port(&mut self, server: ServerId) {
         if let Some(cell) = self.cell_mut() {

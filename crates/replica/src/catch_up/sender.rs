@@ -52,7 +52,7 @@ struct Rebuild {
     allowed_log_bytes: usize,
     /// When it last asked for a page, or acknowledged an entry.
     active_at: Time,
-    /// Until when the page that was read last may be on its way.
+    /// Until when the page that was sent last may be on its way.
     crossing_until: Time,
 }
 
@@ -134,6 +134,10 @@ impl Sender {
         page
     }
 
+    pub fn note_broken_link(&mut self, peer: Seat) {
+        self.rebuilds[peer].iter_mut().for_each(|rebuild| rebuild.crossing_until = Time::ZERO);
+    }
+
     pub fn note_fenced(&mut self, peer: Seat) {
         self.rebuilds[peer] = None;
         self.last_begun[peer].iter_mut().for_each(|begun| begun.is_fenced = true);
@@ -212,7 +216,9 @@ impl Sender {
         } else {
             transfer.note_late_page();
         }
-        transfer.page(number).filter(|_| now >= *crossing_until).cloned().map(Pulled::Page)
+        let page = transfer.page(number).filter(|_| now >= *crossing_until)?;
+        *crossing_until = now + crossing_time(page);
+        Some(Pulled::Page(page.clone()))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use huddle_base::probe;
 use huddle_store::LogEntry;
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, EntryRange, Page, Position, Pull, Pulled};
 
 use super::Replica;
@@ -133,6 +134,13 @@ impl Replica {
 
 /// Sending them.
 impl Replica {
+    /// What was on its way to `server` may have been lost with a connection. A page is then sent again when asked for.
+    pub fn handle_broken_link(&mut self, server: ServerId) {
+        if let Some(peer) = self.state.seats.seat_of(server).or(self.seat_of_guest(server)) {
+            self.sender.note_broken_link(peer);
+        }
+    }
+
     pub(super) fn handle_pull(&mut self, peer: Seat, pull: Pull) {
         if self.sender.is_out_of_order(peer, pull) {
             probe::hit("replica: a pull of an earlier transfer fences its sender");

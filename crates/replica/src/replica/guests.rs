@@ -11,8 +11,8 @@ use huddle_wire::replica::{Incarnation, Preparation, Pull, Pulled, ReplicaMessag
 use rand::Rng;
 
 use super::Replica;
-use crate::Event;
 use crate::catch_up::sender::GUEST;
+use crate::{Event, Seat};
 
 /// How long the log is kept for a guest that has gone quiet. Derived: it has probably got its seat, and
 /// takes 5 s to turn from a source that has died to this replica.
@@ -83,6 +83,10 @@ impl Replica {
         if let Some(page) = sender.advance(GUEST, held_index, source) {
             self.send_to_guest(Pulled::Page(page));
         }
+    }
+
+    pub(super) fn seat_of_guest(&self, server: ServerId) -> Option<Seat> {
+        self.guest.filter(|guest| guest.server == server).map(|_| GUEST)
     }
 
     /// The entries after this one are kept, as for a follower that lags.

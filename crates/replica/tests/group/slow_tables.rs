@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use huddle_base::probe;
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Pulled, ReplicaMessage};
 
 use crate::group::{Group, Packet};
@@ -158,6 +159,16 @@ fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
 
 /// Has a replica copy the table over a link that takes so long for each page. Gives the numbers of those that were sent.
 fn copy_table(values: usize, value_bytes: usize, page_millis: u64) -> Vec<u64> {
+    copy_table_over_breaking_link(values, value_bytes, page_millis, u64::MAX)
+}
+
+/// The same, over a link that loses the pages on it once in `break_millis`.
+fn copy_table_over_breaking_link(
+    values: usize,
+    value_bytes: usize,
+    page_millis: u64,
+    break_millis: u64,
+) -> Vec<u64> {
     let mut group = group();
     (0..3).for_each(|server| group.replica_mut(server).set_table_bytes(0));
     group.crash(2);
@@ -170,6 +181,10 @@ fn copy_table(values: usize, value_bytes: usize, page_millis: u64) -> Vec<u64> {
     let (mut link, mut numbers) = (VecDeque::<(u64, Packet)>::new(), Vec::new());
     while !group.joined(2) {
         assert!(group.millis < 200_000, "it never joins");
+        if group.millis.is_multiple_of(break_millis) {
+            link.clear();
+            (0..2).for_each(|source| group.replica_mut(source).handle_broken_link(ServerId(2)));
+        }
         group.run(1);
         for packet in std::mem::take(&mut group.swallowed) {
             let ReplicaMessage::Linked { body: Body::Pulled(Pulled::Page(page)), .. } = &packet.2
@@ -202,4 +217,13 @@ fn a_slow_link_carries_each_page_of_a_table_once() {
 #[test]
 fn a_table_is_copied_though_its_items_each_take_longer_than_a_pull_lasts() {
     assert!(copy_table(5, 10_000_000, 5500).len() > 2);
+}
+
+/// Bug 468. Each page would take 11 s on the slowest link, and is asked for three times while it crosses this one.
+#[test]
+fn a_broken_connection_costs_a_copy_only_the_page_that_was_on_it() {
+    let numbers = copy_table_over_breaking_link(12, 12_000_000, 500, 2000);
+    let pages = numbers.iter().max().unwrap() + 1;
+    assert!(numbers.is_sorted(), "the copy began again: {numbers:?}");
+    assert!((pages + 2..=pages * 3 / 2).contains(&(numbers.len() as u64)), "{numbers:?}");
 }

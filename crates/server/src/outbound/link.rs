@@ -31,8 +31,8 @@ const RETRY_MAX: Duration = Duration::from_millis(160);
 /// Takes a frame that the called server has sent back on a link.
 pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
 
-/// The servers at whose address a call has just found nobody listening.
-pub(super) type ClosedPorts = Rc<RefCell<BTreeSet<ServerId>>>;
+/// Servers of which the links have news for the event loop.
+pub(super) type Servers = Rc<RefCell<BTreeSet<ServerId>>>;
 
 /// What the event loop and a link's task share.
 #[derive(Default)]
@@ -67,12 +67,13 @@ pub(super) struct Call {
     pub security: Security,
     pub hello: Hello,
     pub deliver: Deliver,
-    pub closed_ports: ClosedPorts,
+    pub closed_ports: Servers,
+    pub broken_links: Servers,
 }
 
 /// Calls whenever there is something to send and no connection. It never returns.
 pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
-    let Call { address, security, hello, deliver, closed_ports } = call;
+    let Call { address, security, hello, deliver, closed_ports, broken_links } = call;
     let mut retry = RETRY_MIN;
     let mut connect_timeout = CONNECT_TIMEOUT_MIN;
     // Whether the last failure that was logged was a refusal.
@@ -107,6 +108,7 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
             }
         }
         queue.borrow_mut().frames = Outbox::default();
+        broken_links.borrow_mut().extend(hello.server);
         sleep(retry).await;
         retry = RETRY_MAX.min(retry * 2);
     }

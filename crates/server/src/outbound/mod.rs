@@ -24,22 +24,25 @@ use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 
 pub use self::link::Deliver;
-use self::link::{Call, ClosedPorts, Queue};
+use self::link::{Call, Queue, Servers};
 
 /// Messages for a server that has this much unsent are dropped. Derived: short ones still follow the longest.
 const QUEUED_BYTES_MAX: usize = huddle_wire::limits::FRAME_BYTES_MAX;
 
 struct Link {
+    to: ServerId,
     address: String,
     queue: Rc<RefCell<Queue>>,
     task: JoinHandle<()>,
     /// The inbound connection that it writes on, unless it has its own.
     shares: Option<ConnectionId>,
+    broken_links: Servers,
 }
 
 impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
+        self.broken_links.borrow_mut().insert(self.to);
     }
 }
 
@@ -59,7 +62,8 @@ pub struct Outbound {
     deliver: Deliver,
     open: FxHashMap<ServerId, Link>,
     ways_back: FxHashMap<ServerId, WayBack>,
-    closed_ports: ClosedPorts,
+    closed_ports: Servers,
+    broken_links: Servers,
     /// Messages handed over, ever.
     pub sent: u64,
     /// Those of them that found a full queue.
@@ -69,8 +73,8 @@ pub struct Outbound {
 impl Outbound {
     /// No links yet, for the server `me` of the cluster called `cluster`.
     pub fn new(cluster: String, me: Sender, security: Security, deliver: Deliver) -> Self {
-        let (open, ways_back, closed_ports) = Default::default();
-        Self { cluster, me, security, deliver, open, ways_back, closed_ports, sent: 0, dropped: 0 }
+        let (open, ways_back, closed_ports, broken_links) = Default::default();
+        Self { cluster, me, security, deliver, open, ways_back, closed_ports, broken_links, sent: 0, dropped: 0 }
     }
 
     /// Closes every link if the handshakes that opened them no longer describe this server.
@@ -153,6 +157,11 @@ impl Outbound {
         self.closed_ports.borrow_mut().pop_first()
     }
 
+    /// The next server to which a connection has ended or failed, with whatever was on its way.
+    pub fn poll_broken_link(&self) -> Option<ServerId> {
+        self.broken_links.borrow_mut().pop_first()
+    }
+
     /// Calls `server`'s data port as a router would, only to see that it answers there.
     pub fn try_data_port(
         &self,
@@ -210,7 +219,9 @@ impl Outbound {
     fn share(&self, way_back: WayBack, address: &str) -> Link {
         let queue = Rc::<RefCell<Queue>>::default();
         let task = spawn_local(link::write_back(way_back.writer, self.me, queue.clone()));
-        Link { address: address.to_owned(), queue, task, shares: Some(way_back.connection) }
+        let (to, broken_links) = (way_back.caller.server, self.broken_links.clone());
+        let shares = Some(way_back.connection);
+        Link { to, address: address.to_owned(), queue, task, shares, broken_links }
     }
 
     fn call(&self, to: ServerId, address: &str) -> Link {
@@ -226,10 +237,11 @@ impl Outbound {
             proof: None,
         };
         let (security, deliver) = (self.security.clone(), self.deliver.clone());
-        let closed_ports = self.closed_ports.clone();
-        let call = Call { address: address.to_owned(), security, hello, deliver, closed_ports };
+        let (closed_ports, broken_links) = (self.closed_ports.clone(), self.broken_links.clone());
+        let call = Call { address: address.to_owned(), security, hello, deliver, closed_ports, broken_links };
         let queue = Rc::<RefCell<Queue>>::default();
         let task = spawn_local(link::run(call, queue.clone()));
-        Link { address: address.to_owned(), queue, task, shares: None }
+        let broken_links = self.broken_links.clone();
+        Link { to, address: address.to_owned(), queue, task, shares: None, broken_links }
     }
 }
