@@ -10,4 +10,4 @@
 
 **Test.** `a_table_is_copied_though_its_items_each_take_longer_than_a_pull_lasts`, in `slow_tables.rs` in `replica`.
 
-**Cost.** Such a table is begun two to four times. If a source dies for good after it has let transfers run out, that is noticed after up to 50 s. A page of over 4 MiB that is really lost costs its transfer. The largest item needs a link of about 400 KB a second.
+**Cost.** Such a table is begun two to four times. If a source dies for good after it has let transfers run out, that is noticed after up to 50 s. A page of over 4 MiB that is really lost costs its transfer, unless [its connection broke](468-broken-connections-slow-a-copy.md). The largest item needs a link of about 400 KB a second.

@@ -80,3 +80,31 @@ With [bug 161's](161-slow-follower-starves-writers.md#in-07) fix, `huge_writes` 
 
 `an_emptied_replica_returns_within_a_minute_though_each_sync_takes_13_s`, in `slow_disks.rs` in `replica`, is expected to fail. It has ten small writes a second.
 Without them the replica was back within the minute, so the 65 s above are too high: that test counts a sync that has only begun. No cure was tried.
+
+### Large writes on slow disks
+
+`large_writes_fail_with_no_fault` failed once in CI on another machine, beside some fifty clusters that shared its disk. We don't have its text.
+We suspected the latest changes to the throttles. That was wrong: `e6164481`, from before them, has the same waits.
+
+The leader's link takes 12 of its writes a second, so each of 16 writers waits for 1.35 s of a deadline of 3 s. We timed every write, and slowed all three servers' syncs with `checks/harness/shim.c`.
+Each figure is one run of 30 s, at a load average of 100 to 250 on 32 cores. A wait of 2.95 s is a failure.
+
+| each sync takes | median wait, s | longest wait, s | failed writes | the same with the trial below |
+|---|---|---|---|---|
+| its usual time | 1.34 to 1.35 | 1.6 to 2.4, in six runs | 0 | 1.36; 2.7; 0 |
+| 20 to 60 ms | 1.36 | 1.7 | 0 | |
+| 50 to 150 ms | 2.26, 2.28 | 2.99, 2.99 | 10, 10 | 1.84, 1.94; 2.5, 2.95; 0, 2 |
+| 100 to 200 ms | 2.95 | 3.0 | 145 of 162 | 2.88; 3.0; 71 of 172 |
+| no time, but all hang for 0.6 s every 5 s | 1.35 | 2.1 | 0 | |
+| the same, for 1.2 s | 1.39, 1.37 | 2.97, 2.6 | 3, 0 | 1.37; 2.95; 1 |
+
+So a busy processor leaves it a margin, and others' syncs don't. [Bug 161's](161-slow-follower-starves-writers.md) `slow_follower_fails_large_writes` is alike: its longest wait is 1.2 to 1.4 s, but 60 to 99 writes failed with syncs of 50 to 150 ms.
+
+**Cause.** A leader keeps 4 MiB unapplied, and its link is idle while those are synced. A log file is 2 MiB, so nearly every such batch [begins a new one, which takes four syncs](../slow-disks.md), and first waits for the batch before it.
+
+**What failed.** A trial let a leader take up to 4 MiB more while a follower held the earlier entries and only their syncs were missing. With syncs of 50 to 150 ms, a fifth more writes passed, but one run of two still failed, and small writes waited for 1.0 s instead of 0.75.
+The gateway's window of 8 MiB is then the next bound. That gained too little to be kept.
+
+**Not tried.** Larger log files would save most of those syncs, but change every server's need for disk space. No change can carry this load through a hang of 1.7 s on two disks, since that and the link's 1.35 s are over the deadline.
+
+Both cases are about a cell whose disks are sound, so CI now runs them while no other case writes. `large_writes_keep_a_link_busy_on_slow_disks`, in `slow_disks.rs` in `replica`, is expected to fail.

@@ -148,3 +148,20 @@ fn an_emptied_replica_returns_within_a_minute_though_each_sync_takes_13_s() {
     }
     assert!(group.joined(2), "it isn't back after a minute");
 }
+
+/// Also left of bug 62. The writes come as often as a link of 200 Mbit/s can take one to both followers. Each batch of
+/// them begins a new log file, which takes four syncs of 75 ms.
+#[test]
+#[should_panic(expected = "the link is idle while earlier writes are synced")]
+fn large_writes_keep_a_link_busy_on_slow_disks() {
+    let mut group = Group::unstarted(1);
+    group.servers.iter_mut().for_each(|server| server.config.log_bytes_max = 16 << 20);
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    group.servers.iter_mut().for_each(|server| server.sync_millis = 300);
+    for _ in 0..100 {
+        let proposed = group.replica_mut(0).propose(vec![7; 1_000_000].into());
+        assert!(proposed.is_ok(), "the link is idle while earlier writes are synced");
+        group.run(80);
+    }
+}
