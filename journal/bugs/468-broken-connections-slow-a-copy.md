@@ -7,9 +7,10 @@
 **Cause.** A source doesn't repeat a page while that may still be crossing a slow link, which for these is 11 s. It couldn't tell that the page had been lost with its connection. The receiver gives up sooner at first, and begins the table again.
 
 **Fix.** A server now tells its replica whenever a connection to a peer has ended or failed (`server/src/outbound`). The source then repeats the page at the next request (`replica/src/catch_up/sender.rs`).
-A repeated page counts as crossing too, or each later request would bring another copy. The same case took 16 s.
+A repeated page counts as crossing too, or each later request would bring another copy. The same case took 16 to 18 s, in seven runs.
 
 **Test.** `a_broken_connection_costs_a_copy_only_the_page_that_was_on_it`, in `slow_tables.rs` in `replica`, fails without either half of the change to the source.
 The case `disks/broken_connections_slow_a_copy_of_large_items` also covers the server's part. It judges time, so CI excuses its symptom.
+It tests nothing in a run where the source has a higher id than the emptied server, since the pages then use that server's own connection, which the case neither slows nor resets.
 
 **Cost.** A page that had arrived just before its connection ended may be sent twice. A page that no connection lasts long enough to carry still never arrives, since an item is never split.

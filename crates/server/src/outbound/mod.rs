@@ -74,7 +74,18 @@ impl Outbound {
     /// No links yet, for the server `me` of the cluster called `cluster`.
     pub fn new(cluster: String, me: Sender, security: Security, deliver: Deliver) -> Self {
         let (open, ways_back, closed_ports, broken_links) = Default::default();
-        Self { cluster, me, security, deliver, open, ways_back, closed_ports, broken_links, sent: 0, dropped: 0 }
+        Self {
+            cluster,
+            me,
+            security,
+            deliver,
+            open,
+            ways_back,
+            closed_ports,
+            broken_links,
+            sent: 0,
+            dropped: 0,
+        }
     }
 
     /// Closes every link if the handshakes that opened them no longer describe this server.
@@ -238,7 +249,14 @@ impl Outbound {
         };
         let (security, deliver) = (self.security.clone(), self.deliver.clone());
         let (closed_ports, broken_links) = (self.closed_ports.clone(), self.broken_links.clone());
-        let call = Call { address: address.to_owned(), security, hello, deliver, closed_ports, broken_links };
+        let call = Call {
+            address: address.to_owned(),
+            security,
+            hello,
+            deliver,
+            closed_ports,
+            broken_links,
+        };
         let queue = Rc::<RefCell<Queue>>::default();
         let task = spawn_local(link::run(call, queue.clone()));
         let broken_links = self.broken_links.clone();
