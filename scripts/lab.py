@@ -303,13 +303,20 @@ def is_served_by(address, process):
 
 
 def free_ports(count):
-    """Ports below those that the system gives to outgoing connections."""
+    """Ports below those that the system gives to outgoing connections.
+
+    On Linux each stays reserved until this process ends, as in `tools/launch/src/ports.rs`. A server can listen
+    there, but no search finds it again, even before that server has started or after it has died.
+    """
     for port in random.sample(range(10_000, 32_768), 22_768):
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
             except OSError:
                 continue
+            if sys.platform == "linux":
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.detach()
         yield port
         count -= 1
         if count == 0:

@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import shutil
-import socket
 import ssl
 import subprocess
 import sys
@@ -15,7 +14,7 @@ import redis
 import redis_suite
 from cluster_clients import ClusterClients, LostGateways  # noqa: F401 (unittest finds them here)
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
-from lab import wait_until
+from lab import free_ports, wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 from test_doubtful_copies import DoubtfulCopies  # noqa: F401 (unittest finds it here)
 from test_first_day import FirstDay  # noqa: F401 (unittest finds it here)
@@ -137,8 +136,7 @@ class Clients(ClusterTest):
 
     def test_redis_exporter(self):
         self.connect(db=6).set("session", 1, ex=1000)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        address = f"127.0.0.1:{next(free_ports(1))}"
         options = ["-redis.addr", f"127.0.0.1:{self.port}", "-redis.password", PASSWORD]
         command = ["prometheus-redis-exporter", *options, "-web.listen-address", address]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:

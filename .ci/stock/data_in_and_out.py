@@ -23,10 +23,12 @@ def everything(connect):
         client = connect(db=database)
         for kind, (read, *words) in READS.items():
             keys, pipeline = list(client.scan_iter(count=1000, _type=kind)), client.pipeline(transaction=False)
-            for key in keys:
-                pipeline.execute_command(read, key, *words).pexpiretime(key)
-            replies = iter(pipeline.execute())
-            found.update({(database, key): (next(replies), next(replies)) for key in keys})
+            # A pipeline's reads are one query, and on busy cores all of these would miss its deadline.
+            for page in (keys[start : start + 500] for start in range(0, len(keys), 500)):
+                for key in page:
+                    pipeline.execute_command(read, key, *words).pexpiretime(key)
+                replies = iter(pipeline.execute())
+                found.update({(database, key): (next(replies), next(replies)) for key in page})
     return found
 
 
@@ -48,7 +50,7 @@ class DataInAndOut(TlsClusterTest):
         self.addCleanup(process.kill)
 
         def connect(**options):
-            return self.enterContext(redis.Redis("127.0.0.1", port, **options))
+            return self.enterContext(redis.Redis("127.0.0.1", port, socket_timeout=120, **options))
 
         def answers():
             try:

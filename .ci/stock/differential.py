@@ -295,7 +295,8 @@ def redis_server(program):
         options = ["--port", "0", "--unixsocket", path, "--save", "", "--dir", folder]
         with subprocess.Popen([program, *options], stdout=subprocess.DEVNULL) as process:
             try:
-                wait_until(lambda: os.path.exists(path), "Redis to listen")
+                with socket.socket(socket.AF_UNIX) as probe:
+                    wait_until(lambda: probe.connect_ex(path) == 0, "Redis to listen")
                 yield path
             finally:
                 process.terminate()

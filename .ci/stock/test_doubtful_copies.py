@@ -37,13 +37,13 @@ class DoubtfulCopies(WithTools):
     def before(self, source, word, act):
         """A way to `source` that calls `act` before the first request with `word`, while it `is_armed`."""
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        way, lock = SimpleNamespace(port=listener.getsockname()[1], is_armed=True), threading.Lock()
+        way = SimpleNamespace(port=listener.getsockname()[1], is_armed=True, lock=threading.Lock())
 
         def carry(near, far, is_request):
             with contextlib.suppress(OSError):
                 while data := near.recv(1 << 20):
                     if is_request and word in data:
-                        with lock:
+                        with way.lock:
                             if way.is_armed:
                                 way.is_armed, way.request, way.sender = False, data, near
                                 act()
@@ -59,6 +59,12 @@ class DoubtfulCopies(WithTools):
 
         threading.Thread(target=serve, daemon=True).start()
         return way
+
+    def begin(self, way, words, **options):
+        """Starts a tool. The act of `way` waits until `way.tool` is that process."""
+        with way.lock:
+            way.tool = self.enterContext(subprocess.Popen(words, text=True, **options))
+        return way.tool
 
     @contextlib.contextmanager
     def paused(self, process):
@@ -125,9 +131,9 @@ class DoubtfulCopies(WithTools):
         source = self.start()
         source.mset({f"other:{key}": 1 for key in ITEMS}), self.connect().mset(ITEMS)
         self.tool("import", source)
-        way = self.before(source, b"TYPE", lambda: follower.terminate())  # noqa: PLW0108 (it isn't started yet)
+        way = self.before(source, b"TYPE", lambda: way.tool.terminate())  # noqa: PLW0108 (it isn't started yet)
         words = self.command("import", way, "--follow", "--replace", "--prune")
-        follower = self.enterContext(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+        follower = self.begin(way, words, stderr=subprocess.PIPE)
         self.assertIn("--prune-up-to 1000", follower.communicate()[1])
         self.assert_has_items()
 
@@ -157,6 +163,10 @@ class DoubtfulCopies(WithTools):
                 self.assertEqual(done.returncode, 1, done.stdout)
                 self.assertIn(lack or "has taken over", done.stderr)
             old.execute_command("ACL", "SETUSER", "reader", *lack.split())
+
+        # A Sentinel that says nothing may know of a failover all the same.
+        with self.paused(sentinel):
+            self.tool("import", old, failure="none has spoken")
 
     def test_the_keys_of_an_abandoned_slot_are_neither_deleted_nor_missed(self):
         nodes, (bus,) = self.start_cluster(replicas=0), free_ports(1)
@@ -195,17 +205,24 @@ class DoubtfulCopies(WithTools):
         way = self.before(old, b"MULTI", lambda: (new.replicaof("NO", "ONE"), old.client_kill_filter(_type="slave")))
         self.tool("export", way, "--replace", failure="has failed over")
 
+    def test_a_reload_fails_an_export(self):
+        target = self.start("--enable-debug-command", "yes")
+        self.connect().mset(ITEMS), target.save()
+        way = self.before(target, b"MULTI", lambda: target.execute_command("DEBUG", "RELOAD", "NOSAVE"))
+        self.tool("export", way, failure="may have reloaded")
+        self.tool("export", target)
+
     def test_a_pause_fails_no_export(self):
         def pause():
             for _ in range(20):
-                with self.paused(export):
+                with self.paused(way.tool):
                     target.ping()
                 target.ping()
 
         target = self.start()
         self.connect().mset(ITEMS)
-        words = self.command("export", self.before(target, b"MULTI", pause))
-        export = self.enterContext(subprocess.Popen(words, stdout=subprocess.DEVNULL))
+        way = self.before(target, b"MULTI", pause)
+        export = self.begin(way, self.command("export", way), stdout=subprocess.DEVNULL)
         self.assertEqual((export.wait(), target.dbsize()), (0, len(ITEMS)))
 
     def test_a_redis_with_a_wrong_clock_is_refused_once_a_key_has_an_expiry(self):
@@ -269,9 +286,9 @@ class DoubtfulCopies(WithTools):
         source = self.start()
         source.mset(ITEMS), self.connect().mset(ITEMS)
         spoil = source.pipeline().flushall().mset(dict.fromkeys(ITEMS, "empty"))
-        way = self.before(source, b"TYPE", lambda: (spoil.execute(), follower.terminate()))
+        way = self.before(source, b"TYPE", lambda: (spoil.execute(), way.tool.terminate()))
         words = self.command("import", way, "--follow", "--replace")
-        follower = self.enterContext(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+        follower = self.begin(way, words, stderr=subprocess.PIPE)
         self.assertIn("before all keys were compared", follower.communicate()[1])
         self.assert_has_items()
 

@@ -35,7 +35,7 @@ class BesideRedis(ClusterTest):
         self.addCleanup(process.kill)
         self.assertTrue(any("Ready to accept" in line for line in process.stdout))
         threading.Thread(target=process.stdout.read, daemon=True).start()  # A full pipe would stop it.
-        client = self.enterContext(redis.Redis("127.0.0.1", port))
+        client = self.enterContext(redis.Redis("127.0.0.1", port, socket_timeout=120))
         client.port, client.process = port, process
         return client
 
@@ -142,7 +142,7 @@ class ImportFromRedis7(BesideRedis):
         source.config_set("timeout", 2)
         gateway = self.cluster.gateways[0]["pid"]
         with subprocess.Popen(self.command(source), stdout=subprocess.DEVNULL) as process:
-            while not huddle.exists(*ITEMS):
+            while "cmdstat_scan" not in source.info("commandstats"):
                 self.assertIsNone(process.poll())
             run("kill", f"-{signal.SIGSTOP}", gateway)
             time.sleep(5)

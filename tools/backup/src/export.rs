@@ -2,8 +2,8 @@
 //!
 //! Each key is written by one transaction of ordinary commands, which every version of Redis takes.
 //!
-//! Invariant: it succeeds only if no node has evicted, been flushed or been replaced meanwhile. It sends
-//! nothing for which one might have to evict.
+//! Invariant: it succeeds only if no node has evicted, or been flushed, reloaded or replaced meanwhile. It
+//! sends nothing for which one might have to evict.
 
 use std::collections::HashMap;
 use std::fmt::{self, Display};

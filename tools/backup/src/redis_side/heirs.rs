@@ -19,12 +19,16 @@ use super::layout::Layout;
 const SENTINELS_CHANNEL: &str = "__sentinel__:hello";
 /// Derived: each Sentinel announces its view every two seconds.
 const LISTENING_MAX: Duration = Duration::from_secs(3);
+/// So long is the first of them waited for. Guessed: far longer than a busy machine holds one up.
+const SILENCE_MAX: Duration = Duration::from_secs(15);
 const LISTENING_PAUSE: Duration = Duration::from_millis(20);
 
 const NOT_COUNTED: &str =
     "can't tell whether Sentinels watch this Redis: its user needs +pubsub|numsub";
 const NOT_HEARD: &str = "can't tell whether Sentinels have replaced this Redis: its user needs \
     +subscribe +ping &__sentinel__:hello";
+const SILENT: &str = "can't tell whether Sentinels have replaced this Redis: some listen on \
+    __sentinel__:hello, but none has spoken. Mend or stop them, and run this again";
 /// What the error says if a Redis doesn't know the user, or denies it `INFO`.
 const REFUSALS: [&str; 3] = ["WRONGPASS", "ERR AUTH", "+info"];
 
@@ -101,7 +105,8 @@ fn listen_to_sentinels(connection: &mut Connection) -> anyhow::Result<usize> {
 fn named_by_sentinels(connection: &mut Connection) -> anyhow::Result<Option<(u64, Place)>> {
     let sentinels = listen_to_sentinels(connection)?;
     let (mut views, started) = (BTreeMap::new(), Instant::now());
-    while views.len() < sentinels && started.elapsed() < LISTENING_MAX {
+    while views.len() < sentinels && (views.is_empty() || started.elapsed() < LISTENING_MAX) {
+        ensure!(started.elapsed() < SILENCE_MAX, SILENT);
         std::thread::sleep(LISTENING_PAUSE);
         let mut message: Vec<String> = connection.call(&cmd("PING"))?;
         while let [_, _, text] = &message[..] {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use super::heirs::Heirs;
 use super::history::{History, Upheaval};
@@ -62,6 +62,10 @@ impl Watched {
         let Self { source, history, heirs } = self;
         heirs.note(history);
         let earlier = std::mem::replace(history, History::demand(source.connection())?);
+        ensure!(
+            usage == Use::Read || history.debugs <= earlier.debugs,
+            "a client has run DEBUG, and so may have reloaded an older file"
+        );
         let matters = |it: &Upheaval| usage == Use::Write || *it != Upheaval::Flushed;
         history.since(&earlier).filter(matters).map_or(Ok(()), |it| Err(it.into()))
     }
