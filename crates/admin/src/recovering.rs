@@ -29,6 +29,9 @@ const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 /// How often they are asked. Guessed.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The name of a server's cluster, and what the server has said.
+type Answer = Result<(String, Survey), Error>;
+
 /// Calls the servers of one cluster.
 pub struct Recoverer {
     hello: Hello,
@@ -42,7 +45,7 @@ pub struct Recoverer {
 }
 
 impl Recoverer {
-    /// For the cluster called `name`, or else for that of the first server that answers.
+    /// For the cluster called `name`, or else for the one that the seeds belong to.
     pub fn new(name: Option<String>, security: Security) -> Self {
         let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
         Self { hello, security, failures: BTreeMap::new(), strangers: Vec::new(), obstacle: None }
@@ -123,6 +126,9 @@ impl Recoverer {
         let mut all = calls.join_all().await;
         // A server with an empty folder may have been started under the wrong name.
         all.sort_by_key(|(_, it)| it.as_ref().is_ok_and(|(_, survey)| survey.cluster_id.is_none()));
+        if self.hello.cluster.is_none() {
+            self.choose_cluster(&all);
+        }
         let mut answers = Vec::new();
         for (address, answer) in all {
             match &answer {
@@ -136,7 +142,7 @@ impl Recoverer {
                 _ => {}
             }
             let failure = match answer {
-                Ok((name, survey)) if *self.hello.cluster.get_or_insert(name.clone()) == name => {
+                Ok((name, survey)) if self.hello.cluster.as_ref() == Some(&name) => {
                     self.failures.remove(&address);
                     answers.push((address, survey));
                     continue;
@@ -148,15 +154,20 @@ impl Recoverer {
         }
         answers
     }
+
+    /// Takes the name in the first answer that isn't a stranger's, unless another cluster has answered too.
+    fn choose_cluster(&mut self, all: &[(String, Answer)]) {
+        let own = all.iter().filter(|(address, _)| !self.strangers.contains(address));
+        let mut answers = own.filter_map(|(_, answer)| answer.as_ref().ok());
+        let Some((name, _)) = answers.next() else { return };
+        self.hello.cluster = Some(name.clone());
+        if let Some((other, _)) = answers.find(|it| it.0 != *name && it.1.cluster_id.is_some()) {
+            self.obstacle = Some(Obstacle::TwoNames([name.clone(), other.clone()]));
+        }
+    }
 }
 
-/// Returns the name of the server's cluster, and its answer.
-async fn ask(
-    address: &str,
-    security: &Security,
-    hello: &Hello,
-    question: &Control,
-) -> Result<(String, Survey), Error> {
+async fn ask(address: &str, security: &Security, hello: &Hello, question: &Control) -> Answer {
     let greeting = timeout(GREETING_TIMEOUT, huddle_net::connect(address, security, hello));
     let (mut connection, welcome) = greeting.await.map_err(|_| Error::TimedOut)??;
     let exchange = async {

@@ -14,6 +14,8 @@ pub enum Obstacle {
     NoMap,
     /// These two seeds belong to different clusters.
     TwoClusters(ServerId, ServerId),
+    /// The seeds belong to clusters with these names.
+    TwoNames([String; 2]),
     /// Two processes have this id, at these addresses.
     TwoMachines(ServerId, [String; 2]),
     /// These two servers have histories that can't be joined: of `cell`, or else of the cluster.
@@ -57,6 +59,10 @@ impl fmt::Display for Obstacle {
             Self::TwoClusters(one, other) => write!(
                 formatter,
                 "servers {one} and {other} belong to different clusters. Name only one in --seeds"
+            ),
+            Self::TwoNames([one, other]) => write!(
+                formatter,
+                "the seeds belong to different clusters, {one:?} and {other:?}. Name yours in --cluster"
             ),
             Self::TwoMachines(server, [one, other]) => write!(
                 formatter,

@@ -284,3 +284,24 @@ fn no_plan_is_made_while_a_server_of_an_earlier_release_answers() {
     });
     fails_saying(huddle(&format!("recover --seeds {address}")), "its disk may be sound");
 }
+
+#[test]
+fn no_plan_is_made_for_another_cluster_that_has_a_seeds_address() {
+    let own = TestCluster::start(6);
+    let mut options = huddle_launch::Options::new(3, own.scratch.path().join("other"));
+    options.program = Some(PROGRAM.into());
+    let mut other = huddle_launch::Cluster::prepare(&options).unwrap();
+    other.launch().unwrap();
+    other.wait_ready().unwrap();
+    let [seed, stranger] = [&own.manifest, &other.manifest].map(|it| &it.servers[0].peer_address);
+    let recover = |words: String| huddle(&format!("recover --json --seeds {words}"));
+    fails_saying(recover(format!("{stranger},{seed}")), "Name yours in --cluster");
+    fails_saying(recover(format!("{stranger} --strangers {stranger}")), "no seed answers");
+    for cure in [format!("--cluster {}", own.manifest.cluster), format!("--strangers {stranger}")] {
+        let plan = eventually("there is a plan", || {
+            let output = recover(format!("{stranger},{seed} {cure}"));
+            output.status.success().then_some(output.stdout)
+        });
+        assert_eq!(verdicts(&serde_json::from_slice(&plan).unwrap()).len(), 2);
+    }
+}
