@@ -13,8 +13,8 @@ use redis::cmd;
 use crate::announcing::{Announced, NoRoom};
 use crate::link::{Link, Tried};
 
-/// Large writes that share a narrow link all miss the gateway's deadline. So after one has, they go one
-/// at a time for this long. Guessed: most of the time then goes to writes that succeed.
+/// Large writes that share a narrow link, or a gateway's memory, all miss its deadline. So after one has,
+/// they go one at a time for this long. Guessed: most of the time then goes to writes that succeed.
 const SINGLE_FILE_FOR: Duration = Duration::from_secs(20);
 /// A key is traced back through so many moves. Guessed.
 const MOVES_MAX: usize = 16;
@@ -110,17 +110,17 @@ pub fn store(
     }
     let jammed_at = || link.cluster.jammed_at.lock().expect("no thread panics");
     let turn = Some(jammed_at()).filter(|it| it.is_some_and(|at| at.elapsed() < SINGLE_FILE_FOR));
-    let (outcomes, reason) = match link.try_once(&command)? {
-        Tried::Done(bytes) => {
-            let outcomes = decode_outcomes(bytes, count)?;
-            if outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable)) {
-                *turn.unwrap_or_else(jammed_at) = Some(Instant::now());
-            }
-            (outcomes, reason)
-        }
+    let tried = link.try_once(&command)?;
+    let is_answered = !matches!(tried, Tried::Unknown(_));
+    let (outcomes, reason) = match tried {
+        Tried::Done(bytes) => (decode_outcomes(bytes, count)?, reason),
         Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
         Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
     };
+    if is_answered && outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable))
+    {
+        *turn.unwrap_or_else(jammed_at) = Some(Instant::now());
+    }
     if !outcomes.contains(&Loaded::Unknown) {
         announced.withdraw(link);
     }

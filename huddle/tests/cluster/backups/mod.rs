@@ -225,6 +225,22 @@ fn a_restore_of_tiny_items_fits_where_they_did() {
     assert_eq!(count, entries_of(&path).len());
 }
 
+/// A few of these sets fill the gateway's memory as they arrive, and each needs most of it to be decoded.
+#[test]
+fn the_writes_of_a_restore_do_not_keep_each_other_out_of_a_gateways_memory() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--buffer-bytes=16MiB".into());
+    });
+    let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
+    let (sets, members) = (keys("set", 24), keys("long-member", 50_000));
+    for (set, some) in sets.iter().flat_map(|set| members.chunks(10_000).map(move |it| (set, it))) {
+        wait_until("they are saved", || redis.sadd::<_, _, ()>(set, some).is_ok());
+    }
+    report(&cluster, "backup --to", &path);
+    let restored = report(&cluster, "restore --replace --connections 24 --from", &path);
+    assert_eq!(restored["written"], sets.len());
+}
+
 fn fixtures_folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
