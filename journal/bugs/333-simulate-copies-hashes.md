@@ -1,6 +1,6 @@
 # 333. `simulate` predicts a gain from copies of hashes, which no cluster copies
 
-**Fixed.** A model checking a record of requests against the promises found it.
+**Fixed.** A model checking a record of requests against the promises found it. The misses that are left are [bug 475](475-simulate-misses-the-fan-out.md).
 
 **How it showed.** For a capture of overlapping pages of `HGETALL`s it predicted a fan-out of 1.0. 24 real servers had 4.6. With strings the two agreed.
 

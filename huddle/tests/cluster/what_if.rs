@@ -56,9 +56,23 @@ fn overlapping_pages(read: impl Fn(u32) -> &'static str) -> impl Iterator<Item =
 }
 
 fn fan_out_of_pages(read: impl Fn(u32) -> &'static str) -> f64 {
-    let report = simulate(overlapping_pages(read), 0.01, "");
+    fan_out(&simulate(overlapping_pages(read), 0.01, ""))
+}
+
+fn fan_out(report: &str) -> f64 {
     let line = report.lines().find_map(|line| line.trim().strip_prefix("fan-out")).unwrap();
     line.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+/// Bug 475. A live cluster measures the price of a move, and has found 2 to 12. The model stands in for such clusters.
+#[test]
+#[should_panic(expected = "the prediction is over 10% off")]
+fn the_prediction_holds_at_every_price_that_clusters_have_measured() {
+    let at = |options| fan_out(&simulate(pages(1500), 0.04, options));
+    let predicted = at("");
+    for reached in ["--move-price 2", "--move-price 12"].map(at) {
+        assert!((predicted / reached - 1.0).abs() <= 0.1, "the prediction is over 10% off");
+    }
 }
 
 #[test]
