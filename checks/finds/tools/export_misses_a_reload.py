@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`export` exits with 0 though its Redis has reloaded an older file meanwhile, and lacks keys.
 
-With `--import`, a plain `import` does the same when its source reloads. `--control` flushes or swaps instead, which fails them.
+With `--import`, a plain `import` does the same when its source reloads. `--control` swaps databases instead.
 """
 
 import signal
