@@ -57,4 +57,39 @@ The cells also had about 5 to 35 elections in 40 s.
 **So it is worse than in 0.6,** probably because every `MGET` is now [a snapshot](228-mget-is-no-snapshot.md), and so may hold its keys. We kept none of the last four rows, since none cures it, and the noise is as large as their gains.
 The second of them undoes a part of [bug 396's fix](396-mixed-writers-starve-a-read.md), the fourth failed that bug's test, and the third lets writes overtake a query without bound.
 
-`nor_do_slow_queries_that_began_before_it`, in the node's `snapshots.rs`, is expected to fail.
+## Holds end for a write that has waited
+
+We came back to the third of those, with two changes (`interrupt_holds`, in `cell/src/committing/gate.rs`). Only a write of one share ends holds, and only if nothing else is in its way.
+And all of the cell's holds end together, at most once in 0.75 s. So the waiting writes pass in one batch, and a query is overtaken at most that often.
+
+Runs in turn had been too noisy to judge. These ran side by side, on the same eight crowded cores, with 16 library clients and no fault:
+
+| in three runs | before | after |
+|---|---|---|
+| writes that failed | 17, 13, 10 | 2, 0, 1 |
+| writes that were answered | 113, 116, 101 | 160, 184, 120 |
+| reads that failed, of 530 to 900 | 13, 21, 20 | 25, 6, 38 |
+
+In two such pairs, 0.6 failed 6 and 5 writes, against 15 and 12 before this change.
+
+**Test.** `nor_do_slow_queries_that_began_before_it`, in the node's `snapshots.rs`, failed before.
+
+**Cost.** A query whose rounds take most of a second may be overtaken until its deadline.
+
+**What is left.** A commit across cells still yields to every older query, so `nor_do_they_keep_a_commit_of_two_cells_out` is expected to fail. And servers that get only a few per cent of a core hold elections.
+
+## Servers that didn't all become ready
+
+The scenario once failed in CI with five servers "still waiting" after a fault. We suspected a cell that stayed down. But the audit asks each server in turn, and needs one sweep in which all are ready.
+None was stuck: each lost its lease for a moment, again and again, with no fault too.
+
+A follower's lease lapses once a ping's round trip takes about 0.2 s. A server's turn took 0.3 ms of CPU, but 10 to 30 ms with its waits for a core, and some took 300 ms. Round trips averaged 0.2 to 0.3 s.
+Long turns, followers that lag and the limit on frames in a turn were wrong guesses: counters showed each to be rare.
+
+| a server's share of a core | time that it was unready, in 0.6 | in 0.7, side by side |
+|---|---|---|
+| 2 to 3% | 41, 56% | 56, 47% |
+| 3 to 16% | 2.3, 2.0% | 13, 9% |
+
+With 4% of a core, no sweep succeeded in 60 s, as in CI. There the case had run beside the builds and the simulation, which didn't yield to it. It now has the machine to itself, and its 70 client threads use all that they get.
+In the three pairs above, servers were unready 5.2, 4.6 and 11% of the time before the change of holds, and 1.9, 1.4 and 10% after it. `loud_sets` and `loud_sets_limited` passed on such cores, where no wait for all servers took over 3.5 s.

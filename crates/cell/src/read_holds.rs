@@ -109,6 +109,12 @@ impl ReadHolds {
         }
     }
 
+    /// Ends every query's hold at once, but not a backup's.
+    pub fn end_those_of_queries(&mut self) {
+        self.queries.clear();
+        self.by_item.clear();
+    }
+
     /// Ends the holds that have run out. None if it isn't time to look, or else whether any has.
     pub fn review(&mut self, now: Time) -> Option<bool> {
         if now < self.poll_timeout() {

@@ -30,6 +30,8 @@ use crate::state::{Sharing, State};
 /// After this long a waiter is refused, and its router sends it again if there is time. Derived: half
 /// of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
+/// Queries' holds keep a commit of one share waiting for no longer. Derived: half of that.
+const HELD_WAIT_MAX: Duration = Duration::from_millis(750);
 /// Any more are refused. Guessed: each is looked at whenever a key comes free.
 const WAITERS_MAX: usize = 4096;
 /// The same for their memory. Guessed: the windows of eight routers.
@@ -119,6 +121,8 @@ pub(crate) struct Gate {
     /// Whether a waiter may be able to go on, though no key has come free.
     has_changed: bool,
     review_at: Time,
+    /// When queries' holds were last ended for a write.
+    interrupted_at: Time,
 }
 
 impl Gate {
@@ -193,6 +197,22 @@ impl Gate {
         });
     }
 
+    /// Slow queries that are all older than a write may hold its key one after another. Then all holds end together,
+    /// so that the waiting writes pass in one batch, and queries have as long again before the next.
+    fn interrupt_holds(&mut self, now: Time, holds: &mut ReadHolds, holders: &Holders) {
+        let is_starved = |Waiter { wish, since, .. }: &Waiter| {
+            now - self.interrupted_at.max(*since) >= HELD_WAIT_MAX
+                && wish.is_whole_commit()
+                && wish.any_key(|key| wish.yields_to(holds, key))
+                && !wish.any_key(|key| holders.exclude(key, wish.rank(), Sharing::Nobody))
+        };
+        if self.waiters.values().any(is_starved) {
+            probe::hit("cell: queries' holds were ended for a write");
+            holds.end_those_of_queries();
+            (self.interrupted_at, self.has_changed) = (now, true);
+        }
+    }
+
     /// Keeps those who are younger than `rank` from taking these items.
     pub fn want(&mut self, items: &[KeyHash], rank: Rank) {
         items.iter().for_each(|&item| *self.wanted.entry((item, rank)).or_default() += 1);
@@ -221,6 +241,7 @@ impl Gate {
         if let Some(&(oldest, _)) = self.waiters.keys().next().filter(|_| self.review_at <= now) {
             self.review_at = now + GRACE / 2;
             self.wound(now, oldest, holders);
+            self.interrupt_holds(now, &mut context.read_holds, holders);
             let in_doubt = holders.keys_in_doubt();
             let overdue = self.waiters.iter().filter(|(_, it)| {
                 now - it.since >= WAIT_MAX

@@ -204,11 +204,17 @@ fn nor_do_they_cancel_a_commit_of_two_cells_again_and_again() {
     commit_beside_holds(false, |keys| on_all("incr", keys, &[]));
 }
 
-/// What is left of bug 80. On crowded cores, queries that began together reach their holds seconds apart.
+/// On crowded cores, queries that began together reach their holds seconds apart.
 #[test]
-#[should_panic(expected = "the holds kept it out")]
 fn nor_do_slow_queries_that_began_before_it() {
     commit_beside_holds(true, |keys| on_all("incr", &keys[..1], &[]));
+}
+
+/// What is left of bug 80.
+#[test]
+#[should_panic(expected = "the holds kept it out")]
+fn nor_do_they_keep_a_commit_of_two_cells_out() {
+    commit_beside_holds(true, |keys| on_all("incr", keys, &[]));
 }
 
 #[test]
