@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use huddle_base::UnixMillis;
-use huddle_commands::is_blind;
+use huddle_commands::{is_blind, own_expiry};
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Commit;
@@ -50,7 +50,8 @@ impl Reliances {
         is_getting_expiry: impl Fn(&[u8]) -> bool,
     ) {
         let Command::Commit(CommitCommand::Decide { share, setting, .. }) = command else { return };
-        let own = first_expiry(state, table, (&share.commit, setting.wall_time), is_getting_expiry);
+        let own = first_expiry(state, table, (&share.commit, setting.wall_time), is_getting_expiry)
+            .min(own_expiry(&share.commit.steps, setting.wall_time));
         let expiry = share.times.map_or(own, |others| others.until.min(own));
         for key in share.commit.keys().take_while(|_| expiry < UnixMillis::NEVER) {
             let reliance = (KeyHash::of(key), expiry, index);

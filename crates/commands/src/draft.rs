@@ -23,6 +23,8 @@ pub(crate) struct Draft {
     pub expires_at: Option<UnixMillis>,
     /// Whether the expiry was last set as a time from now.
     pub is_expiry_relative: bool,
+    /// Whether it was last changed to a time of day that was still to come.
+    pub is_expiry_new: bool,
     /// Whether somebody has learned how long it is from now until an expiry that was a time of day,
     /// or the reverse.
     pub has_shown_time: bool,

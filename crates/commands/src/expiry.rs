@@ -13,8 +13,8 @@ use crate::words::{echoed, integer, is};
 pub(crate) const ROWS: &[Row] = &[
     write(200, "expire", -3, |key, words| expire(key, words, Unit::Seconds, "expire")).narrow().expiring(),
     write(201, "pexpire", -3, |key, words| expire(key, words, Unit::Millis, "pexpire")).narrow().expiring(),
-    write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")).narrow().expiring(),
-    write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")).narrow().expiring(),
+    Row { fixed_expiry: |words| Unit::UnixSeconds.time_of_day(&words[0]), ..write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")).narrow().expiring() },
+    Row { fixed_expiry: |words| Unit::UnixMillis.time_of_day(&words[0]), ..write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")).narrow().expiring() },
     write(204, "persist", 2, persist).narrow(),
     // Keys expire by their leader's clock.
     Row { needs_leader: true, ..read(205, "ttl", 2, |key, _| show(key, Unit::Seconds)).on_head() },
@@ -73,6 +73,12 @@ impl Unit {
     ) -> Result<Deadline, Error> {
         let count = Some(integer(word)?).filter(|&count| count > 0);
         count.and_then(|count| self.deadline(key, count)).ok_or_else(|| invalid_time(name))
+    }
+
+    /// The time that `word` gives in this unit, unless it counts from now.
+    pub fn time_of_day(self, word: &[u8]) -> Option<UnixMillis> {
+        let count = integer(word).ok().filter(|_| !self.is_relative())?;
+        count.checked_mul(self.millis()).map(UnixMillis)
     }
 
     /// None if the time doesn't fit in Unix milliseconds.

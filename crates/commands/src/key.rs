@@ -134,6 +134,7 @@ impl Key<'_> {
             self.item.delete();
         } else if self.item.exists() && expires_at != self.item.expires_at {
             (self.item.expires_at, self.item.is_changed) = (expires_at, true);
+            self.item.is_expiry_new = matches!(deadline, Some(Deadline::At(_)));
         }
         match deadline.filter(|_| self.item.exists()) {
             Some(Deadline::At(at)) => {

@@ -36,6 +36,7 @@ pub struct Keys {
     fixed_expiries: BTreeSet<UnixMillis>,
     /// That of the scripts which have ended.
     time_use: TimeUse,
+    own_expiry: Option<UnixMillis>,
 }
 
 /// How far some commands depend on the time of day. Each is more than the one before.
@@ -75,6 +76,7 @@ impl Keys {
             has_run_script: false,
             fixed_expiries: BTreeSet::new(),
             time_use: TimeUse::None,
+            own_expiry: None,
         }
     }
 
@@ -167,6 +169,11 @@ impl Keys {
         self.context.holds_until
     }
 
+    /// The first expiry that one command has given as a time of day, to an item that a later one has found alive.
+    pub fn own_expiry(&self) -> Option<UnixMillis> {
+        self.own_expiry
+    }
+
     /// For each key, in the order of loading, whether it has been given an expiry as a time from now.
     pub fn relative_expiries(&self) -> impl Iterator<Item = bool> {
         self.drafts.values().map(|draft| draft.is_expiry_relative && draft.expires_at.is_some())
@@ -234,6 +241,9 @@ impl Keys {
     /// The key must be loaded.
     pub(crate) fn key<'a>(&'a mut self, name: &'a [u8]) -> Key<'a> {
         let item = self.drafts.get_mut(name).expect("a command's keys are loaded before it runs");
+        if item.is_expiry_new {
+            self.own_expiry = self.own_expiry.into_iter().chain(item.expires_at).min();
+        }
         Key { name, item, pages: NO_PAGES, context: &mut self.context }
     }
 }

@@ -81,7 +81,7 @@ pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignore
 pub use reply::Reply;
 pub use row::{KeyPlaces, Row};
 pub use running::{
-    growth_bytes_max, is_blind, may_set_expiry, needs_value, only_reads, page_bytes_max,
+    growth_bytes_max, is_blind, may_set_expiry, needs_value, only_reads, own_expiry, page_bytes_max,
 };
 pub use shown_time::ShownTime;
 pub use stored::{

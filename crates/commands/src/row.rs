@@ -1,6 +1,7 @@
 //! What is said of a command: its name, its number, its keys, and where and how it runs.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::CommandNumber;
 
@@ -39,6 +40,8 @@ pub struct Row {
     pub(crate) is_blind: fn(&[Bytes]) -> bool,
     /// Whether, with these words, it may give its item an expiry.
     pub(crate) sets_expiry: fn(&[Bytes]) -> bool,
+    /// That expiry, if these words give it as a time of day.
+    pub(crate) fixed_expiry: fn(&[Bytes]) -> Option<UnixMillis>,
     /// About the most that it adds to a string beside these words.
     pub(crate) padding_bytes: fn(&[Bytes]) -> usize,
     /// Whether, with these words, it needs only the right to read, though it counts as a write.
@@ -178,6 +181,7 @@ impl Row {
             target,
             check: None,
             sets_expiry: |_| false,
+            fixed_expiry: |_| None,
             padding_bytes: |_| 0,
             only_looks: |_| false,
             is_narrow: false,

@@ -3,11 +3,12 @@
 //! A step may have come from any router, so one with an unknown number or the wrong number of words
 //! gets an error reply.
 
+use std::collections::BTreeMap;
 use std::slice;
 
 use bytes::Bytes;
-use huddle_base::panics;
 use huddle_base::planted::{self, Bug};
+use huddle_base::{UnixMillis, panics};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
@@ -105,6 +106,27 @@ pub fn may_set_expiry(step: &Step) -> bool {
         Action::Put { lifetime_millis, .. } => lifetime_millis.is_some(),
         Action::Delete => false,
     }
+}
+
+/// The expiry that it may give its item, if that is a time of day.
+fn fixed_expiry(step: &Step) -> Option<UnixMillis> {
+    let Action::Call(call) = &step.action else { return None };
+    judge(call, |row| row.fixed_expiry)?
+}
+
+/// No later than the first expiry after `time` that one of the steps gives its key as a time of day, and that a later
+/// one finds still to come.
+pub fn own_expiry(steps: &[Step], time: UnixMillis) -> UnixMillis {
+    let (mut given, mut first) = (BTreeMap::new(), UnixMillis::NEVER);
+    for (step, next) in steps.iter().zip(steps.iter().skip(1)) {
+        if let Some(at) = fixed_expiry(step).filter(|&at| time < at) {
+            given.entry(&step.key).and_modify(|it| *it = at.min(*it)).or_insert(at);
+        }
+        if let Some(&at) = given.get(&next.key).filter(|_| !is_blind(next)) {
+            first = first.min(at);
+        }
+    }
+    first
 }
 
 /// About the most that a step adds to its item.

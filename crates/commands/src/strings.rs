@@ -1,6 +1,7 @@
 //! The commands on strings, counters included. A string is stored as it is.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_wire::item::Kind;
 
 use crate::draft::Body;
@@ -18,7 +19,7 @@ use crate::words::{integer, is, number};
 pub(crate) const ROWS: &[Row] = &[
     Row { is_plain_read: true, ..read(1, "get", 2, |key, _| get(key)) },
     Row { is_plain_read: true, ..read(2, "mget", -2, get_or_null).on_each(All, Fold::Array) },
-    Row { needs_value: set_needs_value, is_blind: set_is_blind, sets_expiry: |words| has_expiry(&words[1..]), ..write(3, "set", -3, set) },
+    Row { needs_value: set_needs_value, is_blind: set_is_blind, sets_expiry: |words| has_expiry(&words[1..]), fixed_expiry: |words| fixed_expiry(&words[1..]), ..write(3, "set", -3, set) },
     write(4, "mset", -3, |key, words| replace(key, &words[0], None)).on_each(Alternate, Fold::Last).blind(),
     beside("msetnx", -3, Alternate, set_all_if_absent),
     write(5, "setex", 4, |key, words| set_expiring(key, words, Unit::Seconds, "setex")).blind().expiring(),
@@ -26,7 +27,7 @@ pub(crate) const ROWS: &[Row] = &[
     write(7, "setnx", 3, set_if_absent).on_head(),
     write(8, "getset", 3, get_set),
     write(9, "getdel", 2, get_delete),
-    Row { sets_expiry: has_expiry, ..write(10, "getex", -2, get_expire) },
+    Row { sets_expiry: has_expiry, fixed_expiry, ..write(10, "getex", -2, get_expire) },
     write(11, "append", 3, |key, words| overwrite(key, length(key)?, &words[0])),
     Row { padding_bytes: |words| number(&words[0]).unwrap_or(0), ..write(12, "setrange", 4, set_range) },
     read(13, "getrange", 4, get_range),
@@ -142,6 +143,10 @@ fn has_expiry(options: &[Bytes]) -> bool {
     options.windows(2).any(|it| {
         Unit::of_option(&it[0]).is_some_and(|unit| unit != Unit::UnixMillis || it[1] != "1")
     })
+}
+
+fn fixed_expiry(options: &[Bytes]) -> Option<UnixMillis> {
+    options.windows(2).rev().find_map(|it| Unit::of_option(&it[0])?.time_of_day(&it[1]))
 }
 
 fn set_is_blind(words: &[Bytes]) -> bool {

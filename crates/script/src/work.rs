@@ -103,6 +103,8 @@ pub enum Ending {
         ties: BTreeSet<(usize, usize)>,
         /// How far it depends on the time.
         time_use: TimeUse,
+        /// The first expiry that it has set as a time of day, and then found still to come.
+        own_expiry: Option<UnixMillis>,
     },
     /// It touched a key that it wasn't given.
     Wants {

@@ -38,6 +38,7 @@ const WAITERS_MAX: usize = 4096;
 const WAITING_BYTES_MAX: usize = 64 << 20;
 
 /// Something that needs its keys to be free.
+#[allow(clippy::large_enum_variant, reason = "nearly all are shares, which a box would only slow")]
 pub(crate) enum Wish {
     Share(ShareWrite),
     Lock(LockRequest),

@@ -11,12 +11,15 @@
 //!
 //! So it does if it came to a key only after it had read the time, but not for ever, since the key may be
 //! named after that. In the end the key's cell checks the order, by the [`ShownTime`] of earlier commits.
+//!
+//! **Expiries.** An item that has expired since the run has another version. One whose expiry the run has set itself
+//! has not, so the commit is due before that.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Seeded, probe};
+use huddle_base::{Seeded, UnixMillis, probe};
 use huddle_commands::dump::stamp_step;
 use huddle_commands::{ShownTime, TimeUse};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Version};
@@ -54,7 +57,7 @@ impl Attempt {
             {
                 self.ran(Ending::stopped(self.tasks.len() - 1, too_much("read")))
             }
-            Ending::Done { replies, mut steps, touched, ties, time_use } => {
+            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiry } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -75,15 +78,25 @@ impl Attempt {
                     .collect();
                 steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
-                if let Next::Commit { commit } = &mut next
-                    && self.given.watched.is_empty()
-                {
-                    commit.units =
-                        units_of(commit, &self.given.units, &last_tasks, &ties).unwrap_or_default();
+                if let Next::Commit { commit } = &mut next {
+                    commit.due_before = self.due_before(own_expiry, has_read_clock);
+                    if self.given.watched.is_empty() {
+                        commit.units = units_of(commit, &self.given.units, &last_tasks, &ties)
+                            .unwrap_or_default();
+                    }
                 }
                 next
             }
         }
+    }
+
+    /// An expiry that moves with the time which a run has read is no deadline, or a short one could never be met.
+    fn due_before(
+        &mut self,
+        own_expiry: Option<UnixMillis>,
+        has_read_clock: bool,
+    ) -> Option<UnixMillis> {
+        own_expiry.filter(|&it| *self.first_own_expiry.get_or_insert(it) == it || !has_read_clock)
     }
 
     /// What must be done before a run that has used the time can count, if anything.

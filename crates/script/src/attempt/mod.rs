@@ -80,6 +80,8 @@ pub struct Attempt {
     is_time_pinned: bool,
     new_times: u32,
     awaited_time: Option<UnixMillis>,
+    /// The first time before which one of its commits was due.
+    first_own_expiry: Option<UnixMillis>,
     rank: Option<Rank>,
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
@@ -128,6 +130,7 @@ impl Attempt {
             is_time_pinned,
             new_times,
             awaited_time: None,
+            first_own_expiry: None,
             rank,
             locked,
             conflicts,

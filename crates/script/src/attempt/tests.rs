@@ -61,6 +61,7 @@ impl Store {
             version => version == Some(*expected),
         };
         commit.expected.iter().all(holds).then_some(())?;
+        commit.due_before.is_none_or(|it| self.millis < it.0).then_some(())?;
         let mut keys = Keys::new(UnixMillis(self.millis), 0, usize::MAX);
         for step in &commit.steps {
             keys.load(step.key.clone(), self.items.get(&step.key).and_then(|item| item.0.clone()));
@@ -143,6 +144,38 @@ fn a_script_that_reads_one_key_needs_no_commit() {
         Reply::bulk("1")
     );
     assert_eq!(store.commits, 0);
+}
+
+#[test]
+fn a_script_that_outlives_an_expiry_which_it_has_set_and_relied_on_runs_again() {
+    for text in [
+        "redis.call('SET', 'a', 1, 'PXAT', 100) return redis.call('EXISTS', 'a')",
+        "redis.call('TIME') redis.call('PEXPIREAT', 'a', 100) return redis.call('COPY', 'a', 'b')",
+    ] {
+        for (delay_millis, found) in [(0, 1), (100, 0)] {
+            let store = &mut Store::default();
+            store.set("a", "1");
+            let caller = Caller::script(text, &["a", "b"]).pause(store);
+            store.millis += delay_millis;
+            assert_eq!(caller.finish(store), Reply::Integer(found), "{text}");
+        }
+    }
+}
+
+#[test]
+fn an_expiry_that_it_has_only_set_is_no_deadline_nor_one_that_moves_with_the_time() {
+    let moving = "redis.call('PEXPIREAT', 'a', math.floor(redis.call('TIME')[2] / 1000) + 1)
+        return redis.call('EXISTS', 'a')";
+    for (text, commits) in [("return redis.call('PEXPIREAT', 'a', 100)", 1), (moving, 2)] {
+        let store = &mut Store::default();
+        store.set("a", "1");
+        let mut caller = Caller::script(text, &["a"]).pause(store);
+        store.millis += 100;
+        caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+        let caller = caller.pause(store);
+        store.millis += 100;
+        assert_eq!((caller.finish(store), store.commits), (Reply::Integer(1), commits), "{text}");
+    }
 }
 
 #[test]

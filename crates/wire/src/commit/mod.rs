@@ -53,6 +53,9 @@ pub struct Commit {
     /// needn't. Cells know nothing of this.
     #[serde(skip)]
     pub units: Box<[u32]>,
+    /// It conflicts unless it has locked all its keys before this time of day. Cells know nothing of this either.
+    #[serde(skip)]
+    pub due_before: Option<UnixMillis>,
 }
 
 impl Default for Commit {
@@ -64,8 +67,9 @@ impl Default for Commit {
 impl Commit {
     /// Steps without a condition. Their replies may take as much as a commit may.
     pub fn of(steps: Vec<Step>) -> Self {
-        let (expected, watched, units) = Default::default();
-        Self { steps, expected, watched, reply_bytes_max: COMMIT_BYTES_MAX, rank: None, units }
+        let (expected, watched, rank, units, due_before) = Default::default();
+        let reply_bytes_max = COMMIT_BYTES_MAX;
+        Self { steps, expected, watched, reply_bytes_max, rank, units, due_before }
     }
 
     /// How many *positions* it has: those of its steps, then of its expected versions, then of its
@@ -134,7 +138,7 @@ impl Committed {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Uncommitted {
-    /// An expected version didn't hold.
+    /// An expected version didn't hold, or it was [too late](Commit::due_before).
     Conflict,
     /// The step at this position passed a limit. An earlier one in another cell may pass one too.
     Limit { step: usize, limit: Limit },

@@ -51,9 +51,9 @@ impl Applier<'_> {
             true => setting.foremost().max(time.reached).plus(NOTICE_MILLIS),
             false => UnixMillis::NEVER,
         };
-        // Readers of a lone key find it due, and then ask the leader anyway.
+        // Readers of a lone key that has the expiry already find it due, and then ask the leader anyway.
         if first_expiry >= near
-            || run.keys.len() <= 1 && !has_other_shares
+            || run.keys.len() <= 1 && !has_other_shares && !run.is_expiry_new
             || written(&share.commit).next().is_none()
         {
             return Ok(());

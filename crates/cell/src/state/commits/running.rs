@@ -10,8 +10,8 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, panics, probe};
 use huddle_commands::trees::{has_pages, whole_bytes};
 use huddle_commands::{
-    Keys, Limit, Stored, is_blind, is_placeholder, is_sought_placeholder, needs_value, placeholder,
-    sought_placeholder, watched_placeholder,
+    Keys, Limit, Stored, is_blind, is_placeholder, is_sought_placeholder, needs_value, own_expiry,
+    placeholder, sought_placeholder, watched_placeholder,
 };
 use huddle_store::HEADS_ONLY;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share};
@@ -50,6 +50,8 @@ pub(super) struct Run<'s> {
     pub times: Times,
     /// Of the items that it relies on.
     pub first_expiry: UnixMillis,
+    /// Whether the run has set that itself.
+    pub is_expiry_new: bool,
     /// What it writes is a note of this.
     pub expiry_seen: UnixMillis,
 }
@@ -188,7 +190,9 @@ impl Applier<'_> {
         if let Some(allowance_bytes) = allowance_bytes {
             check_dropped_pages(&keys, allowance_bytes)?;
         }
-        let first_expiry = first_expiry(commit, &keys, &places);
+        let old_expiry = first_expiry(commit, &keys, &places);
+        let new_expiry = self.state.time.map_or(old_expiry, |_| own_expiry(&commit.steps, from));
+        let first_expiry = old_expiry.min(new_expiry);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
@@ -198,6 +202,7 @@ impl Applier<'_> {
             yielded: Committed { replies, versions },
             times,
             first_expiry,
+            is_expiry_new: new_expiry < old_expiry,
             expiry_seen,
         };
         self.limit_by_doubt(share, &mut run, wall_time);

@@ -36,7 +36,7 @@ fn so_it_has_at_a_follower_that_lacks_the_entry() {
     buy_just_before_an_expiry(|it| matches!(it, RaftMessage::Append { .. }));
 }
 
-fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) -> bool {
+pub fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) -> bool {
     let Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } = packet else {
         return false;
     };
@@ -276,7 +276,7 @@ fn or_if_they_have_lacked_it_for_seconds() {
     }
 }
 
-fn is_append(message: &RaftMessage) -> bool {
+pub fn is_append(message: &RaftMessage) -> bool {
     matches!(message, RaftMessage::Append { .. })
 }
 

@@ -6,6 +6,7 @@ mod expiry;
 mod last_moment;
 mod limits;
 mod once;
+mod own_expiries;
 mod panics;
 mod recoveries;
 mod script_times;

@@ -407,15 +407,19 @@ impl Committing {
                     self.cutter.prepares_all = true;
                     return self.abort_attempt(shared);
                 }
-                // In doubt it takes the latest time, but only if that makes a difference.
                 let TimeSpan { earliest, latest } = reply.time;
+                let passed = reply.time_reached.max(reply.time_committed).max(times.from);
+                // As for any expiry, a faster cell matters only to a commit on several keys.
+                let foremost = reply.foremost.filter(|_| self.cutter.key_count > 1);
+                let time_at_most = Some(passed.max(latest)).max(foremost).max(self.awaited_time);
+                if self.cutter.commit.due_before.is_some_and(|it| Some(it) <= time_at_most) {
+                    probe::hit("router: a commit was overdue");
+                    self.result = Some(Err(Uncommitted::Conflict));
+                    return self.abort_attempt(shared);
+                }
+                // In doubt it takes the latest time, but only if that makes a difference.
                 let locked_by = if times.until < latest { latest } else { earliest };
-                attempt.note_prepared(
-                    now,
-                    number,
-                    locked_by.max(reply.time_reached).max(reply.time_committed).max(times.from),
-                    reply.foremost,
-                );
+                attempt.note_prepared(now, number, locked_by.max(passed), reply.foremost);
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }
             Outcome::Conflict => Some(Uncommitted::Conflict),
