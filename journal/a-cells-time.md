@@ -65,7 +65,7 @@ Nine clocks are too few if neighbouring cells are wrong together, as machines th
 | Spread the six outsiders over the cluster | It costs nothing, but some minority still outvotes the rest. |
 | Ask every server, at a start or after a leap | A thousand servers would open a million connections, and a drift would go unnoticed. |
 | Doubt whenever the median of all differs | As above, clocks that are each wrong in their own way would stop every cell. |
-| **The coordinator's servers count all clocks, and report the time of a majority** | Chosen (`node/src/agreed_time/census.rs`). One can't outvote another, since its count is behind after a freeze. |
+| **The coordinator's servers count all clocks, and report the time of a majority** | Chosen (`node/src/agreed_time/census.rs`). One can't outvote another, since its count is behind after a freeze. Votes hand the last majority back, so it outlasts their restarts. |
 
 An idle cell of a cluster of 144 servers now sends 170 messages to others in 4 s. At most 54 are for this.
 

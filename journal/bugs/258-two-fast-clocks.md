@@ -14,19 +14,29 @@
 
 The first count of all clocks had a hole too, as a model testing it showed. A server of the coordinator that had just started had heard few votes, and that passed for a count without a majority. A rolling restart then deleted the key in 4 of 5 runs. A count now says whether it is complete, and the last one stands until it is.
 
-Another such model then showed that a complete count could still have too few votes. Six of 21 clocks were fast. The coordinator's servers were cut off for 12 s, and each counted only itself, so the key went when the cut healed. It also went if five servers with right clocks died. Each of the three now keeps its last majority until half of all seats vote against it, or no clock that it hears shows that time any more.
+Another such model then showed that a complete count could still have too few votes. Six of 21 clocks were fast. The coordinator's servers were cut off for 12 s, and each counted only itself, so the key went when the cut healed. It also went if five servers with right clocks died. Each of the three then kept its last majority until half of all seats voted against it, or no clock that it heard showed that time any more.
 
-The finder proposed to call such a count incomplete. That was rejected by argument: cells would keep the old majority for as long as half of the servers are dead, so a right step of all clocks would leave a lasting doubt. Cold starts would wait longer too.
+The finder proposed to call such a count incomplete. We rejected that by argument, since a right step of all clocks would leave a lasting doubt while half of the servers are dead.
+That was the wrong trade. Three ways to forget the majority were left, and each deleted the key in virtual time, with 24 servers:
+
+| the coordinator's servers | right and fast clocks that run | why they forgot |
+|---|---|---|
+| restart after four others have died | 11 and 9 | They kept it only in memory. |
+| are fast too, and are cut off for 12 s | 15 and 9 | No clock that they heard showed it. |
+| restart while they are cut off | 15 and 9 | Their count of one vote was complete, and replaced the cells' last. |
+
+So a count is now complete only once half of all seats have voted, and only that many can overturn a majority. Each vote also hands back the last majority that its server was told. A teller that has none takes the median of those, unless half vote against it.
+We weighed a file in its place. It would have to name the time by the teller's own clock, which may be the wrong one, and a spare that takes the seat would lack it.
 
 **Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, `record/restarted_tellers_let_fast_cells_delete`, and `record/healed_tellers_let_fast_cells_delete`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step wait until half are back. A vote is about 20 bytes longer.
 
 ## What is left, and why no system could do better
 
-Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, the coordinator's servers must also know of no right majority. So either half of all clocks are wrong, or the cell has no count from any of the three, or half are wrong or silent and the three have no earlier majority to keep.
+Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, the coordinator's servers must also know of no right majority. So either half of all clocks are wrong, or the cell has no count from any of the three, or half are wrong or silent and no server that has run on was ever told a majority.
 
 Take a cluster of three servers, which are switched off at noon with a key that expires at one. They start again, and two clocks show two o'clock while the third shows noon.
 
@@ -38,8 +48,8 @@ The same holds for a drift, since the monotonic clock drifts with the time of da
 
 The argument carries over to any size. A run in which most clocks are fast looks just like one in which that much time has passed, and the others are slow. A program that keeps the key in the first must refuse in the second, where a cell's own clocks and most others are right. So it would let a minority of wrong clocks stop expiry everywhere. A silent clock says nothing, and waiting for it would let a dead server do the same.
 
-Two parts are choices, and not proofs. The coordinator's servers don't save their last majority. Each loses it in a restart, or if it hears no right clock, as when it is cut off and its own is wrong. `nor_if_the_coordinators_servers_then_restart` shows the former, and is expected to fail.
+A power cut to all servers ends the last majority, since nothing says how long it lasted. That is the proof's case again. `nor_after_a_power_cut_with_no_majority_left` shows it, and is expected to fail.
 
-And while the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
+One part is a choice, and not a proof. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

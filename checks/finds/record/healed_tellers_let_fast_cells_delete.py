@@ -4,6 +4,7 @@
 The coordinator's three servers are cut off for 12 s, and the key outlasts that. But each has gone on asking itself, so
 its count of one vote passes for complete, and replaces the last one. With `--control` they are paused instead.
 With `--silent` nothing is cut: five servers with right clocks die, so that six of the 16 clocks that answer are fast.
+Add `--restart`, and the coordinator's servers then restart.
 """
 
 import signal
@@ -44,6 +45,9 @@ def case(lab):
     if "--silent" in sys.argv:
         lab.kill(*[lab.servers[it] for it in (1, 4, 7, 15, 18)[CONTROL:]])
         time.sleep(6)
+        if "--restart" in sys.argv:
+            lab.kill(*hosts)
+            [it.start() for it in hosts]
     else:
         [it.send(signal.SIGSTOP) for it in hosts] if CONTROL else cut_off(lab, hosts)
         time.sleep(12)

@@ -114,7 +114,8 @@ pub struct TimeOfDay {
     pub remembered_micros: Option<(i64, i64)>,
     /// The time by which it takes keys for expired. With a tally, it is the latest of any server's.
     pub foremost_micros: Option<i64>,
-    /// Only the coordinator's servers add this, and only in a large cluster.
+    /// Only the coordinator's servers add this, and only in a large cluster. A vote hands it back, with the last
+    /// majority that its sender was told.
     pub tally: Option<Tally>,
 }
 
@@ -125,7 +126,8 @@ pub struct Tally {
     pub asked_at: Time,
     /// The least and the most of the time on which over half of the seated servers' clocks agree.
     pub majority_micros: Option<(i64, i64)>,
-    /// Whether every running server has had time to vote. Until then, the lack of a majority says nothing.
+    /// Whether every running server has had time to vote, and half of all seats have. Until then, the lack of a
+    /// majority says nothing.
     pub is_complete: bool,
 }
 

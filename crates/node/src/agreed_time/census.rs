@@ -2,6 +2,9 @@
 //!
 //! The coordinator's three servers are the *tellers*. Every seated server asks them for the time, and gives its own
 //! in return. So hearing all clocks takes a few messages for each server, however many there are.
+//!
+//! A majority stands until half of the seats vote against it. Each vote hands back the last one that its server was
+//! told, so a teller that has restarted gets that back.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +26,7 @@ pub(crate) fn tellers(map: &Map) -> &[ServerId] {
 struct Vote {
     heard_at: Time,
     shown: Span,
+    last_majority: Option<Span>,
     foremost: Option<i64>,
 }
 
@@ -33,7 +37,8 @@ pub(crate) struct Census {
     /// It stands while the servers that are silent could still make it one.
     majority: Option<Span>,
     foremost: Option<i64>,
-    /// When those two are next worked out.
+    is_complete: bool,
+    /// When those three are next worked out.
     counts_at: Time,
     /// Since when it has been asked without a break, such as a restart or a pause.
     open_since: Option<Time>,
@@ -44,7 +49,9 @@ impl Census {
         if it.asked_at <= now {
             let shown = Span::read((it.own_micros, it.own_micros), it.asked_at, now);
             let foremost = it.foremost_micros.map(|it| it.saturating_sub_unsigned(now.micros));
-            self.votes.insert(from, Vote { heard_at: now, shown, foremost });
+            let handed_back = it.tally.and_then(|it| it.majority_micros);
+            let last_majority = handed_back.map(|micros| Span::read(micros, it.asked_at, now));
+            self.votes.insert(from, Vote { heard_at: now, shown, last_majority, foremost });
         }
     }
 
@@ -60,17 +67,18 @@ impl Census {
     /// Adds what it knows to its own `answer`.
     pub fn tell(&mut self, now: Time, map: &Map, answer: &mut TimeOfDay) {
         self.open_since.take_if(|_| now - self.counts_at > AGREEMENT_SPAN);
-        let is_complete = now - *self.open_since.get_or_insert(now) >= AGREEMENT_SPAN;
+        let has_had_time = now - *self.open_since.get_or_insert(now) >= AGREEMENT_SPAN;
         if now >= self.counts_at {
-            self.count(now, map, is_complete);
+            self.count(now, map, has_had_time);
         }
         let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
         let majority_micros = self.majority.map(|it| (at(it.least), at(it.most)));
-        answer.tally = Some(Tally { asked_at: now, majority_micros, is_complete });
+        answer.tally =
+            Some(Tally { asked_at: now, majority_micros, is_complete: self.is_complete });
         answer.foremost_micros = answer.foremost_micros.max(self.foremost.map(at));
     }
 
-    fn count(&mut self, now: Time, map: &Map, is_complete: bool) {
+    fn count(&mut self, now: Time, map: &Map, has_had_time: bool) {
         self.counts_at = now + URGENT_INTERVAL;
         self.votes.retain(|_, it| now - it.heard_at <= ANSWER_DELAY_MAX);
         let fresh = self.votes.values().filter(|it| now - it.heard_at <= AGREEMENT_SPAN);
@@ -80,10 +88,13 @@ impl Census {
         let backers = |time| shown.iter().filter(|it| it.distance(time) <= ALIKE_MICROS).count();
         let found =
             (!shown.is_empty()).then(|| median(&shown)).filter(|&it| 2 * backers(it) > seats);
-        // Silence overturns no majority. One that nobody shows any more must go, since all clocks may have stepped.
-        let stands = |&last: &Span| {
-            2 * (shown.len() - backers(last)) < seats && (backers(last) > 0 || !is_complete)
+        self.is_complete = has_had_time && 2 * shown.len() >= seats;
+        // Until then the servers keep theirs, and the first few votes may be from before a freeze.
+        let handed_back = || {
+            let all = Vec::from_iter(self.votes.values().filter_map(|it| it.last_majority));
+            (self.is_complete && !all.is_empty()).then(|| median(&all))
         };
-        self.majority = found.or(self.majority.filter(stands));
+        let stands = |&last: &Span| 2 * (shown.len() - backers(last)) < seats;
+        self.majority = found.or_else(|| self.majority.or_else(handed_back).filter(stands));
     }
 }

@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
 use huddle_wire::ServerId;
-use huddle_wire::peer::TimeOfDay;
+use huddle_wire::peer::{Tally, TimeOfDay};
 
 pub(crate) use self::census::{Census, tellers};
 use self::outsiders::APART_MICROS;
 pub(crate) use self::outsiders::outsiders;
-use self::verdict::{Belief, Clock, Clocks, Span, TOLERANCE_MICROS, verdict};
+use self::verdict::{Belief, Clock, Clocks, Span, TOLERANCE_MICROS, median, verdict};
 
 /// Guessed. A wrong clock is noticed at once, and the interval only bounds how old a reading is.
 const ASK_INTERVAL: Duration = Duration::from_secs(2);
@@ -261,6 +261,19 @@ impl AgreedTime {
         TimeOfDay { asked_at, own_micros, remembered_micros, foremost_micros, tally: None }
     }
 
+    /// Its answer to a teller's `tally`.
+    pub fn vote(&self, now: Time, tally: Tally) -> TimeOfDay {
+        let at = |offset: i64| offset.saturating_add_unsigned(now.micros);
+        let last = Some(self.majorities()).filter(|it| !it.is_empty()).map(|it| median(&it));
+        let majority_micros = last.map(|it| (at(it.least), at(it.most)));
+        let answer = self.answer(now, tally.asked_at);
+        TimeOfDay { tally: Some(Tally { majority_micros, ..tally }), ..answer }
+    }
+
+    fn majorities(&self) -> Vec<Span> {
+        self.tellers.iter().filter_map(|it| self.readings.get(it)?.majority).collect()
+    }
+
     pub fn handle_answer(&mut self, now: Time, from: ServerId, it: TimeOfDay) {
         let TimeOfDay { asked_at, own_micros, remembered_micros, foremost_micros, tally } = it;
         let is_fresh = now - asked_at <= ANSWER_DELAY_MAX;
@@ -358,11 +371,7 @@ impl AgreedTime {
                 .iter()
                 .filter_map(|it| Some(self.readings.get(it)?.clock))
                 .collect(),
-            majorities: self
-                .tellers
-                .iter()
-                .filter_map(|it| self.readings.get(it)?.majority)
-                .collect(),
+            majorities: self.majorities(),
         })
     }
 

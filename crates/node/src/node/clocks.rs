@@ -45,7 +45,7 @@ impl Node {
         self.time_of_day.handle_answer(now, from, answer);
         self.tell_time_of_day();
         if let Some(tally) = answer.tally {
-            let vote = self.time_of_day.answer(now, tally.asked_at);
+            let vote = self.time_of_day.vote(now, tally);
             self.send(from, PeerMessage::ClockVote(vote));
         }
         if let Some((micros, servers)) = self.time_of_day.poll_leap(now) {

@@ -82,13 +82,49 @@ fn nor_when_the_coordinators_servers_come_back_from_being_cut_off() {
         outlives(|shop, wrong| {
             restart_fast(shop, wrong);
             shop.run(seconds(5));
-            let hosts = shop.map().coordinator.servers;
-            shop.loses = Box::new(move |it| {
-                matches!(it, Packet::Peer { from, to, .. }
-                    if from != to && (hosts.contains(from) || hosts.contains(to)))
-            });
-            shop.run(seconds(millis) / 1000);
-            shop.loses = Box::new(|_| false);
+            cut_off_hosts(shop, millis);
+        });
+    }
+}
+
+fn cut_off_hosts(shop: &mut Shop, millis: u64) {
+    let hosts = shop.map().coordinator.servers;
+    shop.loses = Box::new(move |it| {
+        matches!(it, Packet::Peer { from, to, .. }
+            if from != to && (hosts.contains(from) || hosts.contains(to)))
+    });
+    shop.run(seconds(millis) / 1000);
+    shop.loses = Box::new(|_| false);
+}
+
+#[test]
+fn nor_if_those_were_fast_too_and_heard_no_right_clock_meanwhile() {
+    for millis in [12_000, 12_500, 13_000, 13_500] {
+        outlives(|shop, wrong| {
+            let hosts = shop.map().coordinator.servers.map(|it| it.0);
+            restart_fast(shop, &wrong[..6]);
+            set_clocks(shop, hosts, 2 * HOUR_MILLIS);
+            shop.run(seconds(5));
+            cut_off_hosts(shop, millis);
+        });
+    }
+}
+
+fn restart_hosts(shop: &mut Shop) {
+    for host in shop.map().coordinator.servers {
+        shop.kill(host.0);
+        shop.start(host.0);
+    }
+}
+
+#[test]
+fn nor_if_they_had_restarted_out_of_reach() {
+    for millis in [12_000, 12_500, 13_000, 13_500] {
+        outlives(|shop, wrong| {
+            restart_fast(shop, wrong);
+            shop.run(seconds(5));
+            restart_hosts(shop);
+            cut_off_hosts(shop, millis);
         });
     }
 }
@@ -109,17 +145,48 @@ fn nor_when_so_many_others_die_that_the_rest_are_no_majority() {
     outlives(restart_fast_and_lose_four_others);
 }
 
-/// What is left of bug 258: a teller doesn't save its last majority.
 #[test]
-#[should_panic(expected = "it went early")]
 fn nor_if_the_coordinators_servers_then_restart() {
     outlives(|shop, wrong| {
         restart_fast_and_lose_four_others(shop, wrong);
-        for host in shop.map().coordinator.servers {
-            shop.kill(host.0);
-            shop.start(host.0);
-        }
+        restart_hosts(shop);
     });
+}
+
+#[test]
+fn nor_if_the_fast_cells_restart_after_them() {
+    outlives(|shop, wrong| {
+        restart_fast_and_lose_four_others(shop, wrong);
+        restart_hosts(shop);
+        restart_fast(shop, wrong);
+    });
+}
+
+/// What is left of bug 258: no clock that has run on says how long the power was off.
+#[test]
+#[should_panic(expected = "it went early")]
+fn nor_after_a_power_cut_with_no_majority_left() {
+    outlives(|shop, wrong| {
+        restart_fast_and_lose_four_others(shop, wrong);
+        let others = Vec::from_iter(shop.nodes().map(|it| it.0).filter(|it| !wrong.contains(it)));
+        others.iter().for_each(|&server| shop.kill(server));
+        restart_fast(shop, wrong);
+        others.into_iter().for_each(|server| shop.start(server));
+    });
+}
+
+#[test]
+fn restarted_tellers_bring_back_no_majority_from_before_all_clocks_stepped() {
+    for pause_millis in [0, 500, 1500, 2500, 3500] {
+        let mut shop = Shop::open(SERVERS, SERVERS);
+        let keys = shop.spread_keys();
+        shop.run(seconds(5));
+        restart_hosts(&mut shop);
+        shop.run(seconds(pause_millis) / 1000);
+        set_clocks(&mut shop, 0..SERVERS, HOUR_MILLIS);
+        shop.run(seconds(6));
+        shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).unwrap();
+    }
 }
 
 #[test]
