@@ -40,7 +40,7 @@ In each case, two histories give the servers that run the same disks, clocks and
 We checked these against the code once more. Passes are counted on a clock that runs while a machine is suspended, and reads, writes, backups and flushes all need one. The third case reaches a little further than it says.
 Servers count by their own maps, so two former holders of a cell's seats, which never heard that they were replaced, answer for that cell. The twin history is a power cut before their replacement.
 
-One remainder is a choice, and not a limit. Four frozen cells of nine or more fool a gateway that was frozen with them, for 8 s. To stop that, [every query would visit half of the cluster](frozen-clocks.md#why-not-half-of-a-large-cluster).
+One remainder is a choice, and not a limit. Four frozen cells of nine or more fool a gateway that was frozen with them, for 8 s. To stop that, [every query would visit half of the cluster](the-guard.md#asking-half-of-the-cells).
 
 [Bug 92](bugs/92-init-founds-a-second-cluster.md) is alike. While no server of the first cluster can reach them, three emptied hosts have what they had at the first founding. Only the id in a gateway's command differs, and it is required. The seeds of `init` may differ too, so it waits for all of them.
 [Bug 319](bugs/319-init-beside-a-running-cluster.md) was the case in which the first cluster could reach them, and didn't try.
@@ -73,4 +73,22 @@ So they confirm one, of which the other cell can't have heard. A cluster of thre
 A wait with a timeout would help only while keepers answer. There the word is already in the leader's socket before the reply is, and the kernel delivers it even if the process dies. What remains is a word that is lost on its way just as all three machines stop, or that no keeper has synced when all lose power.
 To cover the first, every write would take another round trip, and for the second another sync. Neither was built.
 
-A gateway that survives has a trace too, in the reply. It could tell each server on connecting. That would protect its own clients, even in a cluster of three, but not those of a gateway that connects sooner. It would also let any one router stop a cell until a recovery. It wasn't built.
+## A router's trace
+
+A gateway that survives has a trace too, in the reply, even in a cluster of three. We built two ways to use it, and kept neither.
+
+In both, a router kept each cell's highest applied index, with the term of that reply. Going back breaks every connection, so each request on a later connection named that pair. It is refuted by a shorter log, or by an entry of a later term at or below that index.
+Connections that had lasted named nothing new, or a follower that lacks its dead leader's last entry would have refused reads during the election.
+
+We rolled a cluster of three back in virtual time, in 18 ways. It forgot 0, 1 or 3 whole restarts and 1, 5 or 20 writes, and the router then idled for 0 or 20 s.
+
+| a server that is refuted | runs without an old value | what failed |
+|---|---|---|
+| takes it as a keeper's word, so that the cell waits for a recovery | 17 of 18 | `fuzz_what_routers_send`: garbled requests stopped two sound cells of three until a recovery. No router can do that today. |
+| only refuses that request | 18 of 18, but 6 once another router had made 50 writes | All that had forgotten a restart served again, since their logs had grown past the index in no later term. |
+
+The second is safe, and would protect a cluster's only gateway. But the status calls the cell healthy meanwhile, and the evident cure is to restart the gateway, which then reads the old values.
+Other gateways read them all along. We judged that not worth a further field in every request, which is a choice and no proof.
+
+What is left to try is the first way, with a pair that the cell has sealed, so that no router can make one up. That takes a secret in each cell's stored state, and a seal in every reply.
+Even that protects no gateway that calls before the one with the trace.

@@ -52,6 +52,23 @@ So the second option was built as well, for growth (`crates/node/src/admission.r
 It begins to only 5 s after it has taken that map. Routers ask for a newer one every second, so there is no round of refusals. That closes the cases that were seen, in which the gateway missed the `add-cell` and the servers didn't.
 The plan still asks, since the servers may have missed it too. Of two cells that are added at once, only the later number counts.
 
+## Asking half of the cells
+
+Four frozen cells of nine fool a router that was frozen with them ([bug 98](bugs/98-frozen-written-off-cell-serves.md)). We lifted the first rule's limit of four, and `nor_are_four_of_nine` then passed on nothing.
+These figures are from virtual time, for one router and operations on one key, one at a time.
+
+| cells | requests for a write, asking four | asking half | for a read, asking four | asking half | the first write after up to half of the cells fall silent, in ms: asking four | asking half |
+|---|---|---|---|---|---|---|
+| 9 | 7 | 9 | 7.9 | 9.9 | 5 | 247 |
+| 16 | 7 | 15 | 7.9 | 15.9 | 247 | 369 |
+| 48 | 7 | 47 | 7.7 | 47.7 | 247 | 371 |
+
+That is one request for each cell, so 133 with 400 servers. A busy router shares them among its operations, which we didn't measure. But each operation would wait for the slowest of half of the cells, and every router would keep calling a third of all servers.
+Large clusters already starve at such calls ([bug 75](bugs/75-starved-gateways.md)), so it was undone. Asking half only for writes costs each write the same, and leaves the old reads.
+
+No cheaper rule exists, unless it leaves a gap. Suppose that a router passes a result on after hearing fewer than half of the cells since its operation began. Freeze it and those cells just before, give them up, and thaw them.
+They hear what they would have heard, so it passes the result on. A higher limit only moves the gap, to five of eleven and so on. The plan asks for `--others-are-off` in every such case.
+
 ## What it costs
 
 - **Half of the cells, given up and booted again, serve a router that reaches no survivor.** 0.5 refused that, by the same wait that made it stop after a power cut: the two look alike.

@@ -48,3 +48,7 @@ The case has no wait any more. The tests are `unseen_rollbacks::nor_do_they_once
 If that second leader was elected before any keeper was heard, its followers serve for the time of one sync. `not_even_for_a_moment_…` is expected to fail. [A write that waits for a keeper](../roll-calls.md#why-no-write-waits-for-a-keeper) would close nothing more of the proof's case.
 
 The cost is one system call before each batch's replies, which used to come after them, and six after a lull. Keepers write one more small file each second.
+
+**A router's trace.** A gateway that has kept running has seen the lost writes, and still gets the old values. We [built two cures](../roll-calls.md#a-routers-trace), and kept neither. One stopped the cell in 17 of 18 runs without an old value, but let garbled requests stop two sound cells.
+The other only refused that gateway, and held in 6 of 18 runs once another had written. `nor_to_a_router_that_has_seen_the_write` is expected to fail.
+The older test of a write without any trace had left its router running, which the first cure showed. It now restarts it.

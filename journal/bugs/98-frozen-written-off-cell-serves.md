@@ -40,3 +40,4 @@ It found a silent wait: a peer that runs 0.4 renews a pass for ever, so beside t
 **In 0.6.** [The router's guard](../the-guard.md) has replaced countersigns, against as many cells. Four of nine now fool only a router whose clock stood still too.
 
 **After 0.6.** Cells that were paused while their clocks ran now [wait for a roll call](../roll-calls.md). That can't help those whose clocks stood still, since nothing tells them that they were away.
+We then had the router [ask half of the cells for every operation](../the-guard.md#asking-half-of-the-cells). That closed four of nine. But with 48 cells a write took 47 requests instead of 7, and a read 48 instead of 8, so it was undone.

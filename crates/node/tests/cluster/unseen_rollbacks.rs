@@ -344,9 +344,21 @@ fn a_cell_may_restart_beside_any_one_dead_cell() {
 #[test]
 #[should_panic(expected = "it answers from its old disks")]
 fn old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write() {
+    forget_a_write_apart(|shop| shop.restart_router(Default::default()));
+}
+
+/// Also left of bug 3: no server learns what a router has seen.
+#[test]
+#[should_panic(expected = "it answers from its old disks")]
+fn nor_to_a_router_that_has_seen_the_write() {
+    forget_a_write_apart(|_| {});
+}
+
+fn forget_a_write_apart(meanwhile: impl FnOnce(&mut Shop)) {
     let mut shop = Shop::open(6, 6);
     crate::write_offs::cut_off(&mut shop, 3..6);
     let item = forget_one_write(&mut shop);
+    meanwhile(&mut shop);
     shop.run(seconds(1));
     shop.loses = Box::new(|_| false);
     (3..6).for_each(|server| shop.start(server));
