@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Bug 426 with right clocks and no lost message, if the transaction itself sets the expiry on which it relies.
 
-Promises X1, P1 and X11. Cell 1's syncs take 0.2 s. `offer` (cell 0) expires at a fixed time. Just before, a buyer sends
-MULTI, SET hold 1 PXAT that time, EXISTS hold, SET paid 1, EXEC (all in cell 1), and finds the hold alive. Another client reads
-`offer` until it has expired, and then `paid` as absent. In the control, an earlier command has set the hold's expiry.
+Cell 1's syncs take 0.2 s. `offer` (cell 0) expires at a fixed time. Just before, a buyer's transaction in cell 1 gives
+`hold` that expiry, finds it alive, and writes `paid`. Another client reads `offer` until it has expired, and then
+`paid` as absent. In the control, an earlier command has set the hold's expiry.
 """
 
 import time

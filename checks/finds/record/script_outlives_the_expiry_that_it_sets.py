@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """With right clocks and no fault, a script takes effect after an expiry before which it found its own key alive.
 
-Promises X1, X11 and G1, as in bugs 260 and 426. An offer ends at a fixed time. A bid gives its own key that expiry, and
+As in bugs 260 and 426. An offer ends at a fixed time. A bid gives its own key that expiry, and
 enters the list of bids only if the key then exists. A snapshot shows the offer as expired, and no bid. The bid appears
 afterwards, which no order of the two explains. The script takes a moment, so that the end falls into its run.
 
-With `--multi` there is no script and no slow run: a transaction sets the expiry and uses `COPY`, in the last milliseconds.
+With `--multi` there is no script: a transaction sets the expiry and uses `COPY`, in the last milliseconds.
 In the control, the bid's key got the same expiry from an earlier command.
 """
 
@@ -39,7 +39,14 @@ def case(cluster):
         time.sleep(max(0, end / 1000 - time.time() - random.random() ** 2 * (0.03 if IS_MULTI else 0.8)))
         if IS_MULTI:
             setting = [("SET", own, 1, "PXAT", end)] * (not CONTROL)
-            commands = [("MULTI",), *setting, ("COPY", own, own + "copy"), ("SET", bids, "bid"), ("EXISTS", own), ("EXEC",)]
+            commands = [
+                ("MULTI",),
+                *setting,
+                ("COPY", own, own + "copy"),
+                ("SET", bids, "bid"),
+                ("EXISTS", own),
+                ("EXEC",),
+            ]
         else:
             commands = [("EVAL", BID, 2, own, bids, end, "keeps" if CONTROL else "sets")]
         bidder.send_all(commands)
@@ -49,7 +56,7 @@ def case(cluster):
         if isinstance(reply, list) and reply[-1] == 1:
             in_time += 1
             missed += snapshot[1] == b"none"
-    return missed, f"{missed} of {in_time} bids that were in time are missing from a snapshot that shows the offer expired"
+    return missed, f"{missed} of {in_time} bids that were in time are missing beside the expired offer"
 
 
 case_rig.main(case)
