@@ -425,7 +425,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **fixed in part** |
 | [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | fixed |
 | [422](422-dropped-script-halves-transactions.md) | Another client's scripts make ioredis's transactions commit without their own | fixed |
-| [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | fixed |
+| [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **fixed in part** |
 | [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
 | [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
 | [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | **fixed in part** |
@@ -469,4 +469,15 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [465](465-moved-note-stops-a-cell-after-a-step-back.md) | A cell answers no read if clocks are set back after a note has moved there | fixed |
 | [466](466-told-life-waits-for-a-faster-cell.md) | A slightly fast cell starves transactions that ask for a time to live in other cells | fixed |
 | [467](467-info-shows-no-keys.md) | `INFO` shows no keys while a cell's former leader is silent | fixed |
-| [468](468-broken-connections-slow-a-copy.md) | Connections that keep breaking slow the copy of large items | **open** |
+| [468](468-broken-connections-slow-a-copy.md) | Connections that keep breaking slow the copy of large items | fixed |
+| [469](469-a-test-draws-a-port-twice.md) | The tests of imports fail when they draw one port twice | fixed |
+| [470](470-import-trusts-a-silent-sentinel.md) | An import from a replaced primary exits with 0 if its Sentinels are slow | fixed |
+| [471](471-export-misses-a-reload.md) | An export succeeds though its Redis has reloaded an older file | fixed |
+| [472](472-recovery-of-another-cluster.md) | `huddle recover` plans for another cluster that has a seed's address | fixed |
+| [473](473-restore-crowds-a-gateway.md) | A restore of large collections gives up, for lack of room in the gateway | fixed |
+| [474](474-cut-peer-port-stops-backups.md) | A backup fails while its gateway can't reach a leader's peer port | **open** |
+| [475](475-simulate-misses-the-fan-out.md) | `simulate` is often over 10% off a live cluster's fan-out | **open** |
+| [476](476-late-order-undoes-a-confirmed-one.md) | An order that ended as `UNKNOWN` undoes a later, confirmed one | fixed |
+| [477](477-late-messages-follow-later-ones.md) | A pipeline's messages reach a subscriber out of order | fixed |
+| [478](478-dropped-eval-is-not-cached.md) | After one oversized `EVAL`, ioredis's transactions commit without their script | fixed |
+| [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | fixed |
