@@ -205,12 +205,31 @@ class DoubtfulCopies(WithTools):
         way = self.before(old, b"MULTI", lambda: (new.replicaof("NO", "ONE"), old.client_kill_filter(_type="slave")))
         self.tool("export", way, "--replace", failure="has failed over")
 
-    def test_a_reload_fails_an_export(self):
+    def test_a_reload_fails_an_export_or_an_import(self):
         target = self.start("--enable-debug-command", "yes")
         self.connect().mset(ITEMS), target.save()
         way = self.before(target, b"MULTI", lambda: target.execute_command("DEBUG", "RELOAD", "NOSAVE"))
         self.tool("export", way, failure="may have reloaded")
         self.tool("export", target)
+        way = self.before(target, b"TYPE", lambda: target.execute_command("DEBUG", "RELOAD", "NOSAVE"))
+        self.tool("import", way, failure="may have reloaded")
+
+    def test_an_import_of_one_node_fails_if_that_gives_keys_or_slots_away(self):
+        def migrate():
+            taker.execute_command("CLUSTER", "SETSLOT", slot, "IMPORTING", ids[0])
+            giver.execute_command("CLUSTER", "SETSLOT", slot, "MIGRATING", ids[1])
+            giver.migrate("127.0.0.1", taker.port, giver.keys(), 0, 60_000)
+
+        (giver, taker, _), slot = self.start_cluster(replicas=0), 3300
+        ids = [cluster_command(it, "MYID")[-1] for it in (giver, taker)]
+        giver.set("{b}1", 1), giver.execute_command(*READER)
+        self.tool("import", giver, "--one-node")
+        # Newer servers move whole slots without MIGRATE. And this user may not list the slots.
+        for act, login in (lambda: cluster_command(giver, "SETSLOT", 0, "NODE", ids[1]), ""), (migrate, "reader:word@"):
+            words = self.command("import", self.before(giver, b"TYPE", act), "--one-node", login=login)
+            done = subprocess.run(words, capture_output=True, check=False)
+            self.assertEqual(done.returncode, 1)
+            self.assertIn(b"being resharded", done.stderr)
 
     def test_a_pause_fails_no_export(self):
         def pause():

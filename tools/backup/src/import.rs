@@ -16,7 +16,7 @@ use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Found, FromOptions, Layout, Memory, RESHARDED, Skipped, Source, Use, while_steady,
+    Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, Use, while_steady,
 };
 
 const EXAMPLES: &str = "\
@@ -49,7 +49,7 @@ pub struct Args {
     // Gains a copy from a cluster that can't be checked as a whole; no speed was measured. Off
     // because it leaves out the other nodes' keys. Turn it on when the whole import is refused,
     // once for each primary. See journal/bugs/26-partial-import.md.
-    /// Of a Redis Cluster, copy only the node that is named [default: every primary]
+    /// Of a Redis Cluster, copy only the node that is named. No slot may move between such runs [default: every primary]
     #[arg(long)]
     one_node: bool,
     #[command(flatten)]
@@ -83,8 +83,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut copy_all = |sink: &mut Sink| {
         for node in layout.nodes() {
             let source = &mut layout.connect_unchanged(node)?;
+            let share =
+                |source: &_| args.one_node.then(|| Share::ask(source, &address)).transpose();
+            let before = share(source)?;
             copy(source, address.database, &mut cluster.link(), sink, &mut skipped)
                 .with_context(|| layout.address(node).host_and_port)?;
+            ensure!(share(source)? == before, RESHARDED);
         }
         Ok(())
     };

@@ -42,6 +42,8 @@ pub struct History {
     swaps: u64,
     /// The calls of `DEBUG`. Most do no harm, but a reload shows only here.
     pub debugs: u64,
+    /// The calls of `MIGRATE`.
+    pub migrations: u64,
     /// The calls of `INFO`, which fall only if the counts are reset.
     pub questions: u64,
     pub replicas: Vec<Replica>,
@@ -85,6 +87,7 @@ impl History {
             parent: info.get("master_replid2").zip(info.get("second_repl_offset")),
             flushes: calls("flushall") + calls("flushdb"),
             debugs: calls("debug"),
+            migrations: calls("migrate"),
             swaps: calls("swapdb"),
             questions: calls("info"),
             replicas: lines.filter_map(replica).collect(),

@@ -22,7 +22,7 @@ pub use history::{History, Upheaval};
 pub use kept_alive::KeptAlive;
 pub use layout::{Layout, Listing, Sources};
 pub use memory::Memory;
-pub use nodes::{HALF_MOVED, RESHARDED};
+pub use nodes::{HALF_MOVED, RESHARDED, Share};
 pub use other_huddle::OtherHuddle;
 pub use skipped::Skipped;
 pub use source::{Found, Skip, Source};

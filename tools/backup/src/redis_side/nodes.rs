@@ -13,6 +13,7 @@ use huddle_launch::convert;
 use redis::{Value, cmd};
 
 use super::address::Address;
+use super::history::History;
 use super::source::Source;
 
 pub const RESHARDED: &str = "the Redis Cluster is being resharded, or has failed over";
@@ -119,6 +120,29 @@ fn slot_range(text: &str) -> Option<RangeInclusive<usize>> {
 pub fn check_unchanged(before: &[Primary], address: &Address) -> anyhow::Result<()> {
     ensure!(primaries(address)? == before, RESHARDED);
     Ok(())
+}
+
+/// What shows that one node has given keys away, without a word from the others.
+#[derive(PartialEq)]
+pub struct Share {
+    /// None if the user may not list them.
+    slots: Option<Vec<String>>,
+    migrations: u64,
+}
+
+impl Share {
+    /// None unless `source` is a node of a cluster.
+    pub fn ask(source: &Source, address: &Address) -> anyhow::Result<Option<Self>> {
+        if !source.identity()?.is_cluster_node {
+            return Ok(None);
+        }
+        let migrations = History::demand(source.connection())?.migrations;
+        let listing = source.connection().pipeline([cmd("CLUSTER").arg("NODES")])?.remove(0);
+        let all =
+            convert::<String>(listing).ok().and_then(|it| parse(&it, &HashMap::new(), address));
+        let slots = all.into_iter().flatten().find(|it| it.is_myself).map(|it| it.slots);
+        Ok(Some(Self { slots, migrations }))
+    }
 }
 
 impl Primary {

@@ -63,7 +63,7 @@ impl Watched {
         heirs.note(history);
         let earlier = std::mem::replace(history, History::demand(source.connection())?);
         ensure!(
-            usage == Use::Read || history.debugs <= earlier.debugs,
+            history.debugs <= earlier.debugs,
             "a client has run DEBUG, and so may have reloaded an older file"
         );
         let matters = |it: &Upheaval| usage == Use::Write || *it != Upheaval::Flushed;
