@@ -8,6 +8,8 @@
 
 **Fix.** That too makes writes go one at a time for 20 s. Imports share the code.
 
-**Test.** `the_writes_of_a_restore_do_not_keep_each_other_out_of_a_gateways_memory`, in `huddle/tests/cluster/backups/mod.rs`.
+The test then failed in 3 runs of 20. A gateway that is over its budget closes its greediest connections with an error, which the tools took for final. It now counts as a lost connection, and a lost connection also makes writes go one at a time.
 
-**Cost.** One such refusal slows a restore for 20 s.
+**Tests.** `so_it_is_if_the_gateway_closed_the_connection_to_make_room`, in `huddle/tests/cluster/backups/lost_replies.rs`, and `the_writes_of_a_restore_do_not_keep_each_other_out_of_a_gateways_memory`, in `huddle/tests/cluster/backups/mod.rs`.
+
+**Cost.** One such refusal, or the loss of a gateway, slows a restore for 20 s.

@@ -110,15 +110,12 @@ pub fn store(
     }
     let jammed_at = || link.cluster.jammed_at.lock().expect("no thread panics");
     let turn = Some(jammed_at()).filter(|it| it.is_some_and(|at| at.elapsed() < SINGLE_FILE_FOR));
-    let tried = link.try_once(&command)?;
-    let is_answered = !matches!(tried, Tried::Unknown(_));
-    let (outcomes, reason) = match tried {
+    let (outcomes, reason) = match link.try_once(&command)? {
         Tried::Done(bytes) => (decode_outcomes(bytes, count)?, reason),
         Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
         Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
     };
-    if is_answered && outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable))
-    {
+    if outcomes.iter().any(|it| matches!(it, Loaded::Unknown | Loaded::Unavailable)) {
         *turn.unwrap_or_else(jammed_at) = Some(Instant::now());
     }
     if !outcomes.contains(&Loaded::Unknown) {

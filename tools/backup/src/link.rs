@@ -24,6 +24,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(8);
 /// An error is cut to this many characters, since it may name a thousand keys.
 const ERROR_CHARACTERS_MAX: usize = 200;
+/// How the last words begin on a connection that a gateway closes to make room.
+const CLOSED_FOR_MEMORY: &str = "ERR the gateway is short of memory";
 /// The cluster's time is asked for this often. Guessed.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// A reading that took longer is repeated, a few times. Guessed.
@@ -261,6 +263,10 @@ impl Link<'_> {
         match (convert(reply), code.as_deref()) {
             (Err(error), Some("UNAVAILABLE")) => Ok(Tried::Unavailable(error)),
             (Err(error), Some("UNKNOWN")) => Ok(Tried::Unknown(error)),
+            (Err(error), _) if error.to_string().starts_with(CLOSED_FOR_MEMORY) => {
+                self.connection = None;
+                Ok(Tried::Unknown(error))
+            }
             (Err(error), Some("LAPSED")) => Err(error.context(Lapsed)),
             (result, _) => result.map(Tried::Done),
         }

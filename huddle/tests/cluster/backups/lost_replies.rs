@@ -24,16 +24,16 @@ fn restore(
 ) -> (Output, Option<i64>) {
     let (mut redis, finish) = hold_restore(cluster, words, earlier, is_applied);
     meanwhile(&mut redis);
-    (finish(), redis.get("k").unwrap())
+    (finish(""), redis.get("k").unwrap())
 }
 
-/// The same, up to that point. The function lets it go on.
+/// The same, up to that point. The function lets it go on, and is given the connection's last words.
 fn hold_restore(
     cluster: &TestCluster,
     words: &str,
     earlier: Option<i64>,
     is_applied: bool,
-) -> (Connection, impl FnOnce() -> Output + use<>) {
+) -> (Connection, impl FnOnce(&str) -> Output + use<>) {
     let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
     let () = redis.set("k", 100).unwrap();
     report(cluster, "backup --to", &path);
@@ -70,7 +70,8 @@ fn hold_restore(
         gateway.write_all(&write).and_then(|()| gateway.read_exact(&mut [0])).unwrap();
         assert_eq!(redis.get::<_, i64>("k").unwrap(), 100);
     }
-    let finish = move || {
+    let finish = move |last_words: &str| {
+        (&near).write_all(last_words.as_bytes()).unwrap();
         near.shutdown(std::net::Shutdown::Both).unwrap();
         restore.wait_with_output().unwrap()
     };
@@ -105,6 +106,16 @@ fn a_write_in_doubt_is_settled_if_nobody_else_wrote() {
             assert_eq!(value, Some(100));
         }
     }
+}
+
+#[test]
+fn so_it_is_if_the_gateway_closed_the_connection_to_make_room() {
+    let cluster = TestCluster::start(3);
+    let (mut redis, finish) = hold_restore(&cluster, REPLACE, Some(5), false);
+    succeeds(finish(
+        "-ERR the gateway is short of memory, and closes its greediest connections\r\n",
+    ));
+    assert_eq!(redis.get::<_, i64>("k").unwrap(), 100);
 }
 
 #[test]
@@ -186,7 +197,7 @@ fn so_it_does_if_the_new_cells_leader_has_restarted_since() {
         wait_until("another leads", || cluster.leader(cell) != leader);
         cluster.signal(leader, Signal::CONT);
     }
-    succeeds(finish());
+    succeeds(finish(""));
     assert_eq!(eventually("it is read", || redis.get::<_, i64>("k").ok()), 100);
 }
 
