@@ -39,6 +39,7 @@ mod source;
 mod sweeps;
 mod target;
 mod time;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

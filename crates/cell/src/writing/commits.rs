@@ -195,6 +195,10 @@ impl Writing<'_> {
             return;
         };
         let (state, bytes) = (&self.context.state, self.eviction.weigh(&share.commit));
+        let is_rerun = matches!(role, Role::Prepare { id, .. } if committing.holders.has(id));
+        if !is_rerun && state.holds_watch_back(self.context.replica.table(), &share.commit) {
+            return self.context.refuse(requester, Refusal::Blocked);
+        }
         match role {
             Role::Decide { ref prepared, .. }
                 if prepared.is_empty() && self.eviction.holds_back(state, &share.commit, bytes) =>

@@ -129,6 +129,38 @@ fn reads_of_absent_keys_evict_nothing() {
     assert!(shop.status_of(CellId(0)).bytes + shop.status_of(CellId(1)).bytes > HUNDRED);
 }
 
+fn watch(shop: &mut Shop, keys: impl IntoIterator<Item = Bytes>) -> bool {
+    shop.commit(Commit { watched: keys.into_iter().collect(), ..Commit::default() }).is_ok()
+}
+
+fn absent(lot: usize) -> impl Iterator<Item = Bytes> {
+    (0..40).map(move |number| Bytes::from(format!("{lot:200}{number:200}")))
+}
+
+#[test]
+fn watches_of_absent_keys_evict_nothing_and_wait_only_for_each_other() {
+    for (servers, sessions) in [(3, 50), (3, 85), (6, 100)] {
+        let shop = &mut cache(small_cells(servers), 0, sessions);
+        let lots = (0..200).take_while(|&lot| watch(shop, absent(lot))).count();
+        assert_eq!(left(shop), sessions as usize);
+        assert!((4..200).contains(&lots), "{lots}");
+        assert!(watch(shop, absent(0).chain([key(0, 0)])), "these need no more room");
+        shop.run(seconds(70));
+        assert!(watch(shop, absent(lots)));
+    }
+}
+
+#[test]
+fn a_write_among_them_evicts_only_for_itself() {
+    let shop = &mut cache(small_cells(3), 0, 50);
+    let mut lots = 0..200;
+    for session in 50..60 {
+        assert!(lots.any(|lot| !watch(shop, absent(lot))));
+        add(shop, session..session + 1);
+    }
+    assert!(left(shop) >= 53);
+}
+
 #[test]
 fn adding_and_draining_a_cell_evict_nothing() {
     let shop = &mut cache(Shop::open(6, 3), HUNDRED, 98);
