@@ -11,4 +11,4 @@
 **Tests.** `many_small_additions_to_a_sketch_count_only_for_what_they_add`, `a_write_that_is_too_much_work_for_its_cell_is_made_all_the_same` and `write_each_makes_such_a_write_too_in_its_place_among_those_of_its_key`.
 
 **Cost.** The library takes no lock for that, so such a write to a key that others keep changing fails as not applied.
-Only a cell may judge by the time of day, so the library still refuses such a write if it also reads or compares an expiry. That breaks no promise. Nothing is changed, the sizes that must fit (G19) are those of the gateway's commands, and the library's own promises (R1, R2) name no amount of work.
+Only a cell may judge by the time of day, so the library still refuses such a write if it also reads or compares an expiry. A `Change::delete` counts as such a comparison. That breaks no promise. Nothing is changed, the sizes that must fit (G19) are those of the gateway's commands, and the library's own promises (R1, R2) name no amount of work.

@@ -311,7 +311,10 @@ impl Connection {
 
     /// Refuses for overload the read that was pushed last.
     pub fn shed_last(&mut self) {
-        self.queue.back_mut().into_iter().for_each(Entry::shed);
+        if let Some(entry) = self.queue.back_mut() {
+            self.session.failed_scripts.extend(entry.request.script_texts().cloned());
+            entry.shed();
+        }
         self.close_run_of_one();
     }
 

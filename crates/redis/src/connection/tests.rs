@@ -486,6 +486,17 @@ fn the_text_of_a_script_that_was_refused_is_still_cached() {
 }
 
 #[test]
+fn so_is_that_of_one_that_was_refused_for_overload() {
+    let connection = &mut Bench::new().connection;
+    let words = vec![Bytes::from("text"), "0".into()];
+    assert!(
+        connection.push(Spec::find(b"eval_ro"), "eval_ro".into(), words[..].into(), false).is_read
+    );
+    connection.shed_last();
+    assert_eq!(connection.take_failed_scripts(), ["text"]);
+}
+
+#[test]
 fn the_next_watch_of_redis_py_forgets_one_that_failed() {
     let mut bench = Bench::new();
     assert_eq!(bench.ask("CLIENT SETINFO LIB-NAME redis-py, WATCH down"), "+OK -UNAVAILABLE down");

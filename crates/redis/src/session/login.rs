@@ -135,7 +135,8 @@ impl Session {
             false => users.log_in(name, None).map(|login| (own_right, Some(login))),
         };
         // For `default`, even a login that succeeds may have been a guess at the operator's password.
-        let was_wrong = earned.is_none() && (is_default || unearned.is_none());
+        let may_be_guess = is_default && free.right < Right::Operator;
+        let was_wrong = earned.is_none() && (may_be_guess || unearned.is_none());
         self.wrong_passwords = self.wrong_passwords.saturating_add(was_wrong.into());
         if let Some(admitted) = earned.or(unearned) {
             (self.settings.right, self.settings.login) = admitted;

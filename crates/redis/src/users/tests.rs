@@ -251,6 +251,32 @@ fn logins_that_need_no_password_are_not_counted_as_wrong() {
 }
 
 #[test]
+fn nor_are_those_of_default_if_there_is_no_password_to_guess() {
+    struct Open(Gateway);
+    impl Logins for Open {
+        fn free_right(&self) -> Right {
+            Right::Operator
+        }
+
+        fn right_of(&self, _: &[u8]) -> Option<Right> {
+            None
+        }
+
+        fn users(&self) -> Option<Arc<Users>> {
+            self.0.users()
+        }
+    }
+    let logins = Arc::new(Open(Gateway::default()));
+    logins.0.change_users(&words_of("SETUSER app on >word"));
+    let mut session =
+        Session::new(Host { connection_id: 0, logins, cluster_node: None, has_tls: false });
+    for login in ["default any"; 20].into_iter().chain(["app word"]) {
+        let request = session.interpret(Spec::find(b"auth"), b"auth", words_of(login)[..].into());
+        assert!(matches!(request, Request::Reply(reply) if reply == Reply::OK), "{login}");
+    }
+}
+
+#[test]
 fn a_login_outlasts_a_new_password_unless_it_may_have_come_later() {
     let user = |name: &str, rules: &str| {
         (name.to_owned(), huddle_wire::service::User { serial: 1, rules: rules.into() })
