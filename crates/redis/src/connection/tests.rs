@@ -488,7 +488,7 @@ fn the_text_of_a_script_that_was_refused_is_still_cached() {
 #[test]
 fn so_is_that_of_one_that_was_refused_for_overload() {
     let connection = &mut Bench::new().connection;
-    let words = vec![Bytes::from("text"), "0".into()];
+    let words = [Bytes::from("text"), "0".into()];
     assert!(
         connection.push(Spec::find(b"eval_ro"), "eval_ro".into(), words[..].into(), false).is_read
     );
