@@ -250,7 +250,7 @@ impl Leader {
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
-        if !self.tickets.take(context.state.generation(), ticket) {
+        if !self.tickets.take(context.state.generation(), ticket, &order) {
             let notice = Notice::Ticket { id, ticket: self.issue_ticket(context.state) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }

@@ -81,7 +81,7 @@ fn it_stays_void_when_its_leader_leads_again() {
 fn a_sender_that_still_waits_may_use_the_new_ticket() {
     let mut shop = Shop::open(3, 3);
     let late = sent(&mut shop, evict(true));
-    assert_eq!(shop.order(Order::PauseMoves(true)), Ok(Effect::Done));
+    assert_eq!(shop.order(evict(false)), Ok(Effect::Done));
     assert_void(&mut shop, late);
     let Some(Notice::Ticket { ticket, .. }) = shop.notices.pop() else { unreachable!() };
     let (leader, order) = (shop.coordinator_leader().unwrap(), evict(true));
@@ -90,6 +90,20 @@ fn a_sender_that_still_waits_may_use_the_new_ticket() {
         Ok(Effect::Done)
     );
     assert!(shop.map().service.policy.is_some());
+}
+
+#[test]
+fn orders_on_other_subjects_do_not_keep_a_slow_one_out() {
+    let mut shop = Shop::open(3, 3);
+    let slow =
+        [Order::PauseMoves(true), guest(Some("on")), evict(true)].map(|it| sent(&mut shop, it));
+    let other = Change::User { name: "other".into(), old: None, new: None };
+    let later = Order::Configure(vec![other, Change::MemoryBytes(1 << 40)]);
+    assert_eq!(shop.order(later), Ok(Effect::Done));
+    let leader = shop.coordinator_leader().unwrap();
+    for order in slow.into_iter().rev() {
+        assert_eq!(ask(&mut shop, leader, order), Ok(Effect::Done));
+    }
 }
 
 /// The first order arrives just before the second, and has to wait for the cells' reports.
