@@ -123,7 +123,7 @@ pub(crate) struct Leaseless {
 }
 
 impl Leaseless {
-    /// Takes note of a ping at which it `lags` so, or doesn't.
+    /// Takes note of a ping without a grant, at which it `lags` so, or doesn't.
     pub fn note_ping(&mut self, now: Time, timing: Timing, lags: bool, held_index: u64) {
         // It counts as unsound after a whole stall without a lease.
         let span = timing.disk_stall / 2;

@@ -9,7 +9,7 @@ use huddle_wire::replica::{Body, Position, RebuildNeeds};
 use rand::Rng;
 
 use super::{Replica, SLOW_DISK_PINGS};
-use crate::catch_up::lag::{Laggard, patience};
+use crate::catch_up::lag::{Laggard, Leaseless, patience};
 use crate::catch_up::relief::Backlog;
 use crate::catch_up::throttle::is_large;
 use crate::{ProposeError, Seat};
@@ -187,8 +187,12 @@ impl Replica {
         let uncommitted_bytes = log.bytes_after(self.consensus.committed_index());
         let lacks_much =
             log.bytes_after(held_index) > uncommitted_bytes + self.config.unheld_bytes_max();
-        let lags = !is_granted && leases.wants_lease(peer) && lacks_much;
-        self.leaseless[peer].note_ping(self.now, self.config.timing, lags, held_index);
+        if is_granted {
+            self.leaseless[peer] = Leaseless::default();
+        } else {
+            let lags = leases.wants_lease(peer) && lacks_much;
+            self.leaseless[peer].note_ping(self.now, self.config.timing, lags, held_index);
+        }
         if lacks_much || held_index < log.trimmed().index {
             let is_copying = self.rebuild_needs(self.now).any(|it| it.breaks);
             self.relief.backlogs[peer].note(self.now, self.config.timing, held_index, is_copying);

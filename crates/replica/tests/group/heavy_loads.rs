@@ -195,6 +195,23 @@ fn a_follower_with_a_slow_link_is_never_long_without_a_lease_in_a_flood() {
     }
 }
 
+/// Bug 62. The leader's links would be idle meanwhile, and the burst that followed would leave a follower behind again.
+#[test]
+fn the_throttle_ends_as_soon_as_such_a_follower_has_its_lease() {
+    let mut group = group_of_slow_appliers();
+    let command = Bytes::from(vec![7; 200_000]);
+    let is_refused = |group: &mut Group| group.replica_mut(0).propose(command.clone()).is_err();
+    let throttled_at = (0..5000).find(|millis| {
+        group.servers[2].reads_max = usize::from(millis % 10 == 0);
+        group.run(1);
+        millis % 15 == 0 && is_refused(&mut group) && group.replica(0).unapplied(0).count() == 0
+    });
+    assert!(throttled_at.is_some() && !group.may_read(2));
+    group.servers[2].reads_max = usize::MAX;
+    group.wait_until("it has a lease", |group| group.may_read(2));
+    assert!(!(0..10).any(|_| is_refused(&mut group)), "the throttle stayed");
+}
+
 /// Runs 32 writers that each wait until their command is taken, oldest first, and then for 0.1 s.
 /// `slow_down` is called every millisecond. No writer may wait as long as a cell lets a write wait.
 fn write_in_turns(
