@@ -98,7 +98,7 @@ Each figure is one run of 30 s, at a load average of 100 to 250 on 32 cores. A w
 | no time, but all hang for 0.6 s every 5 s | 1.35 | 2.1 | 0 | |
 | the same, for 1.2 s | 1.39, 1.37 | 2.97, 2.6 | 3, 0 | 1.37; 2.95; 1 |
 
-So a busy processor leaves it a margin, and others' syncs don't. [Bug 161's](161-slow-follower-starves-writers.md) `slow_follower_fails_large_writes` is alike: its longest wait is 1.2 to 1.4 s, but 60 to 99 writes failed with syncs of 50 to 150 ms.
+So a busy machine leaves it a margin, and others' syncs don't. [Bug 161's](161-slow-follower-starves-writers.md) `slow_follower_fails_large_writes` is alike: its longest wait is 1.2 to 1.4 s, but 60 to 99 writes failed with syncs of 50 to 150 ms.
 
 **Cause.** A leader keeps 4 MiB unapplied, and its link is idle while those are synced. A log file is 2 MiB, so nearly every such batch [begins a new one, which takes four syncs](../slow-disks.md), and first waits for the batch before it.
 
@@ -108,3 +108,16 @@ The gateway's window of 8 MiB is then the next bound. That gained too little to 
 **Not tried.** Larger log files would save most of those syncs, but change every server's need for disk space. No change can carry this load through a hang of 1.7 s on two disks, since that and the link's 1.35 s are over the deadline.
 
 Both cases are about a cell whose disks are sound, so CI now runs them while no other case writes. `large_writes_keep_a_link_busy_on_slow_disks`, in `slow_disks.rs` in `replica`, is expected to fail.
+
+### The throttle outlasted its reason
+
+Even with its data in memory, that case's longest wait was 1.6 to 2.5 s in 30 runs, and over 2.2 s in half of them. We put each write's end beside the servers' changes of readiness.
+Before each of the longest waits, no write ended for half a second *after* a follower had caught up.
+
+**Cause.** The two followers share the leader's link unevenly, so one loses its lease, and the leader throttles for it. That lasted for 0.6 s from the last judgement, even if the follower had its lease again. The link was then idle,
+and the burst that followed left the other follower behind.
+
+**Fix.** The grant of a lease ends that throttle (`replica/src/replica/proposals.rs`). In 18 runs of a debug build, the longest wait was 1.7 to 2.4 s, and over 2.2 s in one.
+Six more runs shared six cores with five heavier clusters, and five of those failed, all within the same few seconds. In turns with a build without the fix, the cases of bug 161 and `rebuild_beside_large_writes` had the same waits, and all passed.
+
+**Test.** `the_throttle_ends_as_soon_as_such_a_follower_has_its_lease`, in `heavy_loads.rs` in `replica`. **Cost.** We measured none.

@@ -127,6 +127,31 @@ fn it_has_each_transaction_whole_or_not_at_all() {
     assert!(total_beside_open_transfers() != 0 || !cfg!(debug_assertions));
 }
 
+/// Bug 483. The keys expire between their cells' cuts.
+#[test]
+#[should_panic(expected = "it has some of the keys that expire together")]
+fn it_has_all_or_none_of_the_keys_that_expire_together() {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let keys = shop.spread_keys();
+    for cell in CELLS {
+        assert_eq!(ask(&mut shop, cell, BackupRequest::Still), BackupReply::Done);
+    }
+    shop.commit(on_all("set", &keys, &["twin", "px", "200"])).unwrap();
+    let indexes = CELLS.map(|cell| {
+        let reply = ask(&mut shop, cell, BackupRequest::Cut { until: Time::NEVER });
+        let BackupReply::Cut { index } = reply else { panic!("{reply:?}") };
+        shop.run(Duration::from_millis(150));
+        index
+    });
+    for (cell, index) in CELLS.into_iter().zip(indexes) {
+        let reply = ask(&mut shop, cell, BackupRequest::Resume { index });
+        assert!(matches!(reply, BackupReply::Resumed { .. }));
+    }
+    let saved = read(&mut shop, |_| {});
+    let count = keys.iter().filter(|&key| saved.contains_key(key)).count();
+    assert!(count == 0 || count == keys.len(), "it has some of the keys that expire together");
+}
+
 #[test]
 fn a_cut_that_is_not_confirmed_holds_a_write_for_less_than_a_second_and_then_counts_no_more() {
     let mut shop = Shop::open(9, 9);
