@@ -14,12 +14,19 @@ A script's commit only checks versions, and an item that it has yet to write has
 
 - A cell finds that in the steps (`own_expiry`, in `commands/src/running.rs`), and treats it as any other expiry that a commit relies on.
 - A script's commit is *due before* it. The router prepares all its shares, and reports a conflict unless each was locked in time. The script then runs again, and finds the key gone.
-- A script that has read `TIME` may work the expiry out from that, and a short one could never be met. So if it has moved in the next run, it is no deadline.
+- A script that has read `TIME` or an expiry may work its own out from that, and a short one could never be met. So if it has moved in the next run, it is no deadline.
 
 A new step in the log would have spared a script its locks, but it changes the format. So would locks have served plain transactions, but they once made a rate limiter 47 times slower.
 
 We also made a commit that finds its own expiry *past* leave a note of it, and dropped that. Its case didn't fail without it, since a query takes the latest time of its cells.
 
-**Tests.** `crates/node/tests/cluster/commits/own_expiries.rs`, and `a_script_that_outlives_an_expiry_which_it_has_set_and_relied_on_runs_again`. The cases are `record/script_outlives_the_expiry_that_it_sets` and `record/reads_in_turn_miss_a_commit_that_sets_its_expiry`.
+**Mistakes.** A model testing the fix found three.
+
+1. An entry of an earlier build of 0.7 now only gave notice when it was replayed, so confirmed transactions were lost: 100 of 300. We had guarded only format 8's. The byte that says whether an entry lacks notice now also says whether it is old.
+2. A script that copied a short life with `PEXPIRETIME` was overdue in every run, since only `TIME` excused it.
+3. Only the first expiry counted, so one that moved hid a fixed one. Each is now compared with those of the run before.
+
+**Tests.** `an_old_entry_that_sets_and_reads_an_expiry_still_takes_effect_without_notice`, `crates/node/tests/cluster/commits/own_expiries.rs`, and `a_script_that_outlives_an_expiry_which_it_has_set_and_relied_on_runs_again`. The cases are `record/script_outlives_the_expiry_that_it_sets` and `record/reads_in_turn_miss_a_commit_that_sets_its_expiry`.
 
 **Cost.** Such a script takes three log entries instead of one. Such a transaction may take a second entry in the last 2 s before the expiry. Every commit of several steps looks for these expiries, twice on each replica. None of that was timed.
+A script gets `UNAVAILABLE` if one of the expiries that it sets and reads back passes during each of its runs. One with 300 of them, 20 ms apart, did so when syncs took 50 ms. Any other answer could be this bug. A script whose short expiry follows the time loses one try, and with syncs of 0.15 s, 3 of 15 such calls failed.

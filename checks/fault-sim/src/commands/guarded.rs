@@ -100,7 +100,7 @@ impl Running {
         self.next = self.attempt.ran(Ending::Done {
             ties: Default::default(),
             replies: Vec::new(),
-            own_expiry: keys.own_expiry(),
+            own_expiries: keys.own_expiries(),
             steps: keys.into_steps(),
             touched,
             time_use,

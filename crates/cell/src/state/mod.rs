@@ -56,8 +56,8 @@ pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{
-    CommitCommand, HeardVerdict, Locks, NOTICE_MILLIS, Pool, SOUGHT_MILLIS, Setting, Sharing,
-    distinct_keys, expiry_behind,
+    CommitCommand, HeardVerdict, Locks, NOTICE_MILLIS, Notice, Pool, SOUGHT_MILLIS, Setting,
+    Sharing, distinct_keys, expiry_behind,
 };
 use commits::{HeardVerdicts, Outcomes, Shares};
 pub(crate) use flushes::FlushCommand;

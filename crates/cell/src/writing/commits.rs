@@ -21,7 +21,7 @@ use crate::backlog::Weighed;
 use crate::committing::{LockRequest, Wish, pooled, reply, reply_from_log};
 use crate::copies::Change;
 use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite};
-use crate::state::{Command, CommitCommand, Setting, Sharing, distinct_keys};
+use crate::state::{Command, CommitCommand, Notice, Setting, Sharing, distinct_keys};
 
 impl Writing<'_> {
     pub fn commit(&mut self, now: Time, requester: Requester, request: CommitRequest) {
@@ -182,6 +182,7 @@ impl Writing<'_> {
             room_bytes: self.room_bytes(now),
             wall_time: self.context.clock.at(now).earliest,
             lead_millis: self.context.clock.lead_millis,
+            notice: Notice::Given,
             ..Setting::default()
         };
         let rank = write.rank();
@@ -227,7 +228,7 @@ impl Writing<'_> {
                     id,
                     setting: Setting {
                         expiry_seen,
-                        lacks_notice: state.lacks_notice(&share.commit, setting.wall_time),
+                        notice: state.notice_of(&share.commit, setting.wall_time),
                         ..setting
                     },
                     share,

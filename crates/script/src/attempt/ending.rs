@@ -21,7 +21,7 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, UnixMillis, probe};
 use huddle_commands::dump::stamp_step;
-use huddle_commands::{ShownTime, TimeUse};
+use huddle_commands::{OwnExpiries, ShownTime, TimeUse};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Version};
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::step::{Action, Step};
@@ -57,7 +57,7 @@ impl Attempt {
             {
                 self.ran(Ending::stopped(self.tasks.len() - 1, too_much("read")))
             }
-            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiry } => {
+            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiries } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -79,7 +79,7 @@ impl Attempt {
                 steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
                 if let Next::Commit { commit } = &mut next {
-                    commit.due_before = self.due_before(own_expiry, has_read_clock);
+                    commit.due_before = self.due_before(own_expiries);
                     if self.given.watched.is_empty() {
                         commit.units = units_of(commit, &self.given.units, &last_tasks, &ties)
                             .unwrap_or_default();
@@ -90,13 +90,11 @@ impl Attempt {
         }
     }
 
-    /// An expiry that moves with the time which a run has read is no deadline, or a short one could never be met.
-    fn due_before(
-        &mut self,
-        own_expiry: Option<UnixMillis>,
-        has_read_clock: bool,
-    ) -> Option<UnixMillis> {
-        own_expiry.filter(|&it| *self.first_own_expiry.get_or_insert(it) == it || !has_read_clock)
+    /// An expiry that moves with the time of its run is no deadline, or a short one could never be met.
+    fn due_before(&mut self, own: OwnExpiries) -> Option<UnixMillis> {
+        let earlier = std::mem::replace(&mut self.own_expiries, own.times);
+        let has_moved = |at| own.may_follow_time && !earlier.is_empty() && !earlier.contains(at);
+        self.own_expiries.iter().find(|&at| !has_moved(at)).copied()
     }
 
     /// What must be done before a run that has used the time can count, if anything.

@@ -8,6 +8,7 @@ mod ending;
 mod guessing;
 mod units;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,8 +81,8 @@ pub struct Attempt {
     is_time_pinned: bool,
     new_times: u32,
     awaited_time: Option<UnixMillis>,
-    /// The first time before which one of its commits was due.
-    first_own_expiry: Option<UnixMillis>,
+    /// Those that the run before its last commit set and relied on.
+    own_expiries: BTreeSet<UnixMillis>,
     rank: Option<Rank>,
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
@@ -130,7 +131,7 @@ impl Attempt {
             is_time_pinned,
             new_times,
             awaited_time: None,
-            first_own_expiry: None,
+            own_expiries: BTreeSet::new(),
             rank,
             locked,
             conflicts,

@@ -166,7 +166,10 @@ fn a_script_that_outlives_an_expiry_which_it_has_set_and_relied_on_runs_again() 
 fn an_expiry_that_it_has_only_set_is_no_deadline_nor_one_that_moves_with_the_time() {
     let moving = "redis.call('PEXPIREAT', 'a', math.floor(redis.call('TIME')[2] / 1000) + 1)
         return redis.call('EXISTS', 'a')";
-    for (text, commits) in [("return redis.call('PEXPIREAT', 'a', 100)", 1), (moving, 2)] {
+    let copied = "redis.call('PEXPIRE', 'a', 50) redis.call('PEXPIREAT', 'a', redis.call('PEXPIRETIME', 'a') + 1)
+        return redis.call('EXISTS', 'a')";
+    let only_set = "return redis.call('PEXPIREAT', 'a', 100)";
+    for (text, commits) in [(only_set, 1), (moving, 2), (copied, 2)] {
         let store = &mut Store::default();
         store.set("a", "1");
         let mut caller = Caller::script(text, &["a"]).pause(store);
@@ -176,6 +179,20 @@ fn an_expiry_that_it_has_only_set_is_no_deadline_nor_one_that_moves_with_the_tim
         store.millis += 100;
         assert_eq!((caller.finish(store), store.commits), (Reply::Integer(1), commits), "{text}");
     }
+}
+
+#[test]
+fn a_fixed_expiry_stays_a_deadline_behind_one_that_moves() {
+    let text = "redis.call('PEXPIREAT', 'a', math.floor(redis.call('TIME')[2] / 1000) + 1)
+        redis.call('PEXPIREAT', 'b', 150) return redis.call('EXISTS', 'a', 'b')";
+    let store = &mut Store::default();
+    ["a", "b"].into_iter().for_each(|key| store.set(key, "1"));
+    let mut caller = Caller::script(text, &["a", "b"]).pause(store);
+    store.millis += 100;
+    caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+    let caller = caller.pause(store);
+    store.millis += 100;
+    assert_eq!(caller.finish(store), Reply::Integer(1));
 }
 
 #[test]

@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heard_verdicts::{HeardVerdict, HeardVerdicts};
 pub(crate) use self::locks::{Locks, Sharing};
-pub(crate) use self::notices::NOTICE_MILLIS;
+pub(crate) use self::notices::{NOTICE_MILLIS, Notice};
 pub(crate) use self::outcomes::Outcomes;
 pub(crate) use self::pools::Pool;
 pub(crate) use self::running::{SOUGHT_MILLIS, distinct_keys, expiry_behind};
@@ -125,8 +125,8 @@ pub(crate) struct Setting {
     pub expiry_seen: UnixMillis,
     /// How far ahead of the date another server took keys for expired.
     pub lead_millis: i64,
-    /// Whether followers had no notice of a key that it may write (`notices`).
-    pub lacks_notice: bool,
+    /// Whether followers had notice of each key that it may write.
+    pub notice: Notice,
 }
 
 impl Setting {

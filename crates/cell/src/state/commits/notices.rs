@@ -14,6 +14,7 @@ use huddle_commands::only_reads;
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Commit;
 use huddle_wire::commit::shares::{Outcome, Share};
+use serde::{Deserialize, Serialize};
 
 use super::Setting;
 use super::running::Run;
@@ -23,16 +24,35 @@ use crate::state::{Applier, State};
 /// may stop a cell.
 pub(crate) const NOTICE_MILLIS: i64 = 2000;
 
+/// Whether followers had notice of an entry's keys. An old entry relies on no expiry that it sets itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    #[default]
+    OldGiven,
+    OldLacking,
+    Given,
+    Lacking,
+}
+
+impl Notice {
+    pub(super) fn is_old(self) -> bool {
+        matches!(self, Self::OldGiven | Self::OldLacking)
+    }
+}
+
 fn written(commit: &Commit) -> impl Iterator<Item = KeyHash> {
     commit.steps.iter().filter(|it| !only_reads(it)).map(|it| KeyHash::of(&it.key))
 }
 
 impl State {
-    /// Whether the commit may write a key for which no notice has been applied that lasts until `date`.
-    pub fn lacks_notice(&self, commit: &Commit, date: UnixMillis) -> bool {
+    /// Whether each key that the commit may write has had a notice applied that lasts until `date`.
+    pub fn notice_of(&self, commit: &Commit, date: UnixMillis) -> Notice {
         let time = self.time.unwrap_or_default();
         let date = date.max(time.reached);
-        time.noticed < date || !self.changes.read().have_notice(written(commit), date)
+        match date <= time.noticed && self.changes.read().have_notice(written(commit), date) {
+            true => Notice::Given,
+            false => Notice::Lacking,
+        }
     }
 }
 
@@ -59,10 +79,47 @@ impl Applier<'_> {
             return Ok(());
         }
         self.note_notices(written(&share.commit));
-        if setting.lacks_notice {
+        if matches!(setting.notice, Notice::Lacking | Notice::OldLacking) {
             probe::hit("cell: a commit gave notice before an expiry");
             return Err(Outcome::Underweighed { work_bytes: 0 });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use huddle_store::memory_disk::MemoryDisk;
+    use huddle_wire::step::{Action, Call, CommandNumber, Step};
+    use huddle_wire::{CellId, Slot, SlotRange};
+
+    use super::*;
+    use crate::state::model::appending;
+    use crate::state::{Applied, Capacity, Command, CommitCommand, TimeCommand};
+
+    /// Its last byte was once only whether it lacked notice. Nobody proposes it again when a log is replayed.
+    #[test]
+    fn an_old_entry_that_sets_and_reads_an_expiry_still_takes_effect_without_notice() {
+        for (last_byte, takes_effect) in [(0, true), (1, true), (2, true), (3, false)] {
+            let table = &mut *MemoryDisk::instant().open().table;
+            let mut state = State::load(CellId(0), table);
+            let slots = Some(SlotRange { first: Slot(0), last: Slot(u16::MAX) });
+            let capacity = Capacity { serial: 1, bytes: u64::MAX };
+            state.apply(table, 1, Command::Found { slots, capacity }, &mut Vec::new());
+            state.apply(table, 2, Command::Time(TimeCommand::Doubt { millis: 0 }), &mut Vec::new());
+
+            let mut entry = appending(["own", "other"].map(Bytes::from), b"1");
+            let Command::Commit(CommitCommand::Decide { share, .. }) = &mut entry else { panic!() };
+            let words = ["1", "pxat", "1000"].map(Bytes::from).into();
+            let set = Action::Call(Call { command: CommandNumber(3), words });
+            share.commit.steps.insert(0, Step { key: "own".into(), action: set });
+            let mut bytes = entry.encode().to_vec();
+            *bytes.last_mut().unwrap() = last_byte;
+            let entry = Command::decode(&bytes.into()).unwrap();
+            let applied = state.apply(table, 3, entry, &mut Vec::new());
+            let is_done = matches!(applied, Applied::Commit(Some(Outcome::Done { .. })));
+            assert_eq!(is_done, takes_effect, "{last_byte}");
+        }
     }
 }

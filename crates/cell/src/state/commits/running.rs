@@ -166,7 +166,7 @@ impl Applier<'_> {
         id: CommitId,
         share: &'s Share,
         sharing: Sharing,
-        Setting { wall_time, allowance_bytes, expiry_seen, .. }: Setting,
+        Setting { wall_time, allowance_bytes, expiry_seen, notice, .. }: Setting,
     ) -> Result<Run<'s>, Outcome> {
         self.spoil_unconfirmed_cut();
         let commit = &share.commit;
@@ -191,7 +191,7 @@ impl Applier<'_> {
             check_dropped_pages(&keys, allowance_bytes)?;
         }
         let old_expiry = first_expiry(commit, &keys, &places);
-        let new_expiry = self.state.time.map_or(old_expiry, |_| own_expiry(&commit.steps, from));
+        let new_expiry = if notice.is_old() { old_expiry } else { own_expiry(&commit.steps, from) };
         let first_expiry = old_expiry.min(new_expiry);
         let times = Times { from, until: holds_until.min(first_expiry) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);

@@ -32,7 +32,7 @@ use stateright::{Checker, Model, Property};
 use self::cluster::Cluster;
 use self::pairs::Pairs;
 use super::home::WHOLE_RESERVE_BYTES_MAX;
-use super::{Command, CommitCommand, Setting, Sharing, State, Step};
+use super::{Command, CommitCommand, Notice, Setting, Sharing, State, Step};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
@@ -40,7 +40,7 @@ const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 30;
 const SETTING: Setting = Setting {
     lead_millis: 0,
-    lacks_notice: false,
+    notice: Notice::Given,
     room_bytes: ROOM_BYTES,
     wall_time: UnixMillis(0),
     expiry_seen: UnixMillis(0),
