@@ -46,6 +46,7 @@ def case(lab):
         lab.kill(*[lab.servers[it] for it in (1, 4, 7, 15, 18)[CONTROL:]])
         time.sleep(6)
         if "--restart" in sys.argv:
+            time.sleep(6)  # so that their cells have excluded the dead, and go on serving
             lab.kill(*hosts)
             [it.start() for it in hosts]
     else:

@@ -405,6 +405,18 @@ fn the_first_lock_outlasts_the_run_that_met_a_conflict() {
     }
 }
 
+/// Bug 482: a lock without a rank gets a new one, so all commits that have begun since the script did go first.
+#[test]
+#[should_panic(expected = "it has lost its place")]
+fn that_lock_is_as_old_as_its_script() {
+    let store = &mut Store::default();
+    let mut caller = Caller::script("return redis.call('incr', KEYS[1])", &["a"]).pause(store);
+    store.set("a", "1");
+    caller.run_until(store, |next| matches!(next, Next::Lock(_)));
+    let Next::Lock(lock) = &caller.1 else { panic!("set-up: it met a conflict") };
+    assert!(lock.rank.is_some(), "it has lost its place");
+}
+
 #[test]
 fn a_stand_in_that_names_itself_soon_ends_its_run() {
     let store = &mut Store::default();
