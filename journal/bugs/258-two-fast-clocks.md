@@ -28,15 +28,18 @@ That was the wrong trade. Three ways to forget the majority were left, and each 
 So a count is now complete only once half of all seats have voted, and only that many can overturn a majority. Each vote also hands back the last majority that its server was told. A teller that has none takes the median of those, unless half vote against it.
 We weighed a file in its place. It would have to name the time by the teller's own clock, which may be the wrong one, and a spare that takes the seat would lack it.
 
-**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, `record/restarted_tellers_let_fast_cells_delete`, and `record/healed_tellers_let_fast_cells_delete`.
+A model testing that found one more hole, which was older. The three were frozen for half a second with their clocks, so every new vote seemed to have moved. Votes are renewed over 2 s, and the fast ones and the first few others overturned the majority before enough had come for a new one.
+A count is now incomplete for 3 s after it has lost its majority.
+
+**Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, `record/restarted_tellers_let_fast_cells_delete`, `record/short_freeze_lets_fast_cells_delete`, and `record/healed_tellers_let_fast_cells_delete`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step wait until half are back. A vote is about 20 bytes longer.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step fail until half are back, or until a recovery. A long freeze of all the rest does the same, and `accept-clocks` doesn't end it. `times_to_live_are_set_if_most_servers_are_dead_…` is expected to fail. A vote is about 20 bytes longer.
 
 ## What is left, and why no system could do better
 
-Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, the coordinator's servers must also know of no right majority. So either half of all clocks are wrong, or the cell has no count from any of the three, or half are wrong or silent and no server that has run on was ever told a majority.
+Keys still go early if most of the nine clocks that a cell hears are wrong, two of its own among them, and no clock of that cell was seen to stay behind as they leapt. In a large cluster, the coordinator's servers must also know of no right majority. So either half of all clocks are wrong, or the cell has no count from any of the three, or half are wrong or silent and the last majority is forgotten.
 
 Take a cluster of three servers, which are switched off at noon with a key that expires at one. They start again, and two clocks show two o'clock while the third shows noon.
 
@@ -50,6 +53,9 @@ The argument carries over to any size. A run in which most clocks are fast looks
 
 A power cut to all servers ends the last majority, since nothing says how long it lasted. That is the proof's case again. `nor_after_a_power_cut_with_no_majority_left` shows it, and is expected to fail.
 
-One part is a choice, and not a proof. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
+A recovery ends it too, since each server then begins its comparisons anew. So can a freeze of the coordinator's servers with their clocks, since the right clocks then seem to have left it. `nor_by_such_a_freeze_with_no_majority_left` is expected to fail.
+Neither has a proof. A teller could remember which servers made the majority, in place of its time. We haven't tried that.
+
+One more part is a choice. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.

@@ -40,7 +40,7 @@ pub(crate) struct Census {
     is_complete: bool,
     /// When those three are next worked out.
     counts_at: Time,
-    /// Since when it has been asked without a break, such as a restart or a pause.
+    /// Since when it has been asked without a break, such as a restart, a pause or the end of a majority.
     open_since: Option<Time>,
 }
 
@@ -95,6 +95,10 @@ impl Census {
             (self.is_complete && !all.is_empty()).then(|| median(&all))
         };
         let stands = |&last: &Span| 2 * (shown.len() - backers(last)) < seats;
-        self.majority = found.or_else(|| self.majority.or_else(handed_back).filter(stands));
+        let majority = found.or_else(|| self.majority.or_else(handed_back).filter(stands));
+        // Its clocks may all have moved, as they seem to after a freeze, and only some have said so yet.
+        if std::mem::replace(&mut self.majority, majority).is_some() && majority.is_none() {
+            (self.open_since, self.is_complete) = (Some(now), false);
+        }
     }
 }

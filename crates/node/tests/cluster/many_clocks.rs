@@ -162,6 +162,56 @@ fn nor_if_the_fast_cells_restart_after_them() {
     });
 }
 
+/// Their times of day are set right as they thaw.
+fn freeze_hosts(shop: &mut Shop, millis: u64) {
+    let hosts = shop.map().coordinator.servers.map(|it| it.0);
+    let frozen = hosts.map(|it| (it as usize, shop.servers[it as usize].node.take()));
+    shop.run(seconds(millis) / 1000);
+    for (host, node) in frozen {
+        (shop.servers[host].node, shop.servers[host].clock_lag) = (node, seconds(millis) / 1000);
+    }
+    set_clocks(shop, hosts, millis as i64);
+}
+
+#[test]
+fn nor_if_the_coordinators_servers_freeze_with_their_clocks() {
+    for (pause_millis, millis) in [(0, 500), (500, 500), (1000, 500), (1500, 500), (0, 2000)] {
+        outlives(|shop, wrong| {
+            restart_fast(shop, wrong);
+            shop.run(seconds(5000 + pause_millis) / 1000);
+            freeze_hosts(shop, millis);
+        });
+    }
+}
+
+/// What is left of bug 258: the majority has lost the time of the freeze, so the right clocks vote against it too.
+#[test]
+#[should_panic(expected = "it went early")]
+fn nor_by_such_a_freeze_with_no_majority_left() {
+    for (pause_millis, millis) in (0..4).flat_map(|it| [(500 * it, 500), (500 * it, 2000)]) {
+        outlives(|shop, wrong| {
+            restart_fast_and_lose_four_others(shop, wrong);
+            shop.run(seconds(pause_millis) / 1000);
+            freeze_hosts(shop, millis);
+        });
+    }
+}
+
+/// The price of bug 258's fix: the silent servers may have the right clocks.
+#[test]
+#[should_panic(expected = "it stays in doubt")]
+fn times_to_live_are_set_if_most_servers_are_dead_and_the_rest_step_together() {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let (keys, mut alive) = (shop.keys_of(0, 1), servers_of(&shop, 0..8));
+    shop.run(seconds(5));
+    alive.split_off(11).into_iter().for_each(|server| shop.kill(server));
+    shop.run(seconds(10));
+    shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).expect("set-up: it serves");
+    set_clocks(&mut shop, alive, HOUR_MILLIS);
+    shop.run(seconds(10));
+    shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).expect("it stays in doubt");
+}
+
 /// What is left of bug 258: no clock that has run on says how long the power was off.
 #[test]
 #[should_panic(expected = "it went early")]
