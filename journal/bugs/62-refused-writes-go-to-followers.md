@@ -117,7 +117,7 @@ Before each of the longest waits, no write ended for half a second *after* a fol
 **Cause.** The two followers share the leader's link unevenly, so one loses its lease, and the leader throttles for it. That lasted for 0.6 s from the last judgement, even if the follower had its lease again. The link was then idle,
 and the burst that followed left the other follower behind.
 
-**Fix.** The grant of a lease ends that throttle (`replica/src/replica/proposals.rs`). In 18 runs of a debug build, the longest wait was 1.7 to 2.4 s, and over 2.2 s in one.
-Six more runs shared six cores with five heavier clusters, and five of those failed, all within the same few seconds. In turns with a build without the fix, the cases of bug 161 and `rebuild_beside_large_writes` had the same waits, and all passed.
+**Fix.** The grant of a lease ends that throttle (`replica/src/replica/proposals.rs`). In 24 runs the longest wait was then 1.6 to 2.3 s, and over 2.2 s in two. In 18 of a debug build it was 1.7 to 2.4 s.
+Six more of those shared six cores with five heavier clusters, and five of those failed, all within the same few seconds. In turns with a build without the fix, the cases of bug 161 and `rebuild_beside_large_writes` had the same waits, and all passed.
 
 **Test.** `the_throttle_ends_as_soon_as_such_a_follower_has_its_lease`, in `heavy_loads.rs` in `replica`. **Cost.** We measured none.
