@@ -486,6 +486,13 @@ fn the_text_of_a_script_that_was_refused_is_still_cached() {
 }
 
 #[test]
+fn so_is_that_of_one_that_makes_its_transaction_too_large() {
+    let (mut bench, third) = (Bench::new(), "x".repeat(22 << 20));
+    bench.ask(&format!("MULTI, SET a {third}, SET b {third}, EVAL text 0 {third}, EXEC"));
+    assert_eq!(bench.connection.take_failed_scripts(), ["text"]);
+}
+
+#[test]
 fn so_is_that_of_one_that_was_refused_for_overload() {
     let connection = &mut Bench::new().connection;
     let words = [Bytes::from("text"), "0".into()];

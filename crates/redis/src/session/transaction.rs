@@ -111,7 +111,10 @@ impl Session {
         if let Action::Own(Multi | Discard | Watch | Reset | Quit) = spec.action {
             return self.request(spec, words);
         }
-        self.add_to_queue(spec, &words).map_err(|error| self.abort_transaction(error))?;
+        if let Err(error) = self.add_to_queue(spec, &words) {
+            self.refused_scripts.extend(script_text(spec, &words));
+            return Err(self.abort_transaction(error));
+        }
         Ok(Request::Reply(Reply::status("QUEUED")))
     }
 
