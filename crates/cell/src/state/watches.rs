@@ -11,8 +11,8 @@ use huddle_wire::commit::Commit;
 use super::State;
 use super::layout::{Header, ItemKey};
 
-/// Derived: half of the room that a full cache keeps free.
-const SHARE_DIVISOR: u64 = 20;
+/// Derived: most of the tenth that a full cache keeps free, so that watches wait only when they are about to evict.
+const SHARE_DIVISOR: u64 = 12;
 /// The share in even the smallest cell. Guessed: some hundreds of watches.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
 /// Beyond their share they fill a cell only so far. Derived: less than eviction leaves, or they would take the room

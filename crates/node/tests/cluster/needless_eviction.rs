@@ -151,6 +151,22 @@ fn watches_of_absent_keys_evict_nothing_and_wait_only_for_each_other() {
 }
 
 #[test]
+fn a_full_cache_holds_no_watch_back_while_it_has_room() {
+    let shop = &mut cache(small_cells(3), 0, 88);
+    assert!((0..5).all(|lot| watch(shop, absent(lot))));
+    assert_eq!(left(shop), 88);
+}
+
+// Expected to fail: bug 480.
+#[test]
+#[should_panic(expected = "one watch evicted")]
+fn one_large_watch_evicts_nothing() {
+    let shop = &mut cache(small_cells(3), 0, 50);
+    watch(shop, (0..40).flat_map(absent));
+    assert_eq!(left(shop), 50, "one watch evicted");
+}
+
+#[test]
 fn a_write_among_them_evicts_only_for_itself() {
     let shop = &mut cache(small_cells(3), 0, 50);
     let mut lots = 0..200;
