@@ -436,9 +436,14 @@ fn no_transaction_commits_without_a_script_that_the_cache_has_dropped() {
 #[test]
 fn no_transaction_commits_without_a_script_whose_call_was_too_large_to_read() {
     let cluster = TestCluster::start(3);
+    check_lacks_script(&cluster, "return 1", &"x".repeat(33 << 20));
+    check_lacks_script(&cluster, &format!("return 1 --{}", "x".repeat(1 << 20)), "");
+}
+
+/// After that call, any script that is missing aborts a transaction.
+fn check_lacks_script(cluster: &TestCluster, text: &str, argument: &str) {
     let mut talk = Talk::open(cluster.address());
-    let (text, argument) = ("return 1", "x".repeat(33 << 20));
-    let words = ["EVAL", text, "0", &argument].map(|it| format!("${}\r\n{it}\r\n", it.len()));
+    let words = ["EVAL", text, "0", argument].map(|it| format!("${}\r\n{it}\r\n", it.len()));
     talk.send(format!("*4\r\n{}", words.concat()));
     assert!(talk.reply().starts_with("-ERR"));
     let digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db";

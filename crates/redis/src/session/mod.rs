@@ -18,7 +18,7 @@ use huddle_commands::words::{ECHOED_BYTES_MAX, echoed, integer, is, unknown_subc
 use huddle_commands::{Command, Error, KeyPlaces, Limit, Reply};
 use huddle_script::{Eval, Part};
 use huddle_wire::keyspace::Database;
-use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
+use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX, SCRIPT_BYTES_MAX};
 
 use crate::cluster_mode;
 use crate::failure::Failure;
@@ -66,7 +66,7 @@ pub struct Session {
     pub(crate) failed_scripts: Vec<Bytes>,
     /// These join them once the last command is answered, so that no earlier one sees them.
     pub(crate) refused_scripts: Vec<Bytes>,
-    /// Whether an `EVAL` has been dropped with its text. Its client may take that for cached.
+    /// Whether an `EVAL` has been dropped, or its text was too long to keep. Its client may take that for cached.
     has_unread_script: bool,
     pub(crate) has_ended: bool,
     pub(crate) is_subscribed: bool,
@@ -160,6 +160,7 @@ impl Session {
     ) -> Request {
         let admitted = self.admit(spec, name, &words);
         let script = admitted.as_ref().ok().and_then(|spec| transaction::script_text(spec, &words));
+        self.has_unread_script |= script.as_ref().is_some_and(|it| it.len() > SCRIPT_BYTES_MAX);
         let request = match admitted {
             Ok(spec) if spec.is(Own::Exec) => self.execute(),
             Ok(spec) if self.queued.is_some() => self.queue(spec, words),
