@@ -1,6 +1,6 @@
 # 479. A commit that sets an expiry and finds the key alive is missed after that time
 
-**Fixed.** A model that checked clients' requests against the promises found it. 0.6 has its second form too.
+**Partly fixed.** A model that checked clients' requests against the promises found it. 0.6 has its second form too.
 
 **How it showed.** An offer ends at a fixed time. A bid gives its own key that expiry with `PXAT`, and counts only if the key then exists. Clocks were right.
 
@@ -30,3 +30,6 @@ We also made a commit that finds its own expiry *past* leave a note of it, and d
 
 **Cost.** Such a script takes three log entries instead of one. Such a transaction may take a second entry in the last 2 s before the expiry. Every commit of several steps looks for these expiries, twice on each replica. None of that was timed.
 A script gets `UNAVAILABLE` if one of the expiries that it sets and reads back passes during each of its runs. One with 300 of them, 20 ms apart, did so when syncs took 50 ms. Any other answer could be this bug. A script whose short expiry follows the time loses one try, and with syncs of 0.15 s, 3 of 15 such calls failed.
+
+**What is left.** A script may take the end of its round from `TIME`, miss it, and run again in the next round. That end has moved, so it is no deadline, and the script can outlive it: 8 of 35 bids, with syncs of 0.15 s. `so_does_the_end_of_the_next_round` is expected to fail.
+We could excuse only an expiry that keeps its distance from the run's time. But a script whose rounds are shorter than its commit would then always fail, and we had no time to try it.

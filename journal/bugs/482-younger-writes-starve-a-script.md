@@ -20,3 +20,5 @@ The last row took the rank by a lock without keys. That is an operation of its o
 What is left to try is to have the script's first read bring a rank along, which would cost no message.
 
 **Tests.** `that_lock_is_as_old_as_its_script`, in `crates/script/src/attempt/tests.rs`, is expected to fail. The case is `commits/younger_writes_starve_a_script_on_slow_disks`, which CI excuses.
+
+On an otherwise unchanged build with first locks of 1.5 s, 5 of 8 calls still failed, against 8 of 8 beside it. So short locks are at most a part of the cause.

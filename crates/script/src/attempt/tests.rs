@@ -195,6 +195,23 @@ fn a_fixed_expiry_stays_a_deadline_behind_one_that_moves() {
     assert_eq!(caller.finish(store), Reply::Integer(1));
 }
 
+/// What is left of bug 479.
+#[test]
+#[should_panic(expected = "it outlived the round")]
+fn so_does_the_end_of_the_next_round() {
+    let text =
+        "redis.call('EXPIREAT', 'a', redis.call('TIME')[1] + 1) return redis.call('EXISTS', 'a')";
+    let store = &mut Store::default();
+    store.set("a", "1");
+    let mut caller = Caller::script(text, &["a"]).pause(store);
+    store.millis += 1000;
+    caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+    let caller = caller.pause(store);
+    store.millis += 1000;
+    caller.finish(store);
+    assert!(store.millis < store.expiry("a"), "it outlived the round");
+}
+
 #[test]
 fn after_a_conflict_the_keys_are_locked_and_the_newer_value_is_moved() {
     let store = &mut Store::default();
