@@ -65,11 +65,13 @@ So the cases on real processes mostly wait, and the simulation only computes. Th
 |---|---|---|
 | urgent | installs, the debug build, the listing of cases | at once |
 | background | the release build, linters, documentation | at once, under `nice` |
-| timed | everything with real timeouts | longest first. Each counts as twice its mean use, and at least 0.75 cores |
-| idle | tests in virtual time | under `SCHED_IDLE`, so a timed case that wakes takes the core at once |
+| idle | tests in virtual time | beside the builds, under `SCHED_IDLE` |
+| alone | four cases that need quick syncs or many cores | one at a time, when those three lanes have ended |
+| timed | everything else with real timeouts | after them, longest first. Each counts as twice its mean use, and at least one core |
 | last | the two floods, which write 600 MB/s; `cargo run`, which may replace the program under test | when the timed cases have ended |
 
-The factor of two and the 0.75 are guesses. Replaying the recorded times under these rules gives, for 32 cores:
+The factor of two and the one core are guesses. At first the least was 0.75 cores, and the timed lane ran beside all the others, [which was a mistake](#a-low-priority-that-didnt-hold).
+Replaying the recorded times under those first rules gave, for 32 cores:
 
 | at | what has happened |
 |---|---|
@@ -141,7 +143,7 @@ No program can listen before it runs, so the test was wrong. The tests' `restart
 | `stock-clients` | drives real clusters with unmodified Redis clients, applications and a browser |
 
 All cases run from one queue, longest first, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo
-hands to the queue. A case with real timeouts starts only when there are cores for it, and those in virtual time get what is left.
+hands to the queue. Those in virtual time run first. A case with real timeouts starts after them, when there are cores for it.
 The queue goes by the times in `.ci/times.tsv`, and a new case needs no entry. To renew them, copy `target/ci/times.tsv` there after a whole run on an idle machine.
 
 ## A search for a leader that kept its first map
@@ -149,3 +151,30 @@ The queue goes by the times in `.ci/times.tsv`, and a new case needs no entry. T
 `the_small_samples_of_0_3_and_0_4_are_opened` failed in one whole run of four: `HUDDLE.MOVE` found no leader of a cell that had one. That test starts every server at a new address.
 By the logs, the leader's had only just entered the map, and a gateway asks for maps once a second. The search went on for 3 s with the map that it began with. It now takes the latest at each try.
 We read this cause from the logs and the code, and didn't reproduce it.
+
+## A low priority that didn't hold
+
+0.7's first candidate passed a whole run on our machine, and then failed three of 2,850 jobs on another with as many cores. We had only the end of that log.
+
+| job | what we found |
+|---|---|
+| `80-written_set_limited`: five servers weren't ready for 60 s | We reproduced it with servers that got 4% of a core. Nothing was stuck: leases kept lapsing. 0.6 does the same when it is as starved. |
+| `62-large_writes_fail_with_no_fault` | Its links take 1.35 s of a deadline of 3 s. Syncs of 0.1 s fail it every time, and up to 50 clusters shared its disk. [A throttle also ran on for too long](bugs/62-refused-writes-go-to-followers.md), which is fixed. |
+| `DoubtfulCopies` | Its rig [drew one port twice](bugs/469-a-test-draws-a-port-twice.md), in about 1.7% of runs. |
+
+We don't know that the last two failed in these ways there, since their output was cut.
+
+We had believed that the builds, under `nice`, and the simulation, under `SCHED_IDLE`, give way to a timed case. They don't if Linux's `sched_autogroup_enabled` is 1, as it is here. The cores are then shared out by Unix session first, and
+`known_bugs.py` gives each case its own session. A loop on one core, beside another under `SCHED_IDLE`, got 2.99 s of 3 s in the same session, and 1.50 s in a new one.
+So for the first ten minutes the longest cases competed with a simulation that wants all 32 cores.
+
+| option | why it lost or won |
+|---|---|
+| Keep every case in one session | A priority would then hold, but not for the disk, the caches or a host that shares its cores. A heavy case could also starve a light one. |
+| Excuse those symptoms, or widen the limits | It would make the cases easier, and hide a server that never comes back. |
+| Start the timed cases when the builds and the simulation have ended | **Chosen.** It costs about ten minutes. |
+
+Three more cases now run alone, and no two that pin servers run at once. No case's limits, timing, workload or seed changed, but each has less load beside it than before.
+
+To look for other fragile cases, we ran about 440 of the known bugs' cases once, at a load of 170 to 540. Three broke in their set-up. In two, an ordinary command failed, presumably at its deadline.
+The third paused an export after half of the time that an earlier one had taken. It and its sibling now flush the target by a count of bytes, and both still fail on a program without bug 450's fix.

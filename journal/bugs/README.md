@@ -472,7 +472,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [468](468-broken-connections-slow-a-copy.md) | Connections that keep breaking slow the copy of large items | fixed |
 | [469](469-a-test-draws-a-port-twice.md) | The tests of imports fail when they draw one port twice | fixed |
 | [470](470-import-trusts-a-silent-sentinel.md) | An import from a replaced primary exits with 0 if its Sentinels are slow | fixed |
-| [471](471-export-misses-a-reload.md) | An export succeeds though its Redis has reloaded an older file | fixed |
+| [471](471-export-misses-a-reload.md) | An export or an import succeeds though its Redis has reloaded an older file | fixed |
 | [472](472-recovery-of-another-cluster.md) | `huddle recover` plans for another cluster that has a seed's address | fixed |
 | [473](473-restore-crowds-a-gateway.md) | A restore of large collections gives up, for lack of room in the gateway | fixed |
 | [474](474-cut-peer-port-stops-backups.md) | A backup fails while its gateway can't reach a leader's peer port | **open** |
@@ -480,4 +480,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [476](476-late-order-undoes-a-confirmed-one.md) | An order that ended as `UNKNOWN` undoes a later, confirmed one | fixed |
 | [477](477-late-messages-follow-later-ones.md) | A pipeline's messages reach a subscriber out of order | fixed |
 | [478](478-dropped-eval-is-not-cached.md) | After one oversized `EVAL`, ioredis's transactions commit without their script | fixed |
-| [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | fixed |
+| [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | **fixed in part** |
+| [480](480-watches-empty-the-cache.md) | Watches of absent keys evict the real ones | **fixed in part** |
+| [481](481-one-node-misses-a-resharding.md) | `import --one-node` misses a resharding, and exits with 0 | fixed |
+| [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
+| [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
