@@ -127,7 +127,7 @@ The simulation's `--workload clocks` makes one server's clock a day off, step or
 At first it found none of 0.6's three losses. A transaction takes the latest time of its cells, so a sound cell hid a slow one, and chance seldom lined the faults up.
 Every other hundred seeds now run on one cell, with one of three plots (`transactions/clock_plots.rs`). A test plants each of 0.6's three rules, and requires that it is caught.
 
-The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key be read alone that no clock has shown as expired. All but one clock are then set right, and every key is read alone. Then all are read together. Only if that fails, and a cell reports a step back, are the clocks accepted first.
+The workloads of commands leave every clock wrong to the end. Only if their last reads then fail, with clocks that may be over a second apart, must each key be read alone that no clock has shown as expired. All but one clock are then set right, and every key is read alone. A key in mid-move shows no expiry, so that choice waits until it is adopted: one seed had taken such a key for a lasting one. Then all are read together. Only if that fails, and a cell reports a step back, are the clocks accepted first.
 
 The audit's `frozen_leases` and `frozen_holders` stopped only the monotonic clock. A server takes that for a step of its time of day and serves nobody, so no planted bug showed. They now also stop both clocks.
 `frozen_leases` then caught `ReadWithoutCheck`, and `frozen_holders` caught `DismissWithoutFence`. It still passes with `UseUnconfirmedBundle`, probably since its gateways hear of the fence with other replies.

@@ -35,7 +35,7 @@ A count is now incomplete for 3 s after it has lost its majority.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step fail until half are back, or until a recovery. A long freeze of all the rest does the same, and `accept-clocks` doesn't end it. `times_to_live_are_set_if_most_servers_are_dead_…` is expected to fail. A vote is about 20 bytes longer.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step fail until half are back, or until an operator runs `accept-clocks`. A long freeze of all the rest does the same. `times_to_live_are_set_if_most_servers_are_dead_…` is expected to fail. A vote is about 20 bytes longer.
 
 ## What is left, and why no system could do better
 

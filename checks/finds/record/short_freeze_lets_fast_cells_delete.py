@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six of 15 clocks are two hours fast, and all servers run. The coordinator's servers are frozen for half a second,
-with their monotonic clocks. The fast cells then delete a key with an hour to live, though nine clocks were always right.
+with their monotonic clocks. The fast cells then delete a key with an hour to live, though nine clocks are right.
 
 A teller's votes are renewed over 2 s. The fast ones and two renewed ones overturn its majority, but a new one needs
 eight. Its count passes for complete meanwhile. With `--all` every machine is frozen. The control only pauses them.

@@ -368,6 +368,13 @@ impl World {
         let all = Vec::from_iter(0..self.clients.keys.len());
         if !self.can_read(&all)? && self.commands().wall_clocks.may_be_far_apart() {
             probe::hit("sim: the last reads failed for clocks that were far apart");
+            // No replica shows the expiry of a key that has been released, and not yet adopted.
+            for _ in 0..1000 {
+                if !all.iter().any(|&key| self.is_between_cells(key)) {
+                    break;
+                }
+                self.run_for(10 * MILLISECOND)?;
+            }
             let lasting =
                 Vec::from_iter(all.iter().copied().filter(|&it| !self.expires_between_clocks(it)));
             self.read_each(&lasting)?;
@@ -419,6 +426,12 @@ impl World {
             }
         }
         Ok(self.commands().has_read_all())
+    }
+
+    fn is_between_cells(&self, key: usize) -> bool {
+        let cells = self.nodes().filter_map(|(_, node)| node.cell());
+        let held = Vec::from_iter(cells.map(|cell| cell.inspect(&self.clients.keys[key])));
+        held.iter().all(|it| it.owned.is_none()) && held.iter().any(|it| !it.staged_by.is_empty())
     }
 
     fn expires_between_clocks(&mut self, key: usize) -> bool {

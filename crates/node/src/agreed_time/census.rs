@@ -40,6 +40,10 @@ pub(crate) struct Census {
     is_complete: bool,
     /// When those three are next worked out.
     counts_at: Time,
+    /// The map's count of orders to accept the clocks.
+    orders: Option<u64>,
+    /// Whether such an order has come since half of the seats last voted. The rest then count alone.
+    is_accepted: bool,
     /// Since when it has been asked without a break, such as a restart, a pause or the end of a majority.
     open_since: Option<Time>,
 }
@@ -88,11 +92,15 @@ impl Census {
         let backers = |time| shown.iter().filter(|it| it.distance(time) <= ALIKE_MICROS).count();
         let found =
             (!shown.is_empty()).then(|| median(&shown)).filter(|&it| 2 * backers(it) > seats);
-        self.is_complete = has_had_time && 2 * shown.len() >= seats;
+        let (orders, hears_half) = (map.ordered.clocks_accepted, 2 * shown.len() >= seats);
+        let is_ordered = self.orders.replace(orders).is_some_and(|known| known < orders);
+        self.is_accepted = (self.is_accepted || is_ordered) && !hears_half;
+        self.majority.take_if(|_| self.is_accepted);
+        self.is_complete = has_had_time && (hears_half || self.is_accepted);
         // Until then the servers keep theirs, and the first few votes may be from before a freeze.
         let handed_back = || {
             let all = Vec::from_iter(self.votes.values().filter_map(|it| it.last_majority));
-            (self.is_complete && !all.is_empty()).then(|| median(&all))
+            (has_had_time && hears_half && !all.is_empty()).then(|| median(&all))
         };
         let stands = |&last: &Span| 2 * (shown.len() - backers(last)) < seats;
         let majority = found.or_else(|| self.majority.or_else(handed_back).filter(stands));

@@ -1,6 +1,7 @@
 //! A cluster with more clocks than one cell hears, in which neighbouring cells are wrong together.
 
 use huddle_wire::CellId;
+use huddle_wire::coordination::Order;
 
 use crate::commits::on_all;
 use crate::harness::Packet;
@@ -201,6 +202,23 @@ fn nor_by_such_a_freeze_with_no_majority_left() {
 #[test]
 #[should_panic(expected = "it stays in doubt")]
 fn times_to_live_are_set_if_most_servers_are_dead_and_the_rest_step_together() {
+    step_beside_a_dead_majority(|_| {});
+}
+
+#[test]
+fn they_are_once_an_operator_has_accepted_the_clocks() {
+    step_beside_a_dead_majority(|shop| _ = shop.order(Order::AcceptClocks));
+}
+
+#[test]
+fn that_order_ends_no_majority_while_half_of_the_servers_run() {
+    outlives(|shop, wrong| {
+        restart_fast_and_lose_four_others(shop, wrong);
+        shop.order(Order::AcceptClocks).unwrap();
+    });
+}
+
+fn step_beside_a_dead_majority(then: impl FnOnce(&mut Shop)) {
     let mut shop = Shop::open(SERVERS, SERVERS);
     let (keys, mut alive) = (shop.keys_of(0, 1), servers_of(&shop, 0..8));
     shop.run(seconds(5));
@@ -209,6 +227,8 @@ fn times_to_live_are_set_if_most_servers_are_dead_and_the_rest_step_together() {
     shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).expect("set-up: it serves");
     set_clocks(&mut shop, alive, HOUR_MILLIS);
     shop.run(seconds(10));
+    then(&mut shop);
+    shop.run(seconds(2));
     shop.commit(on_all("set", &keys, &["cart", "ex", "60"])).expect("it stays in doubt");
 }
 
