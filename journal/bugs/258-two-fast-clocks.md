@@ -30,12 +30,13 @@ We weighed a file in its place. It would have to name the time by the teller's o
 
 A model testing that found one more hole, which was older. The three were frozen for half a second with their clocks, so every new vote seemed to have moved. Votes are renewed over 2 s, and the fast ones and the first few others overturned the majority before enough had come for a new one.
 A count is now incomplete for 3 s after it has lost its majority.
+It then showed that a doubt covered only the first rival. One fast cell that was 5 s from another so hid the majority. A doubt now covers that too.
 
 **Tests.** `two_clocks_that_leap_dont_overrule_the_third`, and those that call `outlives`, in `crates/node/tests/cluster/wrong_clocks.rs`. `many_clocks.rs` beside it has the large cluster. The cases are `record/leapt_clocks_win_after_a_second_step`, `record/neighbouring_cells_are_fast`, `record/restarted_tellers_let_fast_cells_delete`, `record/short_freeze_lets_fast_cells_delete`, and `record/healed_tellers_let_fast_cells_delete`.
 
 **Cost.** Six more questions and answers for each server every 2 s. A cell that starts as a whole waits up to 0.3 s for a silent server's clock.
 In a cluster of one cell with a dead server, a right step of the other two clocks leaves the time in doubt until the third is back or replaced. If the clocks of two lone cells start or drift over a second apart, both are in doubt.
-In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step fail until half are back, or until an operator runs `accept-clocks`. A long freeze of all the rest does the same. `times_to_live_are_set_if_most_servers_are_dead_…` is expected to fail. A vote is about 20 bytes longer.
+In a large cluster there are nine more messages for each server every 2 s, and each of the coordinator's servers handles a third of them all. A cell that starts as a whole may wait for their count: 1.2 s if it shows no majority, and up to 4.2 s if they have just started too, or hear under half of the seats. If most clocks are wrong alike, the cells whose clocks are right are in doubt. While servers are silent, clocks that have stepped stay in doubt if those left behind and the silent ones are over half of all. So if over half of the servers are dead and all the rest step, commands that depend on the step fail until half are back, or until an operator runs `accept-clocks`. A long freeze of all the rest does the same. While the tellers hear under half of the seats, that order gives up the last majority, so fast cells may then delete keys. `times_to_live_are_set_if_most_servers_are_dead_…` is expected to fail. A vote is about 20 bytes longer.
 
 ## What is left, and why no system could do better
 

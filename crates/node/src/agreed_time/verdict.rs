@@ -178,11 +178,14 @@ pub(super) fn verdict(clocks: Clocks) -> (Span, Belief) {
     let mut steady = current.map(|it| it.shown).filter(|&it| goes_on(it)).chain(stand_in);
     let dissent = steady.find(|it| !goes_on(voted) && !it.agrees_with(voted));
     let nearby = || rival(voted, &inside, &outside).map(|it| it.shown);
-    match dissent.or_else(nearby).or_else(|| rival_majority(voted, &majorities)) {
+    let of_most = rival_majority(voted, &majorities);
+    // A nearer rival may be as wrong as the cell.
+    let doubt = |other: Span| voted.or(other).or(of_most.unwrap_or(other));
+    match dissent.or_else(nearby).or(of_most) {
         Some(other) if dissent.is_some() || goes_on(other) && !goes_on(voted) => {
-            (voted.or(other), Belief::Disputed(other.middle()))
+            (doubt(other), Belief::Disputed(other.middle()))
         }
-        Some(other) => (voted.or(other), Belief::None),
+        Some(other) => (doubt(other), Belief::None),
         None if voted.width() == 0 && (goes_on(voted) || current_third.is_some()) => {
             (voted, Belief::Firm(voted.least))
         }

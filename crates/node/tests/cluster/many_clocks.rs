@@ -1,7 +1,7 @@
 //! A cluster with more clocks than one cell hears, in which neighbouring cells are wrong together.
 
-use huddle_wire::CellId;
 use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, RequestId};
 
 use crate::commits::on_all;
 use crate::harness::Packet;
@@ -38,6 +38,14 @@ fn restart_fast(shop: &mut Shop, servers: &[u32]) {
 #[test]
 fn three_cells_that_start_with_fast_clocks_dont_overrule_the_other_five() {
     outlives(restart_fast);
+}
+
+#[test]
+fn nor_do_they_if_they_differ_by_some_seconds() {
+    outlives(|shop, wrong| {
+        restart_fast(shop, wrong);
+        set_clocks(shop, wrong[3..].iter().copied(), 2 * HOUR_MILLIS + 5000);
+    });
 }
 
 #[test]
@@ -207,7 +215,10 @@ fn times_to_live_are_set_if_most_servers_are_dead_and_the_rest_step_together() {
 
 #[test]
 fn they_are_once_an_operator_has_accepted_the_clocks() {
-    step_beside_a_dead_majority(|shop| _ = shop.order(Order::AcceptClocks));
+    step_beside_a_dead_majority(|shop| {
+        let leader = shop.coordinator_leader().unwrap();
+        shop.give(leader, RequestId(1), Order::AcceptClocks);
+    });
 }
 
 #[test]
