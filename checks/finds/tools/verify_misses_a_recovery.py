@@ -2,9 +2,11 @@
 """`verify` has compared all keys when a cell is lost, and the operator recovers. It then exits with 0.
 
 A proxy holds it at its last question to Redis. With `--control` the cell's servers come back on their own disks.
+With `--no-gateway` the gateway is gone when `verify` goes on.
 """
 
 import signal
+import sys
 import threading
 import time
 
@@ -38,9 +40,11 @@ def case(cluster):
     else:
         assert cluster.recover().cells("lost") == [0]
     case_rig.until("all keys are served", lambda: isinstance(client("EXISTS", *KEYS), int))
+    missing = len(KEYS) - client("EXISTS", *KEYS)
+    if "--no-gateway" in sys.argv:
+        cluster.stop("gateway-1")
     verify.send_signal(signal.SIGCONT)
     code, output = case_rig.ended(verify)
-    missing = len(KEYS) - client("EXISTS", *KEYS)
     return (code == 0) == (missing > 0), f"{missing} keys are missing, and it exits with {code}: {output[-200:]}"
 
 

@@ -130,11 +130,20 @@ impl<'a> Cluster<'a> {
         self.evicting.check(&self.link().rooms()?).map(|_| result)
     }
 
-    /// A gateway that served a request after a recovery knows of that.
+    /// A gateway that served a request after a recovery knows of that. At least one must answer.
     pub fn check_not_recovered(&self) -> anyhow::Result<()> {
-        let mut identities = self.gateways().filter_map(|it| connect(self.options, it).ok());
+        let started = Instant::now();
+        let identities = loop {
+            let ask = |first| connect(self.options, first).map(|(_, identity)| identity);
+            let mut all = Vec::from_iter(self.gateways().map(ask));
+            if all.iter().any(Result::is_ok) {
+                break all;
+            } else if let Some(Err(error)) = all.pop() {
+                self.link().pause(started, error)?;
+            }
+        };
         ensure!(
-            identities.all(|(_, it)| it.generation == self.generation),
+            identities.iter().flatten().all(|it| it.generation == self.generation),
             "the cluster was recovered meanwhile, so some items that it had may be lost"
         );
         Ok(())
