@@ -485,3 +485,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [481](481-one-node-misses-a-resharding.md) | `import --one-node` misses a resharding, and exits with 0 | fixed |
 | [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
 | [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
+| [484](484-no-gateway-hides-a-recovery.md) | A tool misses a recovery if no gateway answers at its end | fixed |
