@@ -6,20 +6,30 @@
 
 **Cause.** A watched key that is absent gets a placeholder for a minute, which can't be evicted. So does one that a script relies on, if that reads the time. Once those had filled the cell, each new watch asked for room as a write does. It is [bug 243](243-misses-empty-the-cache.md) for another kind of placeholder.
 
-**Fix.** Each server counts what watches' placeholders take. Beyond a twelfth of the capacity, the leader of a cell that evicts holds new ones back if they would take it past 85% (`crates/cell/src/state/watches.rs`). That leaves the rest to writes, which then evict only as much as they add. The first draft said 90%, but eviction frees a little more than it must, and watches would have taken that after each write. The check comes before the log, so nothing that is stored changes.
+**Fix.** Each server counts what watches' placeholders take. Beyond a twelfth of the capacity, the leader of a cell that evicts holds new ones back if they would take it past 85% (`crates/cell/src/state/watches.rs`). That leaves the rest to writes, which then evict only as much as they add. The first draft said 90%, but eviction frees a little more than it must, and watches would have taken that after each write.
+
+That counted only placeholders that had been applied. A model testing it lost 1,787 of 2,000 keys to one `WATCH` of 30,000, and 48 to 200 clients at once. So the leader now also looks at the two places where a commit asks for eviction, and both cases lose none:
+
+- A watch of one share waits if it would pass the watches' share and not fit, counting the entries that aren't applied yet.
+- A watch of several shares asks for room as a pool (`committing/reserving.rs`). Beyond the watches' share, counting all prepared watches, it gets only free room. It gets `FULL` if it is too large by itself, and otherwise tries again.
+
+All these checks come before the log, so nothing that is stored changes.
 
 | option | why it lost |
 |---|---|
 | A share of a twentieth | It was built first. A model testing it stopped others' rate limiters for a minute with 1,800 watches, for which a full cache of 4 MB still had room. |
+| Hold each share of a large watch back once those in flight fill the cell | The earlier ones would keep their locks and all the free room until the deadline. |
+| Let a watch into the log, and evict nothing if it doesn't fit | That entry also lowers the cell's stored limit to 98%, which evicts, and old entries must do what they did. |
+| Limit the size of a `WATCH` at the gateway | It doesn't know a cell's free room, and many small ones do the same. |
 | A watch never asks for room | Watches would still take whatever room is made for a write, and each write would evict anew. |
 | Tell placeholders by what isn't a key | Pointers count there too, so a well gathered cache would hold watches back for good. |
 | Delete the placeholder at `UNWATCH` | It costs a second write, fails others' watches of that key, and misses clients that hang up. |
 | Watch without a placeholder, by the cell's last delete | A cache deletes all the time, so such transactions would never run. |
 
-**Tests.** In the node's `needless_eviction::`, `watches_of_absent_keys_evict_nothing_and_wait_only_for_each_other` and `a_write_among_them_evicts_only_for_itself`.
+**Tests.** In the node's `needless_eviction::`, `watches_of_absent_keys_evict_nothing_and_wait_only_for_each_other`, `a_write_among_them_evicts_only_for_itself`, `one_large_watch_evicts_nothing`, `watches_that_come_together_evict_nothing` and `a_large_watch_gets_the_room_that_is_free`. On real processes, `watches_empty_the_cache.py` and `one_large_watch_empties_the_cache.py` in `checks/finds/caches`.
 
-**Cost.** During such a flood, a `WATCH` of a new absent key gets `UNAVAILABLE` at its deadline, for up to a minute. So does any client's script that reads the time and a new key, since the cell can't know that a write will follow. Each change of a record tests one more flag.
+**Cost.** During such a flood, a `WATCH` of a new absent key gets `UNAVAILABLE` at its deadline, for up to a minute. So does any client's script that reads the time and a new key, since the cell can't know that a write will follow. In a full cache of 4 MB that begins between 2,550 and 2,700 watches of long keys, with or without the later checks.
+A `WATCH` or such a script that is too large for both the share and the free room is refused. Each change of a record tests one more flag, and the leader of a cell that evicts looks up each watched key once more.
 Placeholders still count toward the capacity, so without a policy they can make a cell full for a minute.
 
-**What is left.** The leader counts only the placeholders that have been applied. So one `WATCH` that is larger than the free room still evicts as a write of its size does: a model testing the fix lost 1,787 of 2,000 keys to one of 30,000. Likewise, 200 clients at once evicted 48 keys, and a server that has just started doesn't count the placeholders that it found.
-Counting a share's own bytes isn't enough, since a large watch comes as many shares side by side, and then reserves its room as a pool. That wasn't tried. `one_large_watch_evicts_nothing` is expected to fail.
+**What is left.** Within their share, watches still ask for room as writes do, so they can evict about a twelfth of a cell that something else has filled to the brim. A server that has just started doesn't count the placeholders that it found, so a flood gets that share anew. Counting them takes a scan at the start, or a stored total, and neither was tried. `watches_evict_nothing_after_a_restart` is expected to fail.

@@ -197,12 +197,15 @@ impl Writing<'_> {
         };
         let (state, bytes) = (&self.context.state, self.eviction.weigh(&share.commit));
         let is_rerun = matches!(role, Role::Prepare { id, .. } if committing.holders.has(id));
-        if !is_rerun && state.holds_watch_back(self.context.replica.table(), &share.commit) {
+        let watch_bytes = state.weigh_watch(self.context.replica.table(), &share.commit);
+        if !is_rerun && state.holds_watch_back(watch_bytes) {
             return self.context.refuse(requester, Refusal::Blocked);
         }
         match role {
             Role::Decide { ref prepared, .. }
-                if prepared.is_empty() && self.eviction.holds_back(state, &share.commit, bytes) =>
+                if prepared.is_empty()
+                    && (self.eviction.holds_back(state, &share.commit, bytes)
+                        || self.eviction.denies_watch(state, watch_bytes)) =>
             {
                 return self.context.refuse(requester, Refusal::Blocked);
             }
@@ -275,7 +278,7 @@ impl Writing<'_> {
         }
         self.context.keys_since_sweep += items.len();
         self.backlog.note_proposed(index, work);
-        self.eviction.note_proposed(index, bytes);
+        self.eviction.note_proposed(index, bytes + watch_bytes);
         self.track_new_entries();
     }
 

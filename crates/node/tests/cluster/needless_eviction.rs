@@ -157,13 +157,53 @@ fn a_full_cache_holds_no_watch_back_while_it_has_room() {
     assert_eq!(left(shop), 88);
 }
 
+#[test]
+fn one_large_watch_evicts_nothing() {
+    for (servers, sessions, lots) in [(3, 50, 40), (3, 85, 20), (6, 100, 80)] {
+        let shop = &mut cache(small_cells(servers), 0, sessions);
+        let has_watched = watch(shop, (0..lots).flat_map(absent));
+        assert_eq!(left(shop), sessions as usize, "one watch evicted");
+        assert!(!has_watched);
+        assert!(watch(shop, absent(lots)), "it has left nothing behind");
+    }
+}
+
+#[test]
+fn a_large_watch_gets_the_room_that_is_free() {
+    for (sessions, lots) in [(50, 27), (80, 9)] {
+        let shop = &mut cache(small_cells(3), 0, sessions);
+        assert!(watch(shop, (0..lots).flat_map(absent)));
+        assert_eq!(left(shop), sessions as usize);
+    }
+}
+
+#[test]
+fn watches_that_come_together_evict_nothing() {
+    for (servers, sessions, size) in [(3, 50, 1), (3, 30, 30), (6, 100, 1), (6, 100, 8)] {
+        let shop = &mut cache(small_cells(servers), 0, sessions);
+        let begin = |lots: &[usize]| {
+            let watched = lots.iter().copied().flat_map(absent).collect();
+            shop.begin(Commit { watched, ..Commit::default() })
+        };
+        let tickets = Vec::from_iter(Vec::from_iter(0..120).chunks(size).map(begin));
+        let watches = tickets.into_iter().filter_map(|it| shop.end(it).ok()).count();
+        assert_eq!(left(shop), sessions as usize, "{servers} servers, {size} lots each");
+        assert!(watches > 0, "{servers} servers, {size} lots each");
+    }
+}
+
 // Expected to fail: bug 480.
 #[test]
-#[should_panic(expected = "one watch evicted")]
-fn one_large_watch_evicts_nothing() {
+#[should_panic(expected = "watches evicted")]
+fn watches_evict_nothing_after_a_restart() {
     let shop = &mut cache(small_cells(3), 0, 50);
-    watch(shop, (0..40).flat_map(absent));
-    assert_eq!(left(shop), 50, "one watch evicted");
+    assert!(watch(shop, (0..27).flat_map(absent)));
+    shop.run(seconds(15));
+    (0..3).for_each(|server| shop.kill(server));
+    (0..3).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    assert!((27..200).any(|lot| !watch(shop, absent(lot))));
+    assert_eq!(left(shop), 50, "watches evicted");
 }
 
 #[test]
