@@ -17,7 +17,7 @@ All seven scenarios passed from each of 0.3, 0.4, 0.5 and 0.6 to `a24ea293`, and
 | `037274cb` | 70000000 | 4,000 `clocks` | none |
 | `21bf1764` | 71000000 | 6,000 `clocks`, 2,000 `transactions`, 1,000 `expiries`, 600 `scripts`, and 600 `transactions` with freezes, ambushes and bundles | bug 462 |
 | `7b824204` | 72000000 | 2,000 each of `scripts`, `commands` and `strings`, 1,000 with eviction, 1,000 `overwrites`, 500 `collections`, 500 `--wide`, 500 `--death` and 1,500 `--recoveries` | bug 465 |
-| `f25214ed`, the release's code | 74000000 | **20,000 `clocks`** | none |
+| `f25214ed`, the first candidate | 74000000 | **20,000 `clocks`** | none |
 
 The seeds that the tests run found bugs 460 and 461 at `037274cb`. We stopped a run of 20,000 `clocks` seeds on `7b824204` about halfway, without a result, because three more fixes of time had landed.
 
@@ -53,3 +53,6 @@ Models that hadn't changed them compared the tests that changed after `e6164481`
 - `idling.rs` holds the clocks' messages to a fixed number, where it had compared their growth.
 - `or_if_they_have_lacked_it_for_seconds` no longer covers a cell's first commit that relies on an expiry, and `read_in_turn` lets that one be late. Three cases of bugs 260 and 426 now seldom reach their race.
 - The clients of `a_reply_of_repeated_random_members…` send their load again, and the audit's `sabotage` no longer shows that the usual scanner would notice.
+- The simulation now reads a key that is in the middle of a move only after its new cell has adopted it, up to 10 s later. It had taken such a key for one that no wrong clock concerns.
+- CI's timed cases [have less load beside them](../ci.md#a-low-priority-that-didnt-hold).
+- Bug 468's case on real processes tests nothing if the source has the higher id, and CI excuses its symptom.

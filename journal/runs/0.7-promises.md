@@ -1,7 +1,7 @@
 # The check of the promises, for 0.7
 
 The check records what clients send and get back while real processes fail, and judges each of 165 promises by that record. Those are the promises of the brief and of 0.6's manual, and the brief's count without the manual's exceptions.
-Models that wrote none of the product made both runs, on 2027-01-09, with release builds. **The machine was crowded,** with load averages of 60 to 590 on 32 cores, so a miss of a time limit may be its doing.
+Models that wrote none of the product made the checks, and ran all but the last, on 2027-01-09, with release builds. **The machine was crowded,** with load averages of 60 to 590 on 32 cores, so a miss of a time limit may be its doing.
 
 ## The method
 
@@ -20,9 +20,9 @@ Two passes were added up, the second on `a24ea293`. **140 promises were kept, 23
 The new ones were old values in a case of bug 3 that had been called fixed, scripts that failed in a drain, `FULL` for a limit in `EXEC`, and writes that the library's limit on memory didn't count.
 That model overruled three verdicts: two that it put down to the crowded machine, and one history that fitted only with 70 ms of slack on expiries or without its backup, which it didn't explain.
 
-## The result: `f25214ed`, seed 7040
+## The first candidate: `f25214ed`, seed 7040
 
-This is the release's code. **149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../README.md#known-issues),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
+**149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../README.md#known-issues),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
 
 The run had 22 minutes, nine jobs at a time, and reached 225 of 648 jobs. It finished 84 of the earlier check's 94 scenarios, 10 of 28 upgrades, and only 35 of 435 cases of known bugs.
 Seven of those we started by hand, because they had failed in the earlier run. So the two runs' counts aren't quite comparable, and several known issues had no case.
@@ -62,3 +62,25 @@ Both came at loads of 330 to 460. We repeated each to look for a cause, and foun
 - The search gave up on a third. A second search, without its backups, found an order. Those had all ended before its keys were first used, and rightly lacked them.
 - With one cell's clocks 2.5 s ahead and no other fault, 194 of 35,341 requests got `UNAVAILABLE`, and with 0.3 s and single faults, 4 of 42,385. `e6164481` had 175 and 3. The manual allows that where clocks disagree, and no answer was wrong.
 - The case of bug 272 gave no verdict, since its import took over 50 s. It gave none in the earlier run either.
+
+## The first candidate again, with a new checker
+
+Another model added a checker that replays each history on Redis, and ran 660 jobs on `f25214ed`, with 8.9 million cases of reads and 1.1 million of writes. **139 promises were kept, 24 were broken, and 2 were unchecked.**
+It found no new loss. Its new finds are bugs 479, 482 and 483, which 0.6 has too. Two cases failed at a load of over 250, and passed when they were repeated.
+
+A flush of 1.2 million keys ended as `UNKNOWN` after about 20 s with no fault, three times in three on the crowded disk, and never in memory. We haven't traced that.
+
+## After the last fixes: `f87c34ad`
+
+The release has two more fixes, bug 484's and the second part of bug 480's. The run had ten minutes, at a load of 130 to 200, and began 261 jobs, of which eight gave no verdict.
+**144 promises were kept, 19 were broken, and 2 were unchecked. Every loss and wrong answer is a known issue.** The cases of bug 479's two finds now pass.
+
+| breach | bug |
+|---|---|
+| Lost or old values, in drills of known bugs | 3, 29, 92, 258, 334 |
+| A failed transaction looked empty, and a subscriber missed a message | 184, 410 |
+| Outages, delays and refusals | 191, 208, 303, 335, 337, 369, 420, 437, 482 |
+| A backup had one of two keys that expire together | 483 |
+| `simulate` was 11% low and 20% high | 475 |
+| One transaction failed beside at most one fault | none; untraced. The run before had five |
+| Two restarted servers served without the third | none. In the run before, the logs showed that a spare had taken its seat by then, so that was right. We didn't read this run's |
