@@ -9,6 +9,27 @@ All comparisons alternated 0.6 (`03c64072`) with a later commit, three times eac
     redis-benchmark -p 6400 -r 5000 -c 50 -n 30000 setex k:__rand_int__ 100 v
     redis-benchmark -p 6400 -c 1 -P 100 -n 5000 publish c v
 
+## All the fixes up to `0d343394`
+
+These runs have 48 servers, and follow [the release's method](0.7-release.md#the-method) with a new seed. Waits are in ms.
+
+    scripts/rival.py target/release/huddle --servers 48 --trace builtin:tallow,scale=0.3,hours=5,seed=70501 --runs 1
+
+| figure | 0.6 | `0d343394` | ratio of the medians |
+|---|---|---|---|
+| `tallow`, queries a second | **11,669**; 17,873; 19,754 | 16,637; 16,954; 18,090 | 0.95 |
+| its reads' p99 | 13.5; 8.4; 7.5 | 10.7; 8.9; 8.9 | 1.06 |
+| its writes' p99 | 34.2; 20.2; 14.3 | 25.5; 15.1; 18.0 | 0.89 |
+| its CPU time, in µs a query | 1,225; 1,042; 965 | 1,115; 1,121; 1,085 | 1.07 |
+| reads' p99 at 4,000 a second | **19.1**; 4.7; 4.2 | **30.4**; 4.0; 3.3 | 0.85 |
+| writes' p99 at 4,000 a second | **36.2**; 8.9; 7.1 | **51.4**; 7.1; 16.0 | 1.80 |
+| wrong answers and errors | 0; 0; 0 | 0; 0; 0 | |
+| most cores that the host took | 8.5; 1.3; 0.3 | 6.0; 1.6; 0.3 | |
+
+**The host was busy, above all in the first pair,** and the two commits' ranges overlap in every row. The quieter pairs' ratios of rates are 0.95 and 0.92, near the release's 0.93.
+So these runs show no further cost in rate, but would hide a small one. The writes' 16.0 ms came in a quiet run, and is unexplained.
+Redis with 16 shards ran beside them at 8,320 to 22,295 queries a second, too unevenly for a comparison. Neither `bazaar` nor 399 servers was timed at this commit.
+
 ## All the fixes up to `323ab6b0`
 
 The seed was 70301. We cut the output of `bench` short by mistake, so **these runs have no p99 and no count of wrong answers.** Its rows are the means of the fifth to seventh second of the warm-up, and can't be compared with those below.
