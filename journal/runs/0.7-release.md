@@ -1,7 +1,7 @@
 # The figures of release 0.7
 
 These runs are of 2027-01-09, on one virtual machine with 32 AMD EPYC cores that ran nothing else. Its host had other tenants.
-0.7 is `b17ad952`, and 0.6 is `03c64072`. The fixes after `b17ad952` were not timed.
+0.7 is `b17ad952`, and 0.6 is `03c64072`. The fixes after `b17ad952` were [timed in the first case only](0.7-costs.md).
 [BENCHMARKS.md](../../BENCHMARKS.md) has the method. Every run that was made is here. No system gave a wrong answer, no row has an error, and no Huddle got beyond half of its trace.
 
 **0.7 is slower than 0.6 in all three cases.** These are medians of three runs in a closed loop. Each release is compared with the Redis that ran beside it.
