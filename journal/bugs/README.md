@@ -486,3 +486,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
 | [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
 | [484](484-no-gateway-hides-a-recovery.md) | A tool misses a recovery if no gateway answers at its end | fixed |
+| [488](488-restore-waits-out-a-recovery.md) | A restore waits out a recovery, and exits with 0 | fixed |
+| [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | **open** |

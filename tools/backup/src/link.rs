@@ -126,11 +126,12 @@ impl<'a> Cluster<'a> {
     pub fn without_losses<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         self.evicting.check(&self.link().rooms()?)?;
         let result = work()?;
-        self.check_not_recovered()?;
-        self.evicting.check(&self.link().rooms()?).map(|_| result)
+        self.evicting.check(&self.link().rooms()?)?;
+        self.check_not_recovered().map(|()| result)
     }
 
     /// A gateway that served a request after a recovery knows of that. At least one must answer.
+    /// It must be a tool's last question, since any other may wait for a recovery.
     pub fn check_not_recovered(&self) -> anyhow::Result<()> {
         let started = Instant::now();
         let identities = loop {

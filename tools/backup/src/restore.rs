@@ -90,6 +90,7 @@ pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<(
             Some(it) => shards_left = it.finish(&mut cluster.link(), totals).context(INCOMPLETE)?,
             None => shared_restore::forget(&mut cluster.link()).context(INCOMPLETE)?,
         }
+        cluster.check_not_recovered().context(INCOMPLETE)?;
     }
     let seconds = started.elapsed().as_secs_f64();
     progress::print(&Report { items, origin, totals, shards_left, seconds }, options.json)
