@@ -178,3 +178,5 @@ Three more cases now run alone, and no two that pin servers run at once. No case
 
 To look for other fragile cases, we ran about 440 of the known bugs' cases once, at a load of 170 to 540. Three broke in their set-up. In two, an ordinary command failed, presumably at its deadline.
 The third paused an export after half of the time that an earlier one had taken. It and its sibling now flush the target by a count of bytes, and both still fail on a program without bug 450's fix.
+
+In the first run of this queue, the three jobs passed. Bug 80's case used 20 cores on average, where the record had given it under five. One other job failed, which was [bug 433's case](bugs/433-wide-requests-starve.md).

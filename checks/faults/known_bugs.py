@@ -45,9 +45,6 @@ DELICATE = {
     "slow_follower_fails_large_writes",
     # Its 70 clients take every core that they can get.
     "audit: written_set_limited --seed 4711",
-    # Their servers run for 10 ms at a time, and lose that turn if they have to wait for a core.
-    "find: library/wide_requests_starve_behind_narrow_ones",
-    "find: library/wide_requests_starve_behind_narrow_ones --reads",
 }
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
 BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
