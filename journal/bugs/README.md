@@ -488,3 +488,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [484](484-no-gateway-hides-a-recovery.md) | A tool misses a recovery if no gateway answers at its end | fixed |
 | [488](488-restore-waits-out-a-recovery.md) | A restore waits out a recovery, and exits with 0 | fixed |
 | [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | **open** |
+| [490](490-shards-forget-a-recovery.md) | A restore in shards lists none as left, though a recovery has lost an earlier one's keys | fixed |
+| [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | **open** |

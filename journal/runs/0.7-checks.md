@@ -56,4 +56,4 @@ Models that hadn't changed them compared the tests that changed after `e6164481`
 - The simulation now reads a key that is in the middle of a move only after its new cell has adopted it, up to 10 s later. It had taken such a key for one that no wrong clock concerns.
 - CI's timed cases [have less load beside them](../ci.md#a-low-priority-that-didnt-hold).
 - Bug 468's case on real processes tests nothing if the source has the higher id, and CI excuses its symptom.
-- CI now excuses some errors in [bug 433's two cases](../bugs/433-wide-requests-starve.md), which need luck.
+- CI now excuses some errors in [bug 433's two cases](../bugs/433-wide-requests-starve.md), which need luck. It would miss a starvation that lets ten wide requests through.

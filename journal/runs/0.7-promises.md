@@ -72,7 +72,7 @@ A flush of 1.2 million keys ended as `UNKNOWN` after about 20 s with no fault, t
 
 ## After the last fixes: `f87c34ad`
 
-The release has three more fixes, those of bugs 484 and 488 and the second part of bug 480's. The run had ten minutes, at a load of 130 to 200, and began 261 jobs, of which eight gave no verdict.
+The release has four more fixes, those of bugs 484, 488 and 490 and the second part of bug 480's. The run had ten minutes, at a load of 130 to 200, and began 261 jobs, of which eight gave no verdict.
 **144 promises were kept, 19 were broken, and 2 were unchecked. Every loss and wrong answer is a known issue.** The cases of bug 479's two finds now pass.
 
 | breach | bug |

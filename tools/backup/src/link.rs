@@ -62,7 +62,7 @@ pub struct Cluster<'a> {
     options: &'a Options,
     pub id: String,
     /// Every recovery changes it.
-    generation: String,
+    pub generation: String,
     pub connections: usize,
     /// How many have been opened. Each goes to the next gateway.
     turn: AtomicUsize,

@@ -22,7 +22,6 @@ const KEY: &str = "huddle:restore-in-shards";
 /// Guessed: longer than anybody leaves a restore half done.
 const LIFE_SECONDS: u64 = 7 * 24 * 3600;
 const BACKUP_FIELD: &str = "backup";
-const RESTORED: &str = "restored";
 
 /// One machine's part.
 pub struct SharedRestore {
@@ -54,11 +53,13 @@ impl SharedRestore {
         if is_repeat && link.read::<u64>(cmd("HLEN").arg(KEY))? <= 2 {
             return forget(link).map(|()| Vec::new());
         }
-        link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg(RESTORED))?;
+        // A recovery may have lost items of the shards before it, so those don't count.
+        let restored = format!("restored in generation {}", link.cluster.generation);
+        link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg(&restored))?;
         let noted: HashMap<String, String> = link.read(cmd("HGETALL").arg(KEY))?;
         // Another machine may just have found them all there, and deleted it.
         let is_left = |it: &Shard| {
-            !noted.is_empty() && noted.get(&it.to_string()).is_none_or(|it| it != RESTORED)
+            !noted.is_empty() && noted.get(&it.to_string()).is_none_or(|it| *it != restored)
         };
         let left = Vec::from_iter(self.shard.all().filter(is_left));
         if left.is_empty() {
