@@ -13,7 +13,7 @@ themselves. Tried from outside, that lost data in three ways:
 
 **What we built.** `huddle init` gives the coordinator's three hosts a random id. Every folder keeps
 it, and every handshake checks it. Other servers are invited by a member. The rules are at the top of
-[`identity.rs`](../crates/node/src/identity.rs) and [`init.rs`](../crates/node/src/init.rs). etcd and
+[`identity.rs`](../crates/node/src/joining/identity.rs) and [`init.rs`](../crates/node/src/joining/init.rs). etcd and
 CockroachDB have such an id, and CockroachDB has such a command. The options below lost by argument,
 and were not built, unless a test is named.
 

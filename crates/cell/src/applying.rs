@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_replica::Event;
+use huddle_state::{Applied, Command, CommitCommand, State};
 use huddle_wire::KeyHash;
 use huddle_wire::peer::CellMessage;
 
 use crate::Cell;
-use crate::context::Context;
-use crate::pending::Pending;
-use crate::proposal::Purpose;
-use crate::state::{Applied, Command, CommitCommand, State};
+use crate::log::context::Context;
+use crate::log::pending::Pending;
+use crate::log::proposal::Purpose;
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads. A turn is
 /// one call of `Cell::advance`. Guessed.

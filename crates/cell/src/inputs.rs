@@ -13,11 +13,13 @@ use huddle_wire::peer::CellMessage;
 use huddle_wire::usage::{Packets, ThreadTime};
 use huddle_wire::{ConnectionId, RequestId, ServerId};
 
+use crate::Cell;
 use crate::copies::Change;
-use crate::proposal::Requester;
-use crate::reachability::Complaint::{LosesPackets, SilentFor};
-use crate::reading::Question;
-use crate::{Cell, evidence, hints};
+use crate::health::reachability::Complaint::{LosesPackets, SilentFor};
+use crate::locate::hints;
+use crate::log::proposal::Requester;
+use crate::moves::evidence;
+use crate::read::Question;
 
 impl Cell {
     /// Takes a message from another server.
@@ -179,7 +181,7 @@ impl Cell {
                 }
             }
             (Control::Backup { id, request: BackupRequest::OriginsHere(keys), .. }, None) => {
-                let reply = crate::backing_up::origins(context, &keys);
+                let reply = crate::upkeep::backing_up::origins(context, &keys);
                 context.notify(connection, Notice::Backup { id, reply });
             }
             (Control::Flush { id, flush, request }, Some(_)) => {

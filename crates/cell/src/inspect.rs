@@ -4,6 +4,7 @@
 
 use huddle_base::{Time, UnixMillis};
 use huddle_commands::Stored;
+use huddle_state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
 use huddle_store::Table;
 use huddle_wire::control::CellStatus;
 use huddle_wire::control::survey::TableSurvey;
@@ -11,8 +12,7 @@ use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
 use crate::Cell;
-use crate::context::Context;
-use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
+use crate::log::context::Context;
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -79,7 +79,7 @@ impl Cell {
 
     /// Whether this replica has applied the end of the cell's drain.
     pub fn is_sealed(&self) -> bool {
-        self.context.state.totals.phase == crate::state::Phase::Sealed
+        self.context.state.totals.phase == huddle_state::Phase::Sealed
     }
 
     /// Whether this replica has applied a write-off of `cell`.

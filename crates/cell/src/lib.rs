@@ -88,45 +88,17 @@
 //! The journal has the reasons: `moving.md`, `commits.md`, `cheap-moves.md`, `follower-reads-and-copies.md` and
 //! `expiry.md`.
 
-mod adopting;
-mod announced_loads;
-mod announcing;
 mod applying;
-mod backing_up;
-mod backlog;
-mod bundles;
-mod committing;
-mod context;
 mod copies;
-mod eviction;
-mod evidence;
-mod expiry;
-mod feed;
-mod fetching;
-mod flushing;
-mod hints;
+mod health;
 mod inputs;
 mod inspect;
-mod last_changes;
-mod leader;
-mod listing;
-mod losses;
-mod meter;
-mod outbox;
-mod pending;
-mod proposal;
-mod reachability;
-mod reached;
-mod read_holds;
-mod reading;
-mod reliances;
-mod round;
-mod signs;
-mod space;
-mod starvation;
-mod state;
-mod time_of_day;
-mod writing;
+mod locate;
+mod log;
+mod moves;
+mod read;
+mod upkeep;
+mod write;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -141,25 +113,25 @@ use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
 use huddle_wire::{CellId, Map, RouterId, ServerId};
 
-use backing_up::BackingUp;
-use backlog::Backlog;
-use committing::Committing;
-use context::Context;
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
-use expiry::Expiry;
-use feed::Feed;
-pub use feed::Told;
+use health::losses::Losses;
+use health::reachability::Reachability;
+use health::starvation::Starvation;
 pub use inspect::{Inspection, survey_table};
-use leader::Leader;
-use losses::Losses;
-use pending::Pending;
-use reachability::Reachability;
-pub use reading::{Arrival, Attempt, Reader, Served, WaitCounts};
-use reading::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
-use signs::OwnSigns;
-use starvation::Starvation;
-use writing::Writing;
+use locate::feed::Feed;
+pub use locate::feed::Told;
+use locate::signs::OwnSigns;
+use log::context::Context;
+use log::pending::Pending;
+use moves::Leader;
+pub use read::{Arrival, Attempt, Reader, Served, WaitCounts};
+use read::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
+use upkeep::backing_up::BackingUp;
+use upkeep::expiry::Expiry;
+use write::Writing;
+use write::backlog::Backlog;
+use write::committing::Committing;
 
 /// Which replica this is.
 #[derive(Clone, Copy, Debug)]
@@ -192,9 +164,9 @@ pub struct Cell {
     waiting_reads: WaitingReads,
     locked_out: LockedOut,
     expiry: Expiry,
-    eviction: eviction::Eviction,
-    flushing: flushing::Flushing,
-    announcing: announcing::Announcing,
+    eviction: upkeep::eviction::Eviction,
+    flushing: upkeep::flushing::Flushing,
+    announcing: upkeep::announcing::Announcing,
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,

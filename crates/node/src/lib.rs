@@ -29,29 +29,23 @@
 //! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
 //! sockets, threads and files (`huddle-server`).
 
-mod admission;
 mod agreed_time;
 mod config;
-mod duplicates;
 mod gateways;
-mod hub;
-mod hub_turns;
-mod identity;
-pub mod init;
+mod joining;
 mod last_writes;
 mod membership;
 pub mod memory_folder;
 mod node;
+mod pubsub;
 mod relay;
 mod replicas;
-mod roll_call;
-mod rollbacks;
 mod stopping;
-mod witnesses;
 
 pub use config::{Config, Storage};
 pub use huddle_cell::{Arrival, Attempt, BundleConfig, Reader, Served, WaitCounts};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;
+pub use joining::init;
 pub use node::Node;

@@ -16,7 +16,7 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, Map, Seats, ServerEntry, ServerId};
 
 use crate::Config;
-use crate::identity::Identity;
+use crate::joining::identity::Identity;
 
 /// The least time between heartbeats. Guessed.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(50);

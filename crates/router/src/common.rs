@@ -23,14 +23,14 @@ use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
-use crate::cluster::Leadership;
-use crate::contacts::Contacts;
+use crate::fresh::contacts::Contacts;
+use crate::fresh::progress::Progress;
+use crate::health::cluster::Leadership;
+use crate::health::server::Liveness;
 use crate::hints::doubts::Doubts;
+use crate::hints::proofs::Proofs;
 use crate::overload::Starvation;
-use crate::progress::Progress;
-use crate::proofs::Proofs;
-use crate::server::Liveness;
-use crate::write_windows::Window;
+use crate::overload::write_windows::Window;
 use crate::{Hints, Options, Signs, UserNews};
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).

@@ -93,35 +93,23 @@
 //! | `background`, `subscriptions`, `relay` | keeping all that fresh, over peer ports |
 
 mod background;
-mod cluster;
 mod common;
-mod contacts;
+mod fresh;
+mod health;
 mod hints;
-mod holders;
-mod in_flight;
 mod operation;
 mod options;
-mod outages;
 mod overload;
-mod progress;
-mod proofs;
-mod relay;
 mod router;
-mod server;
 mod shared;
-mod silence;
-mod slowness;
-mod subscriptions;
 mod types;
-mod user_news;
-mod write_windows;
 
 pub use common::Common;
+pub use fresh::progress::Dating;
+pub use fresh::user_news::UserNews;
 pub use hints::{Hints, Signs};
 pub use huddle_wire::Port;
 pub use options::{Options, Reads};
 pub use overload::Shedding;
-pub use progress::Dating;
 pub use router::Router;
 pub use types::*;
-pub use user_news::UserNews;

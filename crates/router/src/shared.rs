@@ -10,15 +10,15 @@ use huddle_placement::Planner;
 use huddle_wire::commit::shares::Writer;
 use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
 
-use crate::cluster::Cluster;
 use crate::common::Common;
-use crate::holders::Holders;
-use crate::in_flight::InFlight;
+use crate::fresh::guard::Guard;
+use crate::health::cluster::Cluster;
+use crate::health::holders::Holders;
+use crate::health::in_flight::InFlight;
+use crate::health::outages::Outages;
 use crate::operation::{Closings, Lanes};
-use crate::outages::Outages;
 use crate::overload::Budget;
-use crate::router::Guard;
-use crate::write_windows::WriteWindows;
+use crate::overload::write_windows::WriteWindows;
 use crate::{Counters, Options};
 
 pub(crate) struct Shared {

@@ -2,7 +2,7 @@
 //!
 //! Links, with their headings, are checked everywhere. Paths and `-p CRATE` in code are checked
 //! everywhere but in the journal's entries and the changelog, which describe earlier commits.
-//! A path may leave out its first folders, as `router/src/cluster.rs` does.
+//! A path may leave out its first folders, as `router/src/health/cluster.rs` does.
 //! Links to other sites are not followed.
 
 use pulldown_cmark::{Event, Parser, Tag, TagEnd};

@@ -13,6 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["crates/store"],
     &["crates/commands", "crates/placement"],
     &["crates/copies", "crates/replica"],
+    &["crates/state"],
     &["crates/cell", "crates/coordinator", "crates/recover"],
     &["crates/router"],
     &["crates/node"],

@@ -15,7 +15,7 @@ use huddle_wire::KeyHash;
 
 use super::Copies;
 use super::waiting_changes::Waiting;
-use crate::context::Context;
+use crate::log::context::Context;
 
 /// The usual pace, for each holder that is sent a revocation. Measured: `journal/written-loud-sets.md`.
 pub const REVOCATION_INTERVAL_DEFAULT: Duration = Duration::from_millis(1);

@@ -7,6 +7,7 @@
 //! An item that expires soon isn't granted, and its copies are revoked, so that its delete seldom waits.
 
 mod batch;
+pub(crate) mod bundles;
 mod waiting_changes;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
 use huddle_copies::{Action, Address, Grantor, Wish};
+use huddle_state::Command;
 use huddle_wire::bundles::CopyHolders;
 use huddle_wire::control::Notice;
 use huddle_wire::copies::{GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder};
@@ -26,9 +28,8 @@ use self::batch::Batch;
 pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
 pub(crate) use self::waiting_changes::Change;
 use self::waiting_changes::Waiting;
-use crate::context::Context;
-use crate::fetching::Awaited;
-use crate::state::Command;
+use crate::log::context::Context;
+use crate::log::fetching::Awaited;
 
 #[derive(Debug, Default)]
 pub(crate) struct Copies {

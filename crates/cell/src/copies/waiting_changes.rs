@@ -8,14 +8,14 @@
 
 use huddle_base::{Time, probe};
 use huddle_copies::{Counts, Grantor};
+use huddle_state::Step;
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
 use super::Copies;
-use crate::context::Context;
-use crate::proposal::{Requester, ShareWrite};
-use crate::round::Pace;
-use crate::state::Step;
+use crate::log::context::Context;
+use crate::log::proposal::{Requester, ShareWrite};
+use crate::log::round::Pace;
 
 /// A write that would have to wait is refused while so many changes do. Guessed: those of half a second
 /// to a very busy key.

@@ -7,8 +7,8 @@ use huddle_wire::replica::Position;
 use huddle_wire::{CellId, CellStage, ServerId};
 
 use super::Node;
-use crate::rollbacks::keepers;
-use crate::witnesses::{self, Witnesses};
+use crate::joining::rollbacks::keepers;
+use crate::joining::witnesses::{self, Witnesses};
 
 impl Node {
     /// The coordinator's leader has just said that this server's map is the latest.

@@ -33,19 +33,19 @@ use rand::{Rng, SeedableRng};
 
 use self::forwarding::Forwarding;
 use self::generations::Generations;
-use crate::admission::Admission;
 use crate::agreed_time::{AgreedTime, Census};
-use crate::duplicates::Duplicates;
 use crate::gateways::Gateways;
-use crate::identity::Identity;
+use crate::joining::admission::Admission;
+use crate::joining::duplicates::Duplicates;
+use crate::joining::identity::Identity;
+use crate::joining::roll_call::RollCall;
+use crate::joining::rollbacks::{Reached, Told};
+use crate::joining::witnesses::Witnesses;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
-use crate::roll_call::RollCall;
-use crate::rollbacks::{Reached, Told};
 use crate::stopping::Stopping;
-use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
 
 /// How many times one call of `advance` loops to deliver what the server sent to itself. Guessed:

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use super::Node;
-use crate::identity::Relation;
+use crate::joining::identity::Relation;
+use crate::joining::roll_call::Answer;
 use crate::replicas::replica_message;
-use crate::roll_call::Answer;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_replica::Replica;

@@ -13,7 +13,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::peer::Output;
 
 use super::Node;
-use crate::hub::Hub;
+use crate::pubsub::hub::Hub;
 
 /// With more than this waiting, the hub starts afresh. Derived: twice the events of one cell's turn.
 const HELD_MAX: usize = 1 << 18;

@@ -10,7 +10,7 @@ use huddle_wire::version::FormatVersion;
 use huddle_wire::{Map, ServerId};
 
 use super::Node;
-use crate::duplicates;
+use crate::joining::duplicates;
 
 impl Node {
     /// Where a server's peer port is. A message for a server without one is dropped.

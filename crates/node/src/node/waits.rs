@@ -9,7 +9,7 @@ use huddle_wire::control::survey::Enrolment;
 use huddle_wire::waits::{Need, Wait};
 
 use super::Node;
-use crate::rollbacks::seated_keepers;
+use crate::joining::rollbacks::seated_keepers;
 
 /// A map that it has refused is named for this long. Guessed: its sender offers it every second.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);

@@ -1,7 +1,7 @@
 //! Relays: a few followers that merge every cell's feed into one stream.
 //!
 //! Leaders' own feeds take cells times routers messages. So when routers are many, each leaves those
-//! for one relay, which it picks by itself (`router/src/relay.rs`). Messages then number
+//! for one relay, which it picks by itself (`router/src/background/relay.rs`). Messages then number
 //! cells times relays, plus routers, and no leader sends them.
 //!
 //! Any server is a relay for as long as a router subscribes to it. Relays agree on nothing and store

@@ -6,6 +6,8 @@
 //! Of a gateway's routers only the first does this work, for them all (`common`).
 
 mod notices;
+pub(crate) mod relay;
+pub(crate) mod subscriptions;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,14 +20,14 @@ use huddle_wire::signs::SignRequest;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
-use crate::cluster::Cluster;
+use crate::background::relay::RelayChoice;
+use crate::background::subscriptions::Subscriptions;
 use crate::common::Askers;
+use crate::health::cluster::Cluster;
 use crate::hints::doubts::Doubts;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::gaps::SignGaps;
-use crate::relay::RelayChoice;
 use crate::shared::Shared;
-use crate::subscriptions::Subscriptions;
 
 /// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
 /// cells report.

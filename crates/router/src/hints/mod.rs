@@ -10,6 +10,7 @@ pub(crate) mod fetch;
 pub(crate) mod gaps;
 mod page;
 mod pages;
+pub(crate) mod proofs;
 mod signs;
 mod table;
 

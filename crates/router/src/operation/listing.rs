@@ -9,9 +9,9 @@ use huddle_wire::{KeyHash, RequestId};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
-use crate::in_flight::{Purpose, SentRequest};
-use crate::outages::Service;
-use crate::server::Need;
+use crate::health::in_flight::{Purpose, SentRequest};
+use crate::health::outages::Service;
+use crate::health::server::Need;
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 

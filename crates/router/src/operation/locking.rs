@@ -11,8 +11,8 @@ use huddle_wire::data::{Reply, ReplyBody, RequestBody};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
-use crate::in_flight::{Purpose, SentRequest};
-use crate::outages::Service;
+use crate::health::in_flight::{Purpose, SentRequest};
+use crate::health::outages::Service;
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 

@@ -26,7 +26,7 @@ pub(crate) use locking::Locking;
 pub(crate) use query::Query;
 
 use crate::Output;
-use crate::in_flight::SentRequest;
+use crate::health::in_flight::SentRequest;
 use crate::shared::Shared;
 
 /// The longest pause before a cell whose clock is behind is asked again. Guessed: the clock may be set

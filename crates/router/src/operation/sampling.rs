@@ -17,7 +17,7 @@ use huddle_wire::CellId;
 use huddle_wire::signs::SET_KEYS_MIN;
 
 use super::key_search::{KeySearch, Reason, Stage};
-use crate::cluster::Cluster;
+use crate::health::cluster::Cluster;
 
 /// A sample has at least this many keys, since one can't show whether they are together.
 const SAMPLE_KEYS_MIN: usize = 2;

@@ -12,8 +12,8 @@ use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::Ticket;
-use crate::in_flight::{Purpose, SentRequest};
-use crate::outages::Service;
+use crate::health::in_flight::{Purpose, SentRequest};
+use crate::health::outages::Service;
 use crate::shared::Shared;
 
 /// An operation ends one part in this many before its deadline, so that its error reaches the

@@ -5,8 +5,8 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_wire::{CellId, ServerId};
 
-use crate::cluster::Cluster;
-use crate::in_flight::SentRequest;
+use crate::health::cluster::Cluster;
+use crate::health::in_flight::SentRequest;
 use crate::{LongestWait, Waits};
 
 #[derive(Clone, Copy)]

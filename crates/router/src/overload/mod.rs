@@ -22,6 +22,7 @@ mod starvation;
 mod turns;
 mod usual_wait;
 mod window;
+pub(crate) mod write_windows;
 
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;

@@ -9,8 +9,8 @@ use huddle_wire::ServerId;
 use huddle_wire::data::{Read, ReadMode, RequestBody};
 
 use super::Router;
-use crate::in_flight::Purpose;
-use crate::server::Link;
+use crate::health::in_flight::Purpose;
+use crate::health::server::Link;
 use crate::shared::Shared;
 
 /// A domain is doubted if it has all of the last so many servers that queries found silent, and that still are.

@@ -6,7 +6,6 @@
 
 mod domains;
 mod generations;
-mod guard;
 mod replies;
 mod requests;
 mod sweep;
@@ -27,7 +26,6 @@ use crate::operation::Operation;
 use crate::overload::{Admission, Turns};
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
-pub(crate) use guard::Guard;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);

@@ -14,12 +14,12 @@ use huddle_wire::{RequestId, ServerId};
 
 use super::Router;
 use super::sweep::SIGN_OF_LIFE;
-use crate::in_flight::{Purpose, SentRequest};
+use crate::fresh::user_news::HUMOURED_FOR;
+use crate::health::in_flight::{Purpose, SentRequest};
+use crate::health::server::Link;
 use crate::operation::{Failure, Operation};
 use crate::overload::{Rule, WAIT_JAM};
-use crate::server::Link;
 use crate::shared::Shared;
-use crate::user_news::HUMOURED_FOR;
 use crate::{Port, Ticket};
 
 impl Router {

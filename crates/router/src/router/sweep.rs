@@ -7,10 +7,10 @@ use huddle_wire::RequestId;
 use huddle_wire::data::{Read, RequestBody};
 
 use super::Router;
-use crate::in_flight::Purpose;
+use crate::health::in_flight::Purpose;
+use crate::health::silence::REPORTED_SILENCE;
 use crate::operation::Failure;
 use crate::shared::Shared;
-use crate::silence::REPORTED_SILENCE;
 use crate::{Output, Port};
 
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7

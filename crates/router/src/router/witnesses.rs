@@ -10,8 +10,8 @@ use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 
 use super::Router;
 use crate::Ticket;
-use crate::contacts::Mark;
-use crate::in_flight::SentRequest;
+use crate::fresh::contacts::Mark;
+use crate::health::in_flight::SentRequest;
 use crate::operation::{Failure, Operation};
 
 /// Beyond this, an answer isn't held, since no query counts its memory yet. Guessed: a few full replies.

@@ -10,16 +10,17 @@
 
 mod reads;
 mod send_buffer;
+pub(crate) mod sharing;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use crate::codec::sharing::sharing;
 use crate::control::{Control, Notice};
 use crate::founding::Sender;
 use crate::peer::PeerMessage;
-pub use crate::sharing::sharing;
 pub use send_buffer::SendBuffer;
 
 /// The size of the length that opens each frame.

@@ -2,7 +2,12 @@
 //!
 //! Nothing here is sent on behalf of one query, so nothing here counts toward fan-out.
 
+pub mod channels;
+pub mod coordination;
+pub mod founding;
+pub mod seeding;
 pub mod survey;
+pub mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -16,11 +16,11 @@ use super::closing::{Ending, OpenShare};
 use super::cutting::{Cut, Cutter};
 use super::reserving::Reserving;
 use crate::Contact;
-use crate::in_flight::{Part, Purpose};
+use crate::health::in_flight::{Part, Purpose};
 use crate::operation::Failure;
 use crate::operation::search::Search;
+use crate::overload::write_windows::SMALL_WRITE_BYTES_MAX;
 use crate::shared::Shared;
-use crate::write_windows::SMALL_WRITE_BYTES_MAX;
 
 /// A commit may hold its locks for [`SILENCE_MAX`], and a second longer for each so many bytes.
 /// Guessed: a slow disk's rate.

@@ -9,10 +9,10 @@ use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
-use crate::cluster::Cluster;
-use crate::in_flight::{InFlight, Purpose, SentRequest};
+use crate::health::cluster::Cluster;
+use crate::health::in_flight::{InFlight, Purpose, SentRequest};
+use crate::health::server::Need;
 use crate::operation::Failure;
-use crate::server::Need;
 
 /// Derived: each of three replicas may be tried once without a pause.
 const FAILURES_WITHOUT_PAUSE: u32 = 2;

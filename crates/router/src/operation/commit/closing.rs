@@ -17,8 +17,8 @@ use huddle_wire::{CellId, CellStage, RequestId};
 
 use super::Lanes;
 use super::call::{Call, LAZY};
-use crate::cluster::Cluster;
-use crate::in_flight::{InFlight, Part, Purpose};
+use crate::health::cluster::Cluster;
+use crate::health::in_flight::{InFlight, Part, Purpose};
 use crate::operation::Failure;
 use crate::{Output, Resolution, Ticket};
 

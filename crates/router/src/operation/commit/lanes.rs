@@ -13,8 +13,8 @@ use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
 use crate::Ticket;
-use crate::cluster::Cluster;
-use crate::in_flight::{InFlight, Purpose, SentRequest};
+use crate::health::cluster::Cluster;
+use crate::health::in_flight::{InFlight, Purpose, SentRequest};
 use crate::operation::Failure;
 
 #[derive(Default)]

@@ -47,8 +47,8 @@ pub(crate) use self::lanes::Lanes;
 use super::key_search::{KeySearch, Stage};
 use super::search::Search;
 use super::{CLOCK_PAUSE_MAX, Failure};
-use crate::in_flight::{Part, Purpose, SentRequest};
-use crate::outages::Service;
+use crate::health::in_flight::{Part, Purpose, SentRequest};
+use crate::health::outages::Service;
 use crate::shared::Shared;
 use crate::{Contact, Output, Rejected, Terms, Ticket, Uncommitted};
 

@@ -11,7 +11,7 @@ use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, Reservation
 
 use super::call::{Call, PROMPT};
 use crate::Ticket;
-use crate::in_flight::{Part, Purpose};
+use crate::health::in_flight::{Part, Purpose};
 use crate::shared::Shared;
 
 /// How soon a cell that is making room is asked again. Guessed: about what one entry takes.

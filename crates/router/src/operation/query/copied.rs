@@ -19,7 +19,7 @@ use huddle_placement::CopyChooser;
 
 use super::loans::{Lent, Loan};
 use super::{Query, asks_of};
-use crate::cluster::Cluster;
+use crate::health::cluster::Cluster;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::Query;
 use super::rounds::Round;
-use crate::contacts::Mark;
+use crate::fresh::contacts::Mark;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
 use crate::{Found, Ticket};

@@ -15,7 +15,7 @@ use huddle_wire::{CellId, KeyHash, Placement};
 use rand::Rng;
 
 use super::Query;
-use crate::cluster::Cluster;
+use crate::health::cluster::Cluster;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::sampling::{Clues, Sampling};
 use crate::shared::Shared;

@@ -13,7 +13,7 @@ use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Entry, Origin};
 
 use super::rounds::Round;
 use super::{Query, asks_of};
-use crate::in_flight::{Purpose, SentRequest};
+use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};

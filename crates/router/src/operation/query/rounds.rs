@@ -18,7 +18,7 @@ use huddle_wire::commit::Times;
 use huddle_wire::snapshot::{Dates, Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
-use crate::progress::{Dating, Heard, copies_close};
+use crate::fresh::progress::{Dating, Heard, copies_close};
 
 /// Counted from zero.
 pub(super) type Round = u32;
@@ -379,7 +379,7 @@ impl Rounds {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::progress::Progress;
+    use crate::fresh::progress::Progress;
 
     /// Key `n` is in cell `n`, whose log is known to have reached ten.
     fn rounds(keys: u16) -> (Rounds, Progress) {

@@ -10,11 +10,11 @@ use huddle_wire::policy::{Bundling, Summary};
 use huddle_wire::{CellId, Placement};
 use rand::Rng;
 
-use crate::in_flight::Purpose;
+use crate::health::in_flight::Purpose;
+use crate::health::outages::Service;
+use crate::health::server::Need;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
-use crate::outages::Service;
-use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Reads, Want};
 

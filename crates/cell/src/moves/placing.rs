@@ -1,0 +1,107 @@
+//! Joins the ledger to the cell: it shows the ledger what the cell holds, and begins its plans.
+//!
+//! It makes no decisions: those are in `huddle-placement`. Items that are already on offer are
+//! hidden from the ledger, so that it never plans a second move for one.
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_placement::{Held, Holdings, Kind};
+use huddle_state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
+use huddle_wire::KeyHash;
+use huddle_wire::moves::OfferedItem;
+use huddle_wire::policy::{Demand, Reason};
+
+use super::Leader;
+use super::outgoing::{InFlight, Route};
+use crate::log::context::Context;
+
+/// A sample looks at no more than this many records for each item asked for. Guessed.
+const SAMPLE_EFFORT: usize = 8;
+/// It may look at this many more, so that a small sample isn't cut short by a few pointers.
+/// Guessed.
+const SAMPLE_EFFORT_MIN: usize = 64;
+
+struct View<'a> {
+    context: &'a Context,
+    in_flight: &'a InFlight,
+}
+
+impl View<'_> {
+    fn held(&self, key: ItemKey<'_>, item: ItemHeader) -> Option<Held> {
+        let bytes = charge_bytes(key.bytes, None) + item.value_bytes? as u64;
+        let held = Held { hash: key.hash, bytes, tag: item.tag, home: self.context.home(key.hash) };
+        (!self.in_flight.contains(key.hash)).then_some(held)
+    }
+}
+
+impl Holdings for View<'_> {
+    fn bytes(&self) -> u64 {
+        self.context.state.totals.bytes
+    }
+
+    fn items(&self) -> u64 {
+        self.context.state.totals.items
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.context.capacity_bytes()
+    }
+
+    fn item(&self, hash: KeyHash) -> Option<Held> {
+        State::with_owned(self.context.replica.table(), hash, |key, item| self.held(key, item))?
+    }
+
+    fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held> {
+        let table = self.context.replica.table();
+        let section = if kind == Kind::Guest { Section::Displaced } else { Section::Records };
+        let (mut sample, mut effort) = (Vec::new(), count * SAMPLE_EFFORT + SAMPLE_EFFORT_MIN);
+        for (start, end) in [(from, None), (KeyHash(0), Some(from))] {
+            scan_keys(table, section, start, |key, _| {
+                if sample.len() >= count || effort == 0 || end.is_some_and(|end| key.hash >= end) {
+                    return false;
+                }
+                effort -= 1;
+                let item = State::header(table, key).and_then(Header::owned);
+                let held = item.and_then(|item| self.held(key, item));
+                let is_native = |held: &Held| held.home == self.context.state.id;
+                sample.extend(held.filter(|held| is_native(held) == (kind == Kind::Native)));
+                true
+            });
+        }
+        sample
+    }
+}
+
+impl Leader {
+    pub(super) fn spend_on_ledger(&mut self, now: Time, context: &mut Context) {
+        let permits = u32::try_from(self.allowance(context).items).unwrap_or(u32::MAX);
+        if permits == 0 {
+            return;
+        }
+        for plan in self.ledger.plan(now, permits, &View { context, in_flight: &self.in_flight }) {
+            let key_of = |hash| {
+                let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
+                State::with_owned(context.replica.table(), hash, copy)
+            };
+            let items = plan.items.iter().filter_map(|&(hash, tag)| Some((key_of(hash)?, tag)));
+            let items = items.collect();
+            let (target, reason, rent_per_second) =
+                (plan.target, plan.reason, plan.gain_visits_per_second);
+            self.begin(now, context, Route { target, reason, rent_per_second, order: None }, items);
+        }
+    }
+
+    pub(super) fn demand(&mut self, now: Time, context: &Context) -> Demand {
+        self.ledger.demand(now, &View { context, in_flight: &self.in_flight })
+    }
+
+    pub(super) fn admits(
+        &mut self,
+        now: Time,
+        reason: Reason,
+        offered_items: &[OfferedItem],
+    ) -> bool {
+        let tags: Vec<_> = offered_items.iter().map(|offered| offered.tag).collect();
+        self.ledger.admits(now, reason, &tags)
+    }
+}

@@ -1,0 +1,223 @@
+//! Answering a read from this server's bundles, beside its cell's own items.
+//!
+//! A key that has a copy is *lent*, and the reply names the copy's session and origin. The router makes sure that
+//! the session had no fence, and that the answers held together. Any other key is the cell's to answer, so only an
+//! owner or a home ever says "absent".
+//!
+//! A write takes many times as long as a visit, so the first reads that miss a revoked copy go on to its owner.
+//! Later ones wait a moment for the new value, since the owner couldn't bear all the reads of a loud key.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis, prefetch_all, probe};
+use huddle_copies::{Copy, Held, Lock};
+use huddle_wire::KeyHash;
+use huddle_wire::bundles::Lent;
+use huddle_wire::data::{Answer, CopyOffer, Read};
+use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
+
+use super::Reading;
+use super::answers::{ReadResults, is_within_limits, reply_bytes_max};
+use crate::log::proposal::Requester;
+
+/// After this long, a read is answered without the values that it awaits. Measured: at 10 ms, one slow write sent
+/// a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
+const WAIT_MAX: Duration = Duration::from_millis(50);
+/// Further reads don't wait. Guessed.
+const WAITING_MAX: usize = 512;
+/// Nor does a read of more keys, which bounds the memory that they take. Derived: more than a set has.
+const WAITING_KEYS_MAX: usize = 256;
+/// While a value is copied, the one so many places later is prefetched, up to so many bytes. Guessed, as in the table.
+const FETCH_AHEAD_VALUES: usize = 2;
+const FETCH_AHEAD_BYTES_MAX: usize = 4096;
+
+/// The reads that wait for new values, oldest first.
+#[derive(Default)]
+pub(crate) struct Borrowers(VecDeque<Borrower>);
+
+struct Borrower {
+    until: Time,
+    requester: Requester,
+    read: Read,
+    awaited: Vec<KeyHash>,
+}
+
+impl Borrowers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.0.front().map_or(Time::NEVER, |it| it.until)
+    }
+}
+
+/// The keys that may be lent, each after its position.
+fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
+    let may_lend = read.borrow.is_some()
+        && read.wants_values
+        && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.hold.is_none());
+    let keys = read.keys.iter().take(if may_lend { usize::MAX } else { 0 });
+    let has_no_asks = |&(at, _): &(usize, _)| read.asks.of(at).is_empty();
+    keys.enumerate().filter(has_no_asks)
+}
+
+/// Whether the read brings news that the bundles' session has ended.
+pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
+    let fence = read.borrow.as_ref().and_then(|it| it.fence);
+    fence.is_some_and(|fence| fence.covers(held.read().session().fence()))
+}
+
+/// Answers what it can from copies, and the rest by `look_up`.
+pub(super) fn look_up(
+    now: Time,
+    held: &Lock<Held>,
+    read: &Read,
+    look_up: impl FnOnce(&Read) -> ReadResults,
+) -> ReadResults {
+    if borrowed(read).next().is_none() {
+        return look_up(read);
+    }
+    let (count, held) = (read.keys.len(), held.read());
+    let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
+    let (session, copies) = (held.session(), Vec::with_capacity(count));
+    let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
+    let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
+    let mut wanted = Vec::with_capacity(count);
+    wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
+    let found = held.get_all(&wanted);
+    let mut block = Vec::with_capacity(likely_block_bytes(&found).min(room_bytes));
+    let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.value);
+    for (((position, _), &(item, _)), copy) in borrowed(read).zip(&wanted).zip(&found) {
+        match copy {
+            Some(_) if room_bytes == 0 => break,
+            Some(copy) => {
+                answers[position] = if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
+                    probe::hit("bundles: a copy was unchanged");
+                    Answer::Unchanged
+                } else {
+                    room_bytes = room_bytes.saturating_sub(copy.value.len());
+                    later
+                        .next()
+                        .inspect(|it| prefetch_all(&it[..it.len().min(FETCH_AHEAD_BYTES_MAX)]));
+                    answer_from(copy, &mut block)
+                };
+                if !planted::is_on(Bug::LendWithoutExpiry) {
+                    lent.expires_at = lent.expires_at.min(copy.expires_at);
+                }
+                lent.copies.push((position as u16, copy.origin));
+                items.push(item);
+            }
+            None => revoked.extend(held.may_be_refilling(now, item).then_some(position)),
+        }
+    }
+    drop(held);
+    let may_await = !revoked.is_empty();
+    if items.is_empty() {
+        let mut results = look_up(read);
+        refer_to_leaders(&revoked, &mut results.answers);
+        return ReadResults { may_await, ..results };
+    }
+    probe::hit("bundles: answered from a copy");
+    // The first key is always answered.
+    let asked = if room_bytes == 0 { 1 } else { count };
+    let rest = Vec::from_iter((0..asked).filter(|&at| matches!(answers[at], Answer::Again)));
+    let mut results = look_up(&part_of(read, &rest, room_bytes));
+    results.due.iter_mut().for_each(|at| *at = rest[*at]);
+    for (&at, answer) in rest.iter().zip(results.answers) {
+        answers[at] = match answer {
+            Answer::Framed { span, copy } => {
+                Answer::Framed { span: span.behind(block.len()), copy }
+            }
+            other => other,
+        };
+    }
+    refer_to_leaders(&revoked, &mut answers);
+    block.extend_from_slice(&results.framed);
+    let (framed, lent) = (block.into(), Some(Box::new(lent)));
+    ReadResults { answers, framed, lent, lent_items: items, may_await, ..results }
+}
+
+/// The owner's followers would only ask their leader about an item that is being written.
+fn refer_to_leaders(revoked: &[usize], answers: &mut [Answer]) {
+    for &position in revoked {
+        if matches!(answers[position], Answer::Redirect(_)) {
+            answers[position] = Answer::AskLeader;
+        }
+    }
+}
+
+/// The cell's own values are taken to be like the copies.
+fn likely_block_bytes(found: &[Option<&Copy>]) -> usize {
+    let lengths = found.iter().flatten().map(|copy| copy.value.len());
+    let short = lengths.clone().filter(|&length| length < UNCOPIED_BYTES_MIN);
+    short.map(framed_bytes).sum::<usize>().div_ceil(lengths.count().max(1)) * found.len()
+}
+
+#[inline]
+fn answer_from(Copy { value, .. }: &Copy, block: &mut Vec<u8>) -> Answer {
+    match value.len() < UNCOPIED_BYTES_MIN {
+        true => Answer::Framed { span: Span::append(block, value), copy: CopyOffer::None },
+        false => Answer::Value { value: value.clone(), copy: CopyOffer::None },
+    }
+}
+
+fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
+    Read {
+        keys: positions.iter().map(|&at| &read.keys[at]).collect(),
+        proofs: (0..)
+            .zip(positions)
+            .filter_map(|(new, &at)| Some((new, read.proof(at)?)))
+            .collect(),
+        asks: positions
+            .iter()
+            .filter(|_| !read.asks.is_empty())
+            .map(|&at| read.asks.of(at))
+            .collect(),
+        reply_bytes_max: room_bytes as u32,
+        summary: None,
+        borrow: None,
+        repeat: read.repeat.clone(),
+        ..*read
+    }
+}
+
+impl Reading<'_> {
+    /// Returns the read, unless it now waits for new values.
+    pub(super) fn await_new_values(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: Read,
+    ) -> Option<Read> {
+        if let Some(fence) = read.borrow.as_ref().and_then(|it| it.fence) {
+            self.bundles.handle_fence(now, fence);
+        }
+        let waiting = &mut self.borrowers.0;
+        let is_small = read.keys.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
+        if self.bundles.awaited().is_empty() || waiting.len() >= WAITING_MAX || !is_small {
+            return Some(read);
+        }
+        let items = borrowed(&read).map(|(_, key)| KeyHash::of(key));
+        let awaited = Vec::from_iter(items.filter(|&item| self.bundles.should_await(item)));
+        if awaited.is_empty() || !is_within_limits(&read) {
+            return Some(read);
+        }
+        probe::hit("bundles: a read waited for a new value");
+        waiting.push_back(Borrower { until: now + WAIT_MAX, requester, read, awaited });
+        None
+    }
+
+    /// Goes on with those whose values have come, or won't.
+    pub fn advance_borrowers(&mut self, now: Time) {
+        for mut borrower in std::mem::take(&mut self.borrowers.0) {
+            borrower.awaited.retain(|item| self.bundles.awaited().contains_key(item));
+            match borrower.awaited.is_empty() || borrower.until <= now {
+                true => self.admit(now, borrower.requester, borrower.read),
+                false => self.borrowers.0.push_back(borrower),
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Sends holders the copies that they have asked for or been bought, each as soon as its item has stopped changing.
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis};
+use huddle_commands::HEAD_BYTES_MAX;
+use huddle_copies::{Grantor, Wish};
+use huddle_state::{ItemKey, State};
+use huddle_wire::data::{Read, ReadMode};
+use huddle_wire::snapshot::Age;
+
+use super::answers::ReadResults;
+use super::{PendingKeys, Reading};
+
+/// The most items that wait for the disk. Further ones aren't copied. Guessed.
+const FETCHING_MAX: usize = 256;
+
+impl Reading<'_> {
+    pub fn advance_refills(&mut self, now: Time) {
+        if let Some((leader, grantor)) =
+            self.leader.as_deref_mut().zip(self.copies.grantor.as_mut())
+        {
+            leader.push_copies(now, self.context, grantor);
+            let fetched = self.copies.fetching.extract_if(.., |(fetch, _)| fetch.has_ended());
+            fetched.for_each(|(_, wish)| grantor.postpone(wish));
+        }
+        let replica = &self.context.replica;
+        // An entry that was proposed in this turn isn't pending yet.
+        if self.pending.tracked_through().max(replica.applied()) < replica.last_index() {
+            return;
+        }
+        let Some(mut grantor) = self.copies.grantor.take() else { return };
+        for wish in grantor.take_wishes(|wish| !self.is_changing(wish)) {
+            if self.is_changing(&wish) {
+                grantor.postpone(wish);
+                continue;
+            }
+            let found = match self.context.fetching.warm_up(self.context.replica.table(), &wish.key)
+            {
+                Ok(()) => self.find_for_copy(now, &wish.key),
+                Err(Some(fetch)) if self.copies.fetching.len() < FETCHING_MAX => {
+                    self.copies.fetching.push((fetch, wish));
+                    continue;
+                }
+                Err(_) => None,
+            };
+            let item = wish.item;
+            let count = grantor.grant(now, wish, found);
+            self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
+        }
+        self.copies.grantor = Some(grantor);
+    }
+
+    /// Whether a write or a Release of the item is on its way.
+    fn is_changing(&self, &Wish { item, ref key, .. }: &Wish) -> bool {
+        let is_awaited = self.pending.index_for(item).is_some()
+            || self.copies.has_waiting_write_to(item)
+            || self.backlog.has_waiting_write_to(item)
+            || self.committing.as_ref().is_some_and(|it| it.gate.has_waiting_write_to(item))
+            || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(item));
+        is_awaited && !planted::is_on(Bug::GrantWhileChanging)
+            || self.context.state.shares.locks().has(key)
+    }
+
+    /// The item's value, age and expiry, if it may be copied. One that is still staged may not: the loss
+    /// of its source would drop it without a revocation.
+    fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
+        let (table, time) = (self.context.replica.table(), self.read_time(now));
+        let header = State::header(table, ItemKey::new(key))?.owned()?;
+        let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
+        // A copy would not show the expiry.
+        let noted =
+            self.context.state.expiry_noted_by([ItemKey::new(key).hash], time.span.earliest);
+        if noted.is_some()
+            || !Grantor::may_copy(
+                header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
+                expires_at,
+                time.span.latest,
+            )
+        {
+            return None;
+        }
+        let keys = [key].into_iter().collect();
+        let read =
+            Read { mode: ReadMode::Checked, wants_values: true, keys, ..Read::sign_of_life() };
+        let ReadResults { answers, framed, dates, .. } =
+            self.look_up(now, &read, time, PendingKeys::Answer);
+        Some((answers.first()?.value(&framed)?, dates.age, expires_at))
+    }
+}

@@ -1,0 +1,167 @@
+//! A leader's part in flushes: it answers requests, proposes their entries, and gives old holds up.
+//!
+//! Nothing here is trusted, and a new leader starts from the state (`state::flushes`).
+
+mod sweep;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_base::Time;
+use huddle_state::{Command, FlushCommand};
+use huddle_wire::control::Notice;
+use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::keyspace::Database;
+
+use self::sweep::Sweep;
+use crate::copies::Copies;
+use crate::log::context::Context;
+use crate::log::proposal::Requester;
+
+/// Any more are told to ask again. Guessed.
+const WAITING_MAX: usize = 1024;
+/// So is one that has waited for this long. Derived: well within the second that its caller waits.
+const WAIT_MAX: Duration = Duration::from_millis(400);
+/// How often it looks again while anything is under way. Guessed.
+const INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct Flushing {
+    waiting: Vec<Waiting>,
+    /// When each hold was last asked for.
+    heard_at: BTreeMap<FlushId, Time>,
+    /// Each flush's entry that is yet to be applied.
+    proposed: BTreeMap<FlushId, u64>,
+    sweep: Option<Sweep>,
+    due: Option<Time>,
+}
+
+struct Waiting {
+    requester: Requester,
+    id: FlushId,
+    request: FlushRequest,
+    until: Time,
+}
+
+impl Flushing {
+    /// This replica's time as leader has ended.
+    pub fn refuse_waiting(self, context: &mut Context) {
+        for Waiting { requester, .. } in self.waiting {
+            context.notify_not_leader(requester.connection, Some(requester.id));
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        requester: Requester,
+        (id, request): (FlushId, FlushRequest),
+    ) {
+        if self.waiting.len() == WAITING_MAX {
+            return reply(context, requester, FlushReply::NotYet);
+        }
+        if let FlushRequest::Hold(_) = request {
+            self.heard_at.insert(id, now);
+        }
+        self.waiting.push(Waiting { requester, id, request, until: now + WAIT_MAX });
+    }
+
+    /// Only a leader may call it.
+    pub fn advance(&mut self, now: Time, context: &mut Context, copies: &mut Copies) {
+        if self.due.is_none() && self.waiting.is_empty() && context.state.flushes.open.is_empty() {
+            return;
+        }
+        self.proposed.retain(|_, index| *index > context.replica.applied());
+        self.give_up_old_holds(now, context);
+        for waiting @ Waiting { requester, id, request, until } in std::mem::take(&mut self.waiting)
+        {
+            match self.answer(now, context, id, request) {
+                Some(answer) => reply(context, requester, answer),
+                None if now < until => self.waiting.push(waiting),
+                None if context.replica.may_read(now) => {
+                    reply(context, requester, FlushReply::NotYet);
+                }
+                None => context.notify_not_leader(requester.connection, Some(requester.id)),
+            }
+        }
+        self.sweep.take_if(|sweep| sweep.has_ended(&context.state));
+        self.sweep = self.sweep.take().or_else(|| Sweep::begin(&context.state));
+        let hurries = self.sweep.as_mut().is_some_and(|it| it.advance(now, context, copies));
+        let is_busy = !self.waiting.is_empty() || !context.state.flushes.open.is_empty();
+        self.due = is_busy.then_some(if hurries { now } else { now + INTERVAL });
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+
+    fn give_up_old_holds(&mut self, now: Time, context: &mut Context) {
+        let holds = context.state.flushes.open.iter().filter(|(_, it)| it.marked_at.is_none());
+        let heard_at = |id| self.heard_at.get(&id).copied().unwrap_or(now);
+        let holds = BTreeMap::from_iter(holds.map(|(&id, _)| (id, heard_at(id))));
+        for (&id, _) in holds.iter().filter(|&(_, &heard_at)| now - heard_at >= HOLD_SPAN) {
+            self.propose(context, id, FlushCommand::GiveUpHold(id));
+        }
+        self.heard_at = holds;
+    }
+
+    /// None if the request must wait. What has been applied is true for good, whoever leads.
+    fn answer(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        id: FlushId,
+        request: FlushRequest,
+    ) -> Option<FlushReply> {
+        use FlushRequest::{End, Hold, Mark};
+        let state = &context.state;
+        // A leader that lacks a hold's entry has been deposed, unless a salvage has lost that entry.
+        let may_have_forgotten = state.totals.recovery.serial > 0 && context.replica.may_read(now);
+        let command = match (request, state.flushes.open.get(&id)) {
+            (Hold(_), _) if state.totals.recovery.is_under_way() || context.is_reconciling() => {
+                return None;
+            }
+            (_, None) if state.flushes.swept.contains(&id) => return Some(FlushReply::Swept),
+            (Hold(database), None) => {
+                state.flushes.has_room().then_some(FlushCommand::Hold(id, database))?
+            }
+            (Hold(_), Some(flush)) => {
+                let mut staged = state.incoming.values().flat_map(|it| it.offered_items());
+                let held = || FlushReply::Held { held_at: flush.held_at, targets: state.targets() };
+                return (!staged.any(|it| flush.covers(Database::of(&it.key)))).then(held);
+            }
+            (Mark { held_at } | End { held_at }, _)
+                if context.replica.applied() < held_at && !may_have_forgotten =>
+            {
+                return None;
+            }
+            (Mark { .. }, Some(flush)) if flush.marked_at.is_some() => {
+                return Some(FlushReply::Marked);
+            }
+            (End { .. }, Some(flush)) if flush.marked_at.is_some() => {
+                let swept_through = self.sweep.as_ref().and_then(|it| it.swept_through(state));
+                return (flush.marked_at <= swept_through).then_some(FlushReply::Swept);
+            }
+            (Mark { held_at }, Some(flush)) if flush.held_at == held_at => {
+                FlushCommand::Mark { id, held_at }
+            }
+            (End { .. }, Some(_)) => FlushCommand::GiveUpHold(id),
+            _ => return Some(FlushReply::Lapsed),
+        };
+        self.propose(context, id, command);
+        None
+    }
+
+    fn propose(&mut self, context: &mut Context, id: FlushId, command: FlushCommand) {
+        if !self.proposed.contains_key(&id)
+            && let Ok(entry) = context.propose_untracked(&Command::Flush(command))
+        {
+            self.proposed.insert(id, entry.index);
+        }
+    }
+}
+
+fn reply(context: &mut Context, Requester { connection, id, .. }: Requester, reply: FlushReply) {
+    context.notify(connection, Notice::Flush { id, reply });
+}

@@ -1,0 +1,9 @@
+//! What a cell does beside reads and writes: expiry, eviction, flushes, backups and their events.
+
+pub(crate) mod announced_loads;
+pub(crate) mod announcing;
+pub(crate) mod backing_up;
+pub(crate) mod eviction;
+pub(crate) mod expiry;
+pub(crate) mod flushing;
+pub(crate) mod time_of_day;

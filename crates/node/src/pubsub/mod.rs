@@ -1,0 +1,4 @@
+//! The hub, through which every published message goes.
+
+pub(crate) mod hub;
+pub(crate) mod hub_turns;

@@ -1,0 +1,131 @@
+//! A cell's part in flushes. `huddle_wire::flush` explains the protocol.
+//!
+//! Invariant: once a flush is marked, no further item becomes doomed by it. So one pass over the records finds them all.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use huddle_wire::flush::FlushId;
+use huddle_wire::keyspace::Database;
+use serde::{Deserialize, Serialize};
+
+use super::layout::{self, Header, ItemHeader, ItemKey, Section};
+use super::{Applier, State};
+
+/// Any more wait for their hold. Guessed.
+const OPEN_MAX: usize = 1024;
+/// So many are remembered, for callers that have yet to ask. Derived: all that can end at once.
+const SWEPT_MAX: usize = OPEN_MAX;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Flushes {
+    pub open: BTreeMap<FlushId, Flush>,
+    /// The oldest comes first.
+    pub swept: VecDeque<FlushId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flush {
+    /// None stands for all.
+    database: Option<Database>,
+    pub held_at: u64,
+    pub marked_at: Option<u64>,
+}
+
+/// A log entry of a flush. One that comes out of turn does nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FlushCommand {
+    Hold(FlushId, Option<Database>),
+    Mark {
+        id: FlushId,
+        held_at: u64,
+    },
+    GiveUpHold(FlushId),
+    /// Deletes those of these items that are doomed.
+    Delete(Vec<Bytes>),
+    /// No item is left that was doomed by a mark up to this entry.
+    Swept {
+        through: u64,
+    },
+}
+
+impl Flush {
+    pub fn covers(&self, database: Database) -> bool {
+        self.database.is_none_or(|own| own == database)
+    }
+}
+
+impl Flushes {
+    fn of(&self, key: &[u8]) -> impl Iterator<Item = &Flush> {
+        self.open.values().filter(move |flush| flush.covers(Database::of(key)))
+    }
+
+    /// Whether the key may neither come nor go.
+    pub(super) fn hold(&self, key: &[u8]) -> bool {
+        self.of(key).any(|flush| flush.marked_at.is_none())
+    }
+
+    /// Whether what the entry at `index` has made of the key is to be deleted.
+    #[inline]
+    pub(super) fn doom_write(&self, key: &[u8], index: u64) -> bool {
+        !self.open.is_empty() && self.of(key).any(|flush| flush.marked_at > Some(index))
+    }
+
+    #[inline]
+    pub fn doom(&self, key: &[u8], item: ItemHeader) -> bool {
+        item.exists && self.doom_write(key, item.version)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.open.len() < OPEN_MAX
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn flush(&mut self, command: FlushCommand) {
+        let flushes = &mut self.state.flushes;
+        match command {
+            FlushCommand::Hold(id, database) => {
+                if flushes.has_room() && !flushes.swept.contains(&id) {
+                    let flush = Flush { database, held_at: self.index, marked_at: None };
+                    flushes.open.entry(id).or_insert(flush);
+                }
+            }
+            FlushCommand::Mark { id, held_at } => {
+                if let Some(flush) = flushes.open.get_mut(&id).filter(|it| it.held_at == held_at) {
+                    flush.marked_at.get_or_insert(self.index);
+                }
+            }
+            FlushCommand::GiveUpHold(id) => {
+                flushes.open.retain(|&own, flush| own != id || flush.marked_at.is_some());
+            }
+            FlushCommand::Delete(keys) => {
+                for key in keys.iter().map(|key| ItemKey::new(key)) {
+                    let item = State::header(self.table, key).and_then(Header::owned);
+                    self.delete_if_doomed(key, item);
+                }
+                return;
+            }
+            FlushCommand::Swept { through } => {
+                let Flushes { open, swept } = flushes;
+                let ended =
+                    open.extract_if(.., |_, it| it.marked_at.is_some_and(|at| at <= through));
+                swept.extend(ended.map(|(id, _)| id));
+                swept.drain(..swept.len().saturating_sub(SWEPT_MAX));
+            }
+        }
+        layout::save(self.table, Section::Flushes, (), &self.state.flushes);
+    }
+
+    /// Says whether it did. A share that holds the key may rely on the item, and so may a backup's cut.
+    #[inline]
+    pub(super) fn delete_if_doomed(&mut self, key: ItemKey<'_>, item: Option<ItemHeader>) -> bool {
+        let deletes = item.is_some_and(|item| self.state.flushes.doom(key.bytes, item))
+            && !self.state.shares.locks().has(key.bytes)
+            && !self.state.awaits_confirmation();
+        if deletes {
+            self.store(key, item, None, None);
+        }
+        deletes
+    }
+}

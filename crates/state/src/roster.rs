@@ -1,0 +1,54 @@
+//! The sessions that may hold copies of the cell's items, and the fences that it has saved.
+//!
+//! Invariant: no fence is ever taken back. `huddle-copies` says what they are for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_copies::{Fences, Member, RosterChange};
+use huddle_store::Table;
+use huddle_wire::RouterId;
+use huddle_wire::copies::Fence;
+
+use super::layout::{self, Section};
+
+#[derive(Debug)]
+pub struct Roster {
+    members: BTreeMap<RouterId, Member>,
+    pub fences: Arc<Fences>,
+}
+
+impl Roster {
+    pub(super) fn load(table: &dyn Table) -> Self {
+        let mut fences = Fences::default();
+        for (counter, (number, index)) in layout::load_all(table, Section::Fences) {
+            fences.add(index, Fence { counter, number });
+        }
+        Self { members: layout::load_all(table, Section::Roster), fences: Arc::new(fences) }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        self.members.values().copied()
+    }
+
+    pub(super) fn apply(&mut self, table: &mut dyn Table, index: u64, change: RosterChange) {
+        if let Some(fence) = change.fence()
+            && Arc::make_mut(&mut self.fences).add(index, fence)
+        {
+            layout::save(table, Section::Fences, fence.counter, &(fence.number, index));
+        }
+        match change {
+            RosterChange::Join(member) => {
+                self.members.insert(member.session.holder, member);
+                layout::save(table, Section::Roster, member.session.holder, &member);
+            }
+            RosterChange::Leave(session) | RosterChange::Expel(session)
+                if self.members.get(&session.holder).is_some_and(|it| it.session == session) =>
+            {
+                self.members.remove(&session.holder);
+                layout::remove(table, Section::Roster, session.holder);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! What a query asks, and what shows that its answers are current.
+
+pub mod ask;
+pub(crate) mod redirect;
+pub mod snapshot;
+pub mod word;
