@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Malformed, from_postcard};
 
 /// The version that this build speaks and writes.
-pub const WIRE_VERSION: FormatVersion = FormatVersion(9);
+pub const WIRE_VERSION: FormatVersion = FormatVersion(10);
 /// The oldest version of stored data that it reads.
 pub const OLDEST_STORED_VERSION: FormatVersion = FormatVersion(5);
 
