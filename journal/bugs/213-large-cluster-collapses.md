@@ -10,6 +10,7 @@ Offered 60,000 queries a second for five minutes, the cluster failed 37% of them
 **Fix.** [Each of those stages has a bound](../fence-storms.md).
 
 **Test.** The node's `fence_storms::`, `a_leader_that_hears_all_its_holders_late_does_not_fence_them_all`, and `grantor::tests` in `copies`.
+What is left has `a_slow_spell_leaves_no_convoy_of_queries`, which is expected to fail: a snapshot repeats without limit while writes overtake it.
 
 **Cost.** Once more than 16 holders have fallen silent within 10 s, a write to their keys waits about a second, and longer at a leader that is short of CPU. An item that is very often written has fewer copies.
 
