@@ -268,10 +268,12 @@ impl Client {
         want: Want,
     ) -> Result<Fetched<Value>, Error> {
         let answered = complete(self.ask(self.projecting(&asked, want)?).await?)?;
-        let Answered { found, fanout, hashed_fanout, .. } = answered;
+        let Answered { found, fanout, requests, servers_waited_for, hashed_fanout, .. } = answered;
         Ok(Fetched {
             values: per_key::values_of(asked, found).flatten().collect(),
             fanout,
+            requests,
+            servers_waited_for,
             hashed_fanout,
         })
     }
@@ -312,8 +314,9 @@ fn complete(answered: Answered) -> Result<Answered, Error> {
 }
 
 fn fetched<T>(answered: Answered, value: impl Fn(Found) -> T) -> Fetched<T> {
-    let Answered { found, fanout, hashed_fanout, .. } = answered;
-    Fetched { values: found.into_iter().map(value).collect(), fanout, hashed_fanout }
+    let Answered { found, fanout, requests, servers_waited_for, hashed_fanout, .. } = answered;
+    let values = found.into_iter().map(value).collect();
+    Fetched { values, fanout, requests, servers_waited_for, hashed_fanout }
 }
 
 fn answering_cell(found: &Found) -> CellId {

@@ -32,6 +32,10 @@ pub struct Replies {
     pub misses: usize,
     /// The distinct servers that were sent a request for the query.
     pub servers: Vec<ServerId>,
+    /// As in [`Answered`].
+    pub requests: u32,
+    /// As in [`Answered`].
+    pub servers_waited_for: u32,
     /// Whether its values passed its own limit or the client's. It then has none.
     pub too_large: bool,
     /// The memory that its own values take, or had taken when it was given up.
@@ -87,6 +91,8 @@ impl Client {
         let Answered {
             found,
             servers,
+            requests,
+            servers_waited_for,
             mut too_large,
             mut value_bytes,
             held_at_start,
@@ -116,6 +122,8 @@ impl Client {
             values,
             misses,
             servers,
+            requests,
+            servers_waited_for,
             too_large,
             value_bytes,
             held_at_start,

@@ -52,6 +52,10 @@ pub struct Fetched<T = Option<Bytes>> {
     pub values: Vec<T>,
     /// The distinct servers that were sent a request for the query.
     pub fanout: u32,
+    /// The requests that were sent for it, repeats and pings included.
+    pub requests: u32,
+    /// The servers of its fan-out, and those that got no keys but had to confirm its answers.
+    pub servers_waited_for: u32,
     /// The least that the query would have cost if no item had ever moved.
     pub hashed_fanout: u32,
 }

@@ -145,6 +145,10 @@ pub struct Answered {
     pub fanout: u32,
     /// Those servers, in order.
     pub servers: Vec<ServerId>,
+    /// All that were sent for it: every round, redirect, retry, hedge and release, and its part of the pings.
+    pub requests: u32,
+    /// The servers of its fan-out, and those that get no keys but must confirm its answers.
+    pub servers_waited_for: u32,
     /// The distinct homes of its keys: the least that it would have cost under hashing.
     pub hashed_fanout: u32,
     /// Whether it was cut short because queries held too many bytes of values.
@@ -265,6 +269,10 @@ pub struct Counters {
     pub keys_read: u64,
     /// The sum of the queries' fan-outs.
     pub fanout: u64,
+    /// The sum of their [requests](Answered::requests).
+    pub requests: u64,
+    /// The sum of the [servers that they waited for](Answered::servers_waited_for).
+    pub servers_waited_for: u64,
     /// The sum of what they would have cost under hashing.
     pub hashed_fanout: u64,
     /// The sum of their round trips: requests that had to follow one another.

@@ -179,6 +179,7 @@ impl From<Replies> for Ended {
             held_at_start,
             dating,
             waits,
+            ..
         } = replies;
         let sent_bytes = values.iter().flatten().map(encoded_bytes).sum();
         let hits = values.iter().flatten().count().saturating_sub(misses);

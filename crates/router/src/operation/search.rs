@@ -297,6 +297,11 @@ impl Search {
         self.contacted.push(server);
     }
 
+    /// How many have been sent.
+    pub fn requests(&self) -> usize {
+        self.contacted.len()
+    }
+
     pub fn take_servers(&mut self) -> Vec<ServerId> {
         self.contacted.sort_unstable();
         self.contacted.dedup();

@@ -48,8 +48,9 @@ impl Router {
         if self.background.is_some() {
             self.background = Some(Background::new(now, &mut self.shared));
         }
-        for (ticket, deadline, servers, request) in queries {
-            let query = Query::new(now, ticket, request, &mut self.shared);
+        for (ticket, deadline, (servers, requests), request) in queries {
+            let mut query = Query::new(now, ticket, request, &mut self.shared);
+            query.cost.add_requests(requests - servers.len() as u32);
             let mut operation = Operation::Query(query.into());
             servers.into_iter().for_each(|server| operation.set_counted(server, true));
             self.begin(now, ticket, operation);

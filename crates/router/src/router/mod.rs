@@ -300,9 +300,13 @@ impl Router {
 
     fn send_pings(&mut self, now: Time) {
         let Shared { guard, cluster, in_flight, counters, .. } = &mut self.shared;
-        if !self.operations.is_empty() {
-            counters.pings += guard.send_pings(now, cluster, in_flight);
-            guard.listen();
+        let Some(newest) = self.operations.values_mut().next_back() else { return };
+        let pings = guard.send_pings(now, cluster, in_flight);
+        guard.listen();
+        counters.pings += pings;
+        // Many may wait for a ping, but it counts once. Most are sent as their operation begins.
+        if let Operation::Query(query) = newest {
+            query.cost.add_requests(pings as u32);
         }
     }
 

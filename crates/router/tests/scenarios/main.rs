@@ -2,6 +2,7 @@
 
 mod bundles;
 mod copies;
+mod costs;
 mod crowds;
 mod failover;
 mod fake_cluster;

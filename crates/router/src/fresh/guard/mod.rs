@@ -190,6 +190,12 @@ impl Guard {
             || planted::is_on(Bug::ServeWithoutHalf)
     }
 
+    /// How many cells an operation that begins now must hear from.
+    pub fn cells_needed(&self, now: Time) -> usize {
+        let half = if self.may_serve(now) { 0 } else { self.counted.div_ceil(2) };
+        guard_cells(self.counted).max(half)
+    }
+
     /// Whether the operation's results may be passed on.
     pub fn has_passed(&self, now: Time, ticket: Ticket) -> bool {
         let is_behind = |it: &Guarded| it.mark > self.passed && !planted::is_on(Bug::TrustOneCell);

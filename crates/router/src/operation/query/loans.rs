@@ -113,10 +113,13 @@ impl Witnesses {
     }
 
     pub fn ask(self, ticket: Ticket, mark: Mark, owners: &[CellId], shared: &mut Shared) {
-        let want = |cell| shared.guard.want(ticket, cell, mark);
+        self.for_each(owners, |cell| shared.guard.want(ticket, cell, mark));
+    }
+
+    fn for_each(self, owners: &[CellId], visit: impl FnMut(CellId)) {
         match self {
-            Self::Owners => owners.iter().copied().for_each(want),
-            Self::Panel(panel) => panel_cells(panel).for_each(want),
+            Self::Owners => owners.iter().copied().for_each(visit),
+            Self::Panel(panel) => panel_cells(panel).for_each(visit),
         }
     }
 }
@@ -199,6 +202,9 @@ impl Query {
             let witnesses =
                 Witnesses::choose(now, open.loan.session.panels, &open.loan.owners, shared);
             let are_new = open.witnesses.replace(witnesses) != Some(witnesses);
+            if are_new {
+                witnesses.for_each(&open.loan.owners, |cell| self.cost.await_cell(cell));
+            }
             if let Some(heard) = open.heard(now, mark, shared) {
                 let OpenLoan { loan, round, .. } = self.loans.remove(at);
                 self.settle(now, (loan, round), &heard, shared);

@@ -9,6 +9,7 @@
 
 mod bundled;
 mod copied;
+mod cost;
 mod loans;
 mod planning;
 mod receiving;
@@ -25,6 +26,7 @@ use huddle_wire::ask::Ask;
 use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
+use self::cost::Cost;
 use self::loans::OpenLoan;
 use self::planning::Plan;
 use self::repeating::Repeating;
@@ -81,6 +83,7 @@ pub(crate) struct Query {
     sampling: Option<Sampling>,
     redirects: Redirects,
     waits: WaitRecord,
+    pub cost: Cost,
     /// The longest wait that a server has reported to it.
     waited: Duration,
     plan: Plan,
@@ -133,10 +136,12 @@ impl Query {
             plan: Plan::default(),
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
+            cost: Cost::default(),
             waited: Duration::ZERO,
             summarized_to,
             slow,
         };
+        query.cost.await_any_cells(shared.guard.cells_needed(now));
         query.read_copies(now, shared);
         let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
@@ -230,9 +235,10 @@ impl Query {
         (self.unanswered, self.asks) = (self.keys.len(), None);
     }
 
-    /// Those that count toward its fan-out so far.
-    pub fn take_servers(&mut self) -> Vec<ServerId> {
-        self.search.take_servers()
+    /// Those that count toward its fan-out so far, and how many requests it has sent.
+    pub fn take_servers(&mut self) -> (Vec<ServerId>, u32) {
+        let requests = self.cost.requests(self.search.requests());
+        (self.search.take_servers(), requests)
     }
 
     /// Undoes a query that has sent nothing, so that it can begin later.
@@ -275,7 +281,8 @@ impl Query {
         if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
             asks.distribute(&mut self.found, self.rounds.time().unwrap_or_default());
         }
-        let servers = self.search.take_servers();
+        let (servers, requests) = self.take_servers();
+        let servers_waited_for = self.cost.servers_waited_for(&servers, &shared.cluster);
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
         let (waits, counters) = (self.waits.end(now, &shared.cluster), &mut shared.counters);
@@ -284,6 +291,8 @@ impl Query {
         counters.queries_failed += u64::from(self.unanswered > 0);
         counters.keys_read += self.keys.len() as u64;
         counters.fanout += u64::from(fanout);
+        counters.requests += u64::from(requests);
+        counters.servers_waited_for += u64::from(servers_waited_for);
         counters.hashed_fanout += u64::from(hashed_fanout);
         let answered = Answered {
             keys: self.keys,
@@ -291,6 +300,8 @@ impl Query {
             blocks: self.blocks,
             fanout,
             servers,
+            requests,
+            servers_waited_for,
             hashed_fanout,
             too_large: self.too_large,
             value_bytes: self.value_bytes,
