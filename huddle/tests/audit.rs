@@ -28,21 +28,25 @@ fn audit(scenario: &str) {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_promise_is_kept_while_processes_are_killed_and_frozen() {
     audit("brief_crashes");
 }
 
 #[test]
+#[ignore = "long"]
 fn full_cells_and_a_tiny_budget_hold_while_disks_go_bad() {
     audit("brief_bad_disks");
 }
 
 #[test]
+#[ignore = "long"]
 fn an_omitted_key_is_caught() {
     audit("drill_two_down");
 }
 
 #[test]
+#[ignore = "long"]
 fn an_uncounted_redirect_is_caught() {
     audit("drill_socket_writes");
 }

@@ -35,12 +35,12 @@ enum Task {
     Dist,
     /// List a test program's tests for `ci`, which has Cargo call this.
     #[command(hide = true)]
-    ListTests { program: PathBuf },
+    ListTests { part: ci::cargo_tests::Part, program: PathBuf },
 }
 
 fn run(task: Task) -> anyhow::Result<()> {
-    if let Task::ListTests { program } = &task {
-        return ci::cargo_tests::list(program);
+    if let Task::ListTests { part, program } = &task {
+        return ci::cargo_tests::list(*part, program);
     }
     // Read at run time, so that a copied build folder doesn't point at another checkout.
     let manifest = std::env::var_os("CARGO_MANIFEST_DIR").context("run this as `cargo xtask`")?;

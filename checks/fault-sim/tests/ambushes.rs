@@ -20,6 +20,7 @@ fn check(seeds: u64, options: Options, probes: &[&str]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_copy_is_old_when_holders_and_their_grantors_are_ambushed() {
     let probes = [
         "sim: a leader was deposed as it granted",
@@ -37,6 +38,7 @@ fn no_copy_is_old_when_holders_and_their_grantors_are_ambushed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_has_one_expired_or_a_part_of_a_transaction() {
     for workload in [Workload::Commands, Workload::Transactions] {
         check(40, Options { workload, ..usual() }, &["router: a copy's session had been fenced"]);
@@ -44,6 +46,7 @@ fn nor_has_one_expired_or_a_part_of_a_transaction() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_is_one_old_when_panels_speak_for_the_owners() {
     let probes = ["cell: a fence was saved for another cell", "router: a panel spoke for owners"];
     for (workload, bundles) in
@@ -55,6 +58,7 @@ fn nor_is_one_old_when_panels_speak_for_the_owners() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn a_planted_bug_in_any_rule_for_copies_is_caught() {
     const SEEDS: u64 = 1000;
     for bug in [

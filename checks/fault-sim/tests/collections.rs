@@ -3,6 +3,7 @@
 use huddle_fault_sim::{Options, Workload, run_all};
 
 #[test]
+#[ignore = "long"]
 fn collections_in_pages_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     for (seeds, reading_threads) in [(0..80, false), (80..120, true)] {
@@ -22,6 +23,7 @@ fn collections_in_pages_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_evicted_item_had_an_expiry_and_never_comes_back() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let tally = run_all(

@@ -19,6 +19,7 @@ fn threads() -> usize {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_promise_holds_and_the_rare_paths_run() {
     let tally = run(SEEDS, Options::default());
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -96,6 +97,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
 }
 
 #[test]
+#[ignore = "long"]
 fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
     let tally = run(COMMAND_SEEDS, Options { workload: Workload::Commands, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -118,6 +120,7 @@ fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
 }
 
 #[test]
+#[ignore = "long"]
 fn reads_on_other_threads_keep_every_promise() {
     for (seeds, workload) in [(400, Workload::Strings), (100, Workload::Commands)] {
         let tally = run(seeds, Options { workload, reading_threads: true, ..Options::default() });
@@ -135,6 +138,7 @@ fn reads_on_other_threads_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "long"]
 fn reads_from_bundles_keep_every_promise() {
     for (seeds, workload) in [(600, Workload::Strings), (200, Workload::Commands)] {
         let tally = run(seeds, Options { workload, bundles: true, ..Options::default() });
@@ -155,6 +159,7 @@ fn reads_from_bundles_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "long"]
 fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is_promised() {
     let tally = run(DEATH_SEEDS, Options { death: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -174,6 +179,7 @@ fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is
 }
 
 #[test]
+#[ignore = "long"]
 fn no_write_is_lost_when_disks_go_bad_beside_replacements_and_stand_ins() {
     let tally = run(WIDE_SEEDS, Options { wide: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -196,6 +202,7 @@ fn no_write_is_lost_when_disks_go_bad_beside_replacements_and_stand_ins() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it() {
     let tally = run(RECOVERY_SEEDS, Options { wide: true, recoveries: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -222,6 +229,7 @@ fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it
 }
 
 #[test]
+#[ignore = "long"]
 fn machines_that_are_given_up_while_they_are_frozen_give_no_old_value() {
     let options = Options { wide: true, recoveries: true, freezes: true, ..Options::default() };
     let tally = run(RECOVERY_SEEDS / 2, options);
@@ -229,6 +237,7 @@ fn machines_that_are_given_up_while_they_are_frozen_give_no_old_value() {
 }
 
 #[test]
+#[ignore = "long"]
 fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
     for (seeds, workload, bundles) in [
         (300, Workload::Strings, false),
@@ -253,12 +262,14 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_do_their_reading_threads() {
     let tally = run(200, Options { reading_threads: true, freezes: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
 }
 
 #[test]
+#[ignore = "long"]
 fn no_commit_takes_effect_twice_or_once_it_is_resolved_while_connections_stall() {
     let tally = run(300, Options { stalls: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -284,6 +295,7 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+#[ignore = "long"]
 fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
     let tally = run(COMMAND_SEEDS, Options { workload: Workload::Scripts, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -301,6 +313,7 @@ fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn every_planted_bug_is_caught() {
     // They take out the fixes of bugs 1, 2, 4 and 9.
     const WIDE_BUGS: [Bug; 4] = [

@@ -11,6 +11,7 @@ fn frozen_siblings() -> Options {
 }
 
 #[test]
+#[ignore = "long"]
 fn siblings_that_share_answers_give_no_old_value_while_machines_freeze() {
     for (seeds, workload, reading_threads) in [
         (100, Workload::Strings, false),
@@ -28,6 +29,7 @@ fn siblings_that_share_answers_give_no_old_value_while_machines_freeze() {
 /// Few runs have a deposed leader or a superseded process speak in time. `seeds.rs` judges every pair that could.
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn an_answer_that_breaks_any_rule_of_witnesses_is_caught() {
     use huddle_base::planted::Bug;
     use huddle_fault_sim::Promise;

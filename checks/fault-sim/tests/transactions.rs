@@ -20,6 +20,7 @@ fn check(seeds: u64, options: Options, probes: &[&str]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn transactions_are_whole_and_queries_are_snapshots() {
     let probes = [
         "router: a query's answers may not have held together",
@@ -35,11 +36,13 @@ fn transactions_are_whole_and_queries_are_snapshots() {
 }
 
 #[test]
+#[ignore = "long"]
 fn they_are_so_on_reading_threads() {
     check(60, Options { reading_threads: true, ..usual() }, &["cell: a reader answered"]);
 }
 
 #[test]
+#[ignore = "long"]
 fn they_are_so_from_bundles_and_while_machines_are_paused_with_their_clocks() {
     for freezes in [false, true] {
         check(
@@ -52,6 +55,7 @@ fn they_are_so_from_bundles_and_while_machines_are_paused_with_their_clocks() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
     const SEEDS: u64 = 400;
     for bug in [
@@ -73,6 +77,7 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
 }
 
 #[test]
+#[ignore = "long"]
 fn commands_that_change_nothing_leave_contended_overwrites_whole() {
     let probes = [
         "cell: a share's key had been written by a later one",
@@ -83,6 +88,7 @@ fn commands_that_change_nothing_leave_contended_overwrites_whole() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn a_refused_overwrite_that_outdoes_a_real_one_is_caught() {
     let (workload, bug) = (Workload::Overwrites, Some(Bug::OutdoWithoutWriting));
     let options = Options { workload, bug, stop_at_first: true, ..usual() };
@@ -91,6 +97,7 @@ fn a_refused_overwrite_that_outdoes_a_real_one_is_caught() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_transaction_or_a_query_has_one_time_of_day() {
     let probes = [
         "sim: a transaction found the twins gone",
@@ -102,6 +109,7 @@ fn a_transaction_or_a_query_has_one_time_of_day() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_has_while_cells_clocks_differ_by_150_or_800_ms() {
     let options = Options { workload: Workload::Expiries, ..usual() };
     let found = run_all(170..230, threads(), options).violations;
@@ -110,6 +118,7 @@ fn so_it_has_while_cells_clocks_differ_by_150_or_800_ms() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
     for bug in [Bug::ExpireInMidCommit, Bug::ExpireInMidQuery, Bug::LiveFromOwnShare] {
         let options = Options {
@@ -124,6 +133,7 @@ fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_wrong_clock_makes_no_life_shorter_or_longer() {
     let probes = [
         "sim: a life was judged by the true time",
@@ -134,6 +144,7 @@ fn one_wrong_clock_makes_no_life_shorter_or_longer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_it_beside_restarts_late_answers_or_an_absent_server() {
     let options = Options { workload: Workload::Clocks, ..usual() };
     let found = run_all(100..200, threads(), options).violations;
@@ -143,6 +154,7 @@ fn nor_does_it_beside_restarts_late_answers_or_an_absent_server() {
 /// These are bugs 255 to 257.
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn planted_bugs_that_believe_one_wrong_clock_are_caught() {
     for bug in [Bug::TakeEarlierClock, Bug::SharpenLateAnswer, Bug::TakeLaterClock] {
         let options = Options { workload: Workload::Clocks, bug: Some(bug), ..usual() };

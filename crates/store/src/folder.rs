@@ -233,6 +233,7 @@ mod tests {
 
     /// A log is found damaged, or has lost at most its tail, as it may in a crash.
     #[test]
+    #[ignore = "long"]
     fn fuzz_logs() {
         let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let folder = scratch();

@@ -142,6 +142,7 @@ fn small_commands_with_large_replies_stay_within_bounds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn many_clients_that_never_read_large_values_stay_within_the_budget() {
     let cluster = start("--buffer-bytes=32000000");
     let (keys, value) = (keys("large", 40), vec![b'v'; MEBIBYTE]);

@@ -55,6 +55,7 @@ fn under_hash_placement_items_move_only_when_told() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_cluster_measures_its_price_and_says_what_it_saved() {
     let cluster = TestCluster::start_without_copies(12);
     let sets = &filled_sets(&mut cluster.redis());
@@ -93,6 +94,7 @@ fn an_operator_can_fix_the_price_and_free_it_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_status_says_when_the_budget_holds_the_gain_back_and_its_command_helps() {
     let cluster = TestCluster::start_without_copies(12);
     assert_eq!(cluster.status()["move_budget"], 90_000);
@@ -125,6 +127,7 @@ fn the_status_says_when_the_capacity_holds_the_gain_back() {
 }
 
 #[test]
+#[ignore = "long"]
 fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
     let cluster = TestCluster::start_without_copies(12);
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));

@@ -200,6 +200,7 @@ fn so_do_scripts_that_take_several_deadlines() {
 
 /// The end of the input waits behind what the gateway has no room to read.
 #[test]
+#[ignore = "long"]
 fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead() {
     let (cluster, mut talk) = patient_cluster(3);
     // A flush may also fail for the freeze.
@@ -247,6 +248,7 @@ fn a_flush_deletes_no_write_that_is_confirmed_long_after_it_began() {
 
 /// The protocol has no way to say that a reply is coming, and its client might send the write again.
 #[test]
+#[ignore = "long"]
 fn a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent() {
     let cluster = hasty_cluster(500);
     let (mut talk, mut thousands) = (Talk::open(cluster.address()), 0..3200);

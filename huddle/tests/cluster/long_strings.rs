@@ -94,6 +94,7 @@ fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn they_are_moved_drained_backed_up_and_restored_beside_small_requests() {
     let (folder, cluster) = (tempfile::tempdir().unwrap(), TestCluster::start(6));
     let (redis, keys) = (&mut cluster.redis(), keys("long", 5));

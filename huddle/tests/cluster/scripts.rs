@@ -296,6 +296,7 @@ impl Drop for End<'_> {
 }
 
 #[test]
+#[ignore = "long"]
 fn under_moves_and_kills_no_two_clients_hold_a_lock_and_no_increment_is_lost_or_doubled() {
     let mut cluster = TestCluster::start_with(9, |options, _| options.gateways = 4);
     let (record, abandoned, tokens) = (&Record::default(), &Mutex::default(), &AtomicU64::new(1));

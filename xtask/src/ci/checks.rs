@@ -2,8 +2,13 @@
 
 use std::path::Path;
 
-use super::cargo_tests;
+use super::Args;
+use super::cargo_tests::{self, Part};
 use super::job::{Job, Lane};
+
+/// The checks of `--quick`, in which `test` leaves out the long tests.
+pub const QUICK: [&str; 9] =
+    ["format", "clippy", "doc", "tidy", "ruff", "lint", "audit-checks", "known-bugs-judge", "test"];
 
 const DEBIAN: &[&str] = &["install-debian"];
 const PACKAGE_TOOLS: &[&str] =
@@ -21,13 +26,13 @@ const STOCK_TOOLS: &[&str] = &[
     "tclsh",
 ];
 
-/// Each comes after those that it needs. `program` stands in for the release build.
-pub fn all(xtask: &Path, program: Option<&Path>, installs: bool) -> anyhow::Result<Vec<Job>> {
-    let mut checks = if installs { Vec::from(of_tools()) } else { Vec::new() };
+/// Each comes after those that it needs.
+pub fn all(xtask: &Path, args: &Args) -> anyhow::Result<Vec<Job>> {
+    let mut checks = if args.install { Vec::from(of_tools()) } else { Vec::new() };
     checks.extend(of_builds(xtask));
     checks.extend(of_source(xtask));
-    checks.extend(of_tests(xtask)?);
-    checks.extend(of_release(program));
+    checks.extend(of_tests(xtask, if args.quick { Part::Short } else { Part::Usual })?);
+    checks.extend(of_release(args.program.as_deref()));
     Ok(checks)
 }
 
@@ -45,13 +50,15 @@ fn of_tools() -> [Job; 4] {
     ]
 }
 
-fn of_builds(xtask: &Path) -> [Job; 2] {
+fn of_builds(xtask: &Path) -> [Job; 3] {
     [
         Job {
             lane: Lane::Urgent,
             ..Job::check("build", "cargo test --workspace --locked --no-run")
         },
         Job { needs: &["dpkg-deb", "strip"], ..task(xtask, "dist") },
+        // The README starts with this, which must choose among several programs.
+        Job { uses: &["dist"], ..Job::check("run", "cargo run --release -- --version") },
     ]
 }
 
@@ -96,15 +103,25 @@ fn of_source(xtask: &Path) -> Vec<Job> {
     ]
 }
 
-/// These use the debug build, which has the planted bugs.
-fn of_tests(xtask: &Path) -> anyhow::Result<Vec<Job>> {
+/// These use builds with assertions, which have the planted bugs.
+fn of_tests(xtask: &Path, part: Part) -> anyhow::Result<Vec<Job>> {
     let mut planted_loss = Job::check("planted-loss", "checks/check_planted_loss.sh");
     planted_loss.command.push(xtask.display().to_string());
     Ok(vec![
         Job {
-            environment: [cargo_tests::runner_variable(xtask)?].into(),
+            environment: [cargo_tests::runner_variable(xtask, part)?].into(),
             needs: &[],
             ..listing("test", "cargo test --workspace")
+        },
+        Job {
+            environment: [cargo_tests::runner_variable(xtask, Part::Simulation)?].into(),
+            needs: &[],
+            uses: &[],
+            after: &[],
+            ..listing(
+                "simulation",
+                "cargo test --locked --profile checked -p huddle-fault-sim --tests",
+            )
         },
         listing("audit", "checks/independent-audit/short.py target/debug/huddle --list"),
         Job { lane: Lane::Timed, uses: &["build"], after: DEBIAN, ..planted_loss },
@@ -114,12 +131,10 @@ fn of_tests(xtask: &Path) -> anyhow::Result<Vec<Job>> {
             after: &["install-debian", "install-clients"],
             ..listing("stock-clients", ".ci/stock/run target/debug/huddle --list")
         },
-        // The README starts with a bare `cargo run`, which must choose among several programs.
-        // It may replace the program that the tests use.
-        Job { lane: Lane::Last, ..Job::check("run", "cargo run --quiet -- --version") },
     ])
 }
 
+/// `program` stands in for the release build.
 fn of_release(program: Option<&Path>) -> [Job; 3] {
     let uses: &[&str] = if program.is_some() { &[] } else { &["dist"] };
     let program = program.unwrap_or(Path::new("target/release/huddle")).display();

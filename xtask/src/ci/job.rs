@@ -33,7 +33,9 @@ pub enum Lane {
     Background,
     /// It runs in virtual time, on whatever the builds leave of the cores.
     Idle,
-    /// It has real timeouts, so it starts after those three lanes, when there are cores for it.
+    /// The same, but it may be put off, to run on the cores that the last lane leaves.
+    Long,
+    /// It has real timeouts, so it starts after those four lanes, when there are cores for it.
     #[default]
     Timed,
     /// The same, and it pins its processes to certain cores, so one runs at a time.
@@ -71,6 +73,9 @@ pub struct Job {
     pub after: &'static [&'static str],
     #[serde(skip)]
     pub seconds_max: Option<u32>,
+    /// It is kept to this many of the machine's cores.
+    #[serde(skip)]
+    pub cores_max: Option<usize>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -163,7 +168,7 @@ impl Job {
             return Ok(Outcome::NotRun(format!("`{download}` could not download what it needs")));
         }
         let seconds_max = self.seconds_max.unwrap_or(SECONDS_MAX);
-        let status = run(self.wrapped(workplace, seconds_max))?;
+        let status = run(self.wrapped(workplace, seconds_max)?)?;
         Ok(match status.code() {
             Some(0) => Outcome::Passed,
             Some(COULD_NOT_RUN) => Outcome::NotRun("its log says why".into()),
@@ -172,22 +177,29 @@ impl Job {
         })
     }
 
-    fn wrapped(&self, workplace: &Workplace, seconds_max: u32) -> Command {
+    fn wrapped(&self, workplace: &Workplace, seconds_max: u32) -> anyhow::Result<Command> {
         let priority = match self.lane {
             Lane::Background => "nice -n 15",
-            Lane::Idle => "chrt --idle 0",
+            Lane::Idle | Lane::Long => "chrt --idle 0",
             Lane::Urgent | Lane::Timed | Lane::Pinned | Lane::Alone | Lane::Last => "",
         };
         let is_apart =
             workplace.has_namespaces && !self.shares_network && shell::is_installed("ip");
         let (unshare, set_up) =
             if is_apart { (UNSHARE, "ip link set lo up || exit; ") } else { ("", "") };
-        let mut command = shell::command(&format!("{priority} {unshare} bash -c"));
+        let taskset = match self.cores_max {
+            Some(count) => {
+                let status = fs::read_to_string("/proc/self/status")?;
+                format!("taskset -c {}", first_cores(&status, count).context("no list of cores")?)
+            }
+            None => String::new(),
+        };
+        let mut command = shell::command(&format!("{priority} {taskset} {unshare} bash -c"));
         command.args([&format!("{set_up}{MEASURE}"), "bash"]);
         command.args(["timeout", "--foreground", "--kill-after=10", &seconds_max.to_string()]);
         command.args(&self.command).envs(&self.environment);
         command.current_dir(self.folder.as_deref().unwrap_or(Path::new(".")));
-        command
+        Ok(command)
     }
 
     fn cases_in(&self, output: &str) -> anyhow::Result<Vec<Job>> {
@@ -207,9 +219,29 @@ fn failure(error: anyhow::Error) -> Outcome {
     Outcome::Failed(format!("{error:#}"))
 }
 
+/// The first cores that a process with this `status` may use, as `taskset` takes them.
+fn first_cores(status: &str, count: usize) -> Option<String> {
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
+    let mut cores = Vec::<u32>::new();
+    for range in list.trim().split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        cores.extend(first.parse::<u32>().ok()?..=last.parse().ok()?);
+    }
+    Some(Vec::from_iter(cores.iter().take(count).map(u32::to_string)).join(","))
+}
+
 /// Reads what [`MEASURE`] printed.
 fn time_in(output: &str) -> Option<Time> {
     let figures = output.rsplit_once("seconds (wall, user, system):")?.1.replace(',', ".");
     let mut seconds = figures.split_whitespace().map(|figure| figure.parse::<f64>().ok());
     Some(Time { wall_seconds: seconds.next()??, cpu_seconds: seconds.next()?? + seconds.next()?? })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_job_is_kept_to_cores_that_this_process_may_use() {
+        let status = "Name:\txtask\nCpus_allowed_list:\t2,8-15\n";
+        assert_eq!(super::first_cores(status, 3).unwrap(), "2,8,9");
+    }
 }

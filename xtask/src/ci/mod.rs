@@ -29,6 +29,9 @@ pub struct Args {
     /// Run only these: a check, such as `clippy`, or CHECK/TEXT for the cases of a check whose
     /// names contain the text, such as `test/backups::`. What they use is built first.
     only: Vec<String>,
+    /// Run only the linters, and the tests that aren't marked as long. This is for use during work.
+    #[arg(long, conflicts_with = "only")]
+    quick: bool,
     // Gains certainty that every check ran. Off because a machine may lack a tool, root or the
     // network. Turn it on where it has all three. See journal/ci.md.
     /// Fail if anything could not run.
@@ -50,15 +53,20 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let workplace = Workplace::prepare(&args.logs)?;
-    let all = checks::all(&workplace.xtask, args.program.as_deref(), args.install)?;
-    let selection = Selection::new(&args.only, &all)?;
+    let all = checks::all(&workplace.xtask, args)?;
+    let only = if args.quick { checks::QUICK.map(String::from).into() } else { args.only.clone() };
+    let selection = Selection::new(&only, &all)?;
     let mut times = Times::read()?;
     let cores = std::thread::available_parallelism()?.get();
     println!("== running on {cores} cores; the logs are in {}", args.logs.display());
 
     let reports = run_all(selection.checks(all), &selection, &workplace, &times, cores);
-    times.update(&reports, args.only.is_empty());
-    times.write(&args.logs.join(if args.only.is_empty() { "times.tsv" } else { "part.tsv" }))?;
+    times.update(&reports, only.is_empty());
+    let record = args.logs.join(if only.is_empty() { "times.tsv" } else { "part.tsv" });
+    times.write(&record)?;
+    if only.is_empty() {
+        println!("\nTo renew the recorded times: cp {} {}", record.display(), times::RECORDED);
+    }
     summary::print(&reports, began, args.program.as_deref());
     summary::conclude(&reports, args.strict)
 }

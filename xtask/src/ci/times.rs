@@ -9,7 +9,7 @@ use anyhow::Context;
 
 use super::job::{Outcome, Report, Time};
 
-const RECORDED: &str = ".ci/times.tsv";
+pub const RECORDED: &str = ".ci/times.tsv";
 const HEADING: &str =
     "# Name, wall seconds, CPU seconds. To renew this, copy target/ci/times.tsv after a whole run.";
 /// Most tests are quicker than this, and are left out to keep the record short.

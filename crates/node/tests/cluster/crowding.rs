@@ -201,6 +201,7 @@ fn deletes_between_two_parts_hold_and_emptied_servers_get_the_parts_in_their_cop
 }
 
 #[test]
+#[ignore = "long"]
 fn no_key_is_lost_if_either_cell_is_salvaged_between_two_parts() {
     for is_source in [true, false] {
         let (mut shop, home, other) = open(6);

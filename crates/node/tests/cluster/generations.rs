@@ -176,6 +176,7 @@ fn a_plan_is_not_applied_once_a_server_has_restarted_or_returned() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_tool_may_die_after_any_message_and_any_server_restart_then() {
     let mut sent_max = 0;
     for (limit, restarts) in (9..).flat_map(|it| [(it, false), (it, true)]) {

@@ -141,6 +141,7 @@ fn a_second_machine_with_the_id_of_a_running_server_is_ignored() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_machine_stays_ignored_while_the_other_servers_restart_one_at_a_time() {
     for (twin_of, empties) in (0..12).map(|case| (case % 6, case >= 6)) {
         let mut shop = Shop::open(7, 6);

@@ -164,6 +164,7 @@ fn a_second_cell_is_lost_during_the_recovery_from_the_first() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cell_is_lost_at_a_random_moment_among_moves_handovers_and_lost_messages() {
     let seeds = std::env::var("RECOVERY_SEEDS").map_or(25, |count| count.parse().unwrap());
     for seed in 0..seeds {

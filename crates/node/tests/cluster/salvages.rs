@@ -240,6 +240,7 @@ fn a_salvage_spends_no_permit_twice() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_salvage_comes_at_a_random_moment_among_moves_and_handovers() {
     let seeds = std::env::var("SALVAGE_SEEDS").map_or(50, |count| count.parse().unwrap());
     for seed in 0..seeds {

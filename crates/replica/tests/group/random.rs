@@ -274,6 +274,7 @@ fn seeds() -> Range<u64> {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_write_is_lost_and_no_leased_read_is_stale() {
     for seed in seeds() {
         assert!(catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
@@ -282,6 +283,7 @@ fn no_write_is_lost_and_no_leased_read_is_stale() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_same_holds_while_silent_replicas_are_excluded_and_readmitted() {
     let fails = |seed: &u64| catch_unwind(|| run_with_quick_exclusion(*seed)).is_err();
     assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
@@ -292,6 +294,7 @@ fn the_same_holds_while_silent_replicas_are_excluded_and_readmitted() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
     let fails = |seed: &u64| catch_unwind(|| run_with_stops_and_handovers(*seed)).is_err();
     assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
@@ -306,6 +309,7 @@ fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors() {
     let fails = |seed: &u64| catch_unwind(|| run_with_stand_ins_and_successors(*seed)).is_err();
     assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
@@ -320,6 +324,7 @@ fn the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_read_without_a_lease_is_stale() {
     let fails = |seed: &u64| catch_unwind(|| run_with_reads(*seed)).is_err();
     let seeds = seeds().chain([3267, 11757, 18002]); // These once failed.
@@ -338,6 +343,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[ignore = "long"]
 fn each_planted_bug_is_caught() {
     for (bug, symptom) in [
         (Bug::AcknowledgeBeforeSync, "lost write"),

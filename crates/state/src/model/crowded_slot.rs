@@ -203,6 +203,7 @@ fn so_does_one_whose_source_is_lost() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_crowded_slot_is_rebuilt_and_disowned_in_small_entries_also_after_a_second_loss() {
     let [mut cell, _] = release();
     cell.note(1, KEYS..2 * KEYS);

@@ -267,6 +267,7 @@ fn a_key_expires_and_is_written_again_while_it_moves_and_its_slot_changes_hands(
 }
 
 #[test]
+#[ignore = "long"]
 fn a_missing_key_gets_a_placeholder_while_it_is_written_and_moves_and_its_slot_changes_hands() {
     let bounds = Bounds { is_sought: true, moves: 1, writes: 2, ..Bounds::default() };
     explore(Bounds { moves: 2, ..bounds }).assert_properties();
@@ -316,6 +317,7 @@ fn releasing_a_changed_item_is_caught() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_is_prepared_while_it_moves_or_expires_and_its_slot_changes_hands() {
     let bounds = Bounds { writes: 1, prepares: 1, ..Bounds::default() };
     explore(Bounds { moves: 1, prepares: 2, ..bounds }).assert_properties();

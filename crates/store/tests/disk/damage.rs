@@ -140,11 +140,13 @@ fn damage_at_random(log_entries: u64, runs: u64, is_target: impl Fn(&Path) -> bo
 }
 
 #[test]
+#[ignore = "long"]
 fn random_damage_to_the_table_is_never_served() {
     assert!(damage_at_random(1, 1000, |path| path == Path::new(TABLE)) > 300);
 }
 
 #[test]
+#[ignore = "long"]
 fn random_damage_to_the_log_and_the_other_files_is_never_served() {
     assert!(damage_at_random(30, 400, |path| path != Path::new(TABLE)) > 100);
 }

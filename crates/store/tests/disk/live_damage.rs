@@ -189,6 +189,7 @@ fn run_seeds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn damage_to_an_open_table_never_gives_a_wrong_answer() {
     // A child that dies leaves its files here.
     let scratch = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();

@@ -135,6 +135,7 @@ impl Load {
 }
 
 #[test]
+#[ignore = "long"]
 fn each_backup_agrees_with_the_history_while_items_and_homes_move_and_processes_die() {
     let mut cluster = TestCluster::start(9);
     let (keys, path) = (keys("item", KEYS), cluster.scratch.path().join("shop"));

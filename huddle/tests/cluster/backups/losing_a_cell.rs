@@ -6,6 +6,7 @@ use super::faults::{members, wait_until_under_way};
 use super::*;
 
 #[test]
+#[ignore = "long"]
 fn a_lost_cell_is_written_off_and_refilled_and_no_newer_value_is_overwritten() {
     let mut cluster = TestCluster::start_with(9, |options, _| {
         options.settings.placement = Some(huddle_wire::Placement::Hash);

@@ -77,6 +77,7 @@ fn a_backup_from_before_a_recovery_is_kept() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_is_one_from_between_two_recoveries_that_have_one_number() {
     let mut cluster = TestCluster::start(3);
     (0..3).for_each(|id| cluster.kill(Process::Server(id)));

@@ -61,6 +61,7 @@ fn sets_that_sleep_stay_gathered() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_set_larger_than_the_slack_makes_room() {
     run("giant", "--read-limit off --move-price 4").touches_at_most(2.0);
     // At the default price, a set that is read so seldom takes over an hour to gather.
@@ -155,6 +156,7 @@ fn small_queries_of_unrelated_keys_waste_no_moves_among_few_cells() {
 }
 
 #[test]
+#[ignore = "long"]
 fn by_default_no_server_carries_much_over_three_times_the_mean() {
     for workload in ["hot", "skewed,hours=1", "giant"] {
         let run = run(workload, "--servers 60");
@@ -191,6 +193,7 @@ fn merged_pipelines_put_no_more_than_twice_its_share_of_the_keys_on_a_cell() {
 }
 
 #[test]
+#[ignore = "long"]
 fn among_few_cells_nothing_moves_while_strays_keep_every_visit() {
     // In 0.3 each made over 12,000 moves, and saved nothing.
     for workload in ["skewed,hours=1", "unrelated,hours=1"] {
