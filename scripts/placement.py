@@ -21,6 +21,8 @@ import placement_tables as tables
 from placement_cases import DOCS, RETIRED, all_cases
 
 RECORDS = DOCS / "placement" / "runs.jsonl"
+# What the recorded cases had, unless they say otherwise.
+RECORDED_WITH = {"--slack": "0.25", "--move-price": "10", "--copies": "10", "--routers": "8"}
 
 
 def is_retired(options, case):
@@ -41,7 +43,8 @@ def command(options, case):
         trace = str(found[0])
     if words[-1] == "offline":
         return [sys.executable, str(Path(__file__).with_name("offline_partition.py")), trace, *words[:-2]]
-    return [options.program, "simulate", trace, *words, "--json"]
+    usual = [word for pair in RECORDED_WITH.items() if pair[0] not in words for word in pair]
+    return [options.program, "simulate", trace, *words, *usual, "--json"]
 
 
 def run(words):

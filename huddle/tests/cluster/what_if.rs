@@ -1,4 +1,4 @@
-//! The verdict of `huddle simulate` on `MONITOR` captures.
+//! The verdict of `huddle simulate` on `MONITOR` captures, and on the same queries in other formats.
 
 use std::fmt::Write;
 
@@ -14,13 +14,22 @@ fn simulate_with(
     gap_seconds: f64,
     options: &str,
 ) -> String {
-    let (folder, mut text) = (tempfile::tempdir().unwrap(), String::new());
+    simulate_log(&capture(commands, gap_seconds), options)
+}
+
+fn capture(commands: impl Iterator<Item = String>, gap_seconds: f64) -> String {
+    let mut text = String::new();
     for (command, number) in commands.zip(0..) {
         let (seconds, words) =
             (1.7e9 + f64::from(number) * gap_seconds, command.replace(' ', "\" \""));
         writeln!(text, "{seconds:.6} [0 10.0.0.1:5000] \"{words}\"").unwrap();
     }
-    let path = folder.path().join("capture");
+    text
+}
+
+fn simulate_log(text: &str, options: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("log");
     std::fs::write(&path, text).unwrap();
     succeeds(huddle(&format!("simulate {} {options}", path.display())))
 }
@@ -79,6 +88,44 @@ fn the_prediction_holds_at_every_price_that_clusters_have_measured() {
 fn only_strings_gain_from_copies() {
     let (of_strings, of_hashes) = (fan_out_of_pages(|_| "GET"), fan_out_of_pages(|_| "HGETALL"));
     assert!(of_strings < 1.5 && of_hashes > 2.0, "{of_strings} and {of_hashes}");
+}
+
+/// Bug 497. Such pages gather only by copies, which need the spare room of a real server.
+#[test]
+fn the_format_of_a_log_changes_nothing() {
+    let pages = Vec::from_iter((0..6000).map(|number| {
+        let (slope, start) = (number / 23 % 3, number % 23);
+        Vec::from_iter((0..23).map(|x| (23 * x + (start + slope * x) % 23).to_string())).join(" ")
+    }));
+    let report = |log: &str, options: &str| {
+        let report = simulate_log(log, &format!("--servers 18 --json {options}"));
+        let mut report: serde_json::Value = serde_json::from_str(&report).unwrap();
+        report["input"].take();
+        report
+    };
+    let trace = pages.join("\n");
+    let of_trace = report(&trace, "");
+    assert!(of_trace["fanout"].as_f64() < Some(2.0), "{of_trace}");
+    let captured = capture(pages.iter().map(|page| format!("MGET {page}")), 1.0 / 300.0);
+    assert_eq!(report(&captured, "--rate 300"), of_trace);
+    assert_eq!(report(&format!("keys\n{trace}"), "--columns keys"), of_trace);
+    assert_eq!(report(&format!("# items=529\n{trace}"), ""), of_trace);
+}
+
+#[test]
+fn the_report_says_what_it_assumed() {
+    let report = simulate(pages(100), 0.04, "--routers 3");
+    says(
+        &report,
+        &["3 gateways", "25.0 queries a second, by the capture's own clock", "may hold 4"],
+    );
+    says(
+        &simulate_log("a b\n", "--servers 9"),
+        &["300.0 queries a second, evenly", "holds a string"],
+    );
+    let report = simulate_log("a b\n", "--servers 9 --collections --json");
+    let assumed = &serde_json::from_str::<serde_json::Value>(&report).unwrap()["assumed"];
+    assert_eq!((&assumed["move_price"], &assumed["collections"]), (&5.0.into(), &2.into()));
 }
 
 #[test]

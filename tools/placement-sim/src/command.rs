@@ -9,7 +9,7 @@ use anyhow::Context;
 use huddle_placement::COPY_WRITE_VISITS;
 use huddle_workload::{Input, InputOptions};
 
-use crate::capture::Given;
+use crate::assumed::Assumed;
 use crate::verdict::verdict;
 use crate::{Causes, Config, Outcome, Sample, replay, report};
 
@@ -29,9 +29,6 @@ pub struct Args {
     /// node of a Redis Cluster, all made at the same time. Other inputs are played in turn.
     #[arg(required = true, value_name = "TRACE")]
     traces: Vec<String>,
-    // It must come before `config`, which takes the options out of what it looks at.
-    #[command(flatten)]
-    given: Given,
     #[command(flatten)]
     config: Config,
     #[command(flatten)]
@@ -48,6 +45,7 @@ pub struct Args {
 struct Json<'a> {
     verdict: &'a str,
     input: &'a str,
+    assumed: &'a Assumed,
     #[serde(flatten)]
     outcome: &'a Outcome,
 }
@@ -56,7 +54,7 @@ struct Json<'a> {
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.config.check()?;
     let input = Input::open_all(&args.traces, &args.input)?;
-    args.given.fit(&mut args.config, &input);
+    args.config.take_facts(&input);
     let understood = input.describe();
     if args.json {
         eprintln!("{understood}");
@@ -75,14 +73,22 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
     eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
     let verdict = verdict(&args.config, &input, &outcome)?;
-    let details = format!("{understood}\n\n{}", describe(&args.config, &outcome));
+    let (assumed, figures) =
+        (Assumed::new(&args.config, &outcome), describe(&args.config, &outcome));
+    let hosts = input.capture.as_ref().map_or(0, |capture| capture.hosts);
+    let details = format!("{understood}\n\n{}\n\n{figures}", assumed.describe(hosts));
     if let Some(mut file) = html {
         let page =
             report::page(&args.traces.join(" "), &args.config, &outcome, &verdict, &details)?;
         file.write_all(page.as_bytes()).context("cannot write the report")?;
     }
     let text = if args.json {
-        serde_json::to_string(&Json { verdict: &verdict, input: &understood, outcome: &outcome })?
+        serde_json::to_string(&Json {
+            verdict: &verdict,
+            input: &understood,
+            assumed: &assumed,
+            outcome: &outcome,
+        })?
     } else {
         format!("{verdict}\n\n{details}")
     };
@@ -103,7 +109,7 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
         outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
-    let (saved, price) = (outcome.visits_saved, config.move_price);
+    let (saved, price) = (outcome.visits_saved, config.move_price());
     let (revocations, delayed) = (outcome.revocations_per_query, outcome.writes_delayed * 100.0);
     let (copies, copy_price) = (outcome.copies_per_query, outcome.copy_price);
     let copy_mib = outcome.copy_bytes as f64 / f64::from(1 << 20);

@@ -5,17 +5,21 @@ use std::sync::Arc;
 use anyhow::ensure;
 use clap::Parser;
 use huddle_base::Time;
-use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
+use huddle_placement::MOVE_PRICE_RANGE_VISITS;
 use huddle_wire::{MoveBudget, ReadLimit, Settings};
-use huddle_workload::Item;
+use huddle_workload::{Input, Item};
 use rustc_hash::FxHashSet;
 
 use crate::PolicyName;
 
 const AUTO_PERCENT_OF_MEAN: u16 = 300;
 const DIRECT_ROUTERS_MAX: usize = 64;
-/// The catalogue that a gateway's default number of copies is meant for.
-const FULL_CATALOGUE_ITEMS: u64 = 2_000_000_000;
+/// For a log that has no clock.
+const USUAL_RATE: f64 = 300.0;
+/// A cluster is sized with at least this much spare room.
+const USUAL_SLACK: f64 = 0.25;
+/// What a move usually costs, in visits, once a cluster has measured it. Measured (journal/verdicts.md).
+const USUAL_MOVE_PRICE: f32 = 5.0;
 
 /// The modelled cluster, and how the trace is played to it.
 #[derive(Clone, Debug, Parser)]
@@ -26,25 +30,25 @@ pub struct Config {
     /// What decides where items go.
     #[arg(long, value_enum, default_value_t = PolicyName::Adaptive)]
     pub policy: PolicyName,
-    /// Queries a second. Unless this is given, a MONITOR capture is played by its own clock.
-    #[arg(long, default_value_t = 300.0)]
-    pub rate: f64,
+    /// Queries a second [default: a MONITOR capture's own clock, or else 300].
+    #[arg(long)]
+    pub rate: Option<f64>,
     /// Items that the whole cluster may move in any 60 seconds. As in a real cluster, auto is 7500
     /// for each server in a cell, and at least 60000.
     #[arg(long, default_value_t = Settings::default().move_budget, value_name = "auto|N")]
     pub move_budget: MoveBudget,
     /// A cell's spare room, as a share of what the mean cell holds. Every cell still has room for
-    /// what hashing gives it. Unless this is given, a MONITOR capture gets the default capacity of a real cluster.
-    #[arg(long, default_value_t = 0.25)]
-    pub slack: f64,
+    /// what hashing gives it [default: 0.25, or more if a real server's default capacity leaves more].
+    #[arg(long)]
+    pub slack: Option<f64>,
     /// Items a second that gathering may put on one server; or a multiple of the mean, such as
     /// 1.5x; or off. Without --visit-micros there is no CPU to measure, so auto is 3x.
     #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
     pub read_limit: ReadLimit,
-    /// What moving one item costs, in visits to a server. A real cluster starts with this default,
-    /// and then measures its own. Unless this is given, a MONITOR capture gets a usual result, 5.
-    #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
-    pub move_price: f32,
+    /// What moving one item costs, in visits to a server. A real cluster measures its own
+    /// [default: 5, which is a usual result].
+    #[arg(long, value_name = "VISITS")]
+    pub move_price: Option<f32>,
     /// What one copy on a server takes from the move budget, as a share of a move.
     #[arg(long, default_value_t = huddle_wire::bundles::COPY_PRICE, value_name = "SHARE")]
     pub copy_price: f32,
@@ -52,11 +56,9 @@ pub struct Config {
     /// Make no copies on servers.
     #[arg(long)]
     pub no_bundles: bool,
-    /// Cached copies that one gateway may keep for itself; 0 is off. A trace stands for a far larger
-    /// catalogue, so the default is one for 200000 items, as a gateway's is among 2 billion.
-    /// A MONITOR capture gets a gateway's default. More than 64 gateways keep none.
-    #[arg(long)]
-    pub copies: Option<usize>,
+    /// Cached copies that one gateway may keep for itself; 0 is off. More than 64 gateways keep none.
+    #[arg(long, default_value_t = huddle_router::Options::default().copies)]
+    pub copies: usize,
     #[arg(long, hide = true)]
     pub(crate) mirrors: Option<String>,
     /// Memory in which one cell counts what is read together.
@@ -70,13 +72,16 @@ pub struct Config {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub unseen_every: Option<u32>,
     /// Gateways, each with its own hints and copies. Each operation goes to one at random.
-    /// Unless this is given, a MONITOR capture gets one for each host of its clients.
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 1)]
     pub routers: usize,
     /// The size of every value.
     #[arg(long, default_value_t = 2048)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub value_bytes: u64,
+    /// The keys hold hashes or other collections, which are moved but never copied. A MONITOR capture shows
+    /// which do.
+    #[arg(long)]
+    pub collections: bool,
     /// Give each server one core, on which a visit takes this long. The read limit auto then works
     /// as in a real cluster, and the JSON has the 99th percentile of queries' waits.
     #[arg(long, value_name = "MICROS")]
@@ -101,12 +106,43 @@ pub struct Config {
     /// The items that are never copied.
     #[arg(skip)]
     pub uncopied: Arc<FxHashSet<Item>>,
-    /// Whether `move_price` only stands for the one that a real cluster would measure.
-    #[arg(skip)]
-    pub is_price_assumed: bool,
 }
 
 impl Config {
+    /// Takes in what the input knows beside its queries. That is never a default, which would make the result
+    /// depend on the format.
+    pub(crate) fn take_facts(&mut self, input: &Input) {
+        if let Some(capture) = &input.capture {
+            if let [_, .., last_micros @ (1..)] = capture.query_micros[..]
+                && self.rate.is_none()
+            {
+                let gaps = (capture.query_micros.len() - 1) as f64;
+                self.rate = Some((gaps * 1e6 / last_micros as f64).min(1e9));
+                self.query_micros = Some(capture.query_micros.as_slice().into());
+            }
+            self.uncopied = capture.uncopied.clone().into();
+        }
+        if self.collections {
+            self.uncopied = Arc::new((0..input.trace.catalogue().len() as Item).collect());
+        }
+    }
+
+    /// Queries a second, on average.
+    pub fn rate(&self) -> f64 {
+        self.rate.unwrap_or(USUAL_RATE)
+    }
+
+    pub(crate) fn move_price(&self) -> f32 {
+        self.move_price.unwrap_or(USUAL_MOVE_PRICE)
+    }
+
+    /// What a server may hold, if the mean cell holds `mean_bytes`.
+    pub(crate) fn capacity_bytes(&self, mean_bytes: f64) -> u64 {
+        let with = |slack: f64| (mean_bytes * (1.0 + slack)) as u64;
+        // A log has only the keys in use. A real cell makes room for them by moving others out.
+        self.slack.map_or(with(USUAL_SLACK).max(Settings::default().capacity_bytes), with)
+    }
+
     pub(crate) fn cells(&self) -> usize {
         self.servers as usize / 3
     }
@@ -116,11 +152,9 @@ impl Config {
         self.routers > DIRECT_ROUTERS_MAX
     }
 
-    /// The copies that one router may keep, with a catalogue of that many items.
-    pub(crate) fn router_copies(&self, items: usize) -> usize {
-        let usual = huddle_router::Options::default().copies as u64;
-        let copies = self.copies.unwrap_or((usual * items as u64 / FULL_CATALOGUE_ITEMS) as usize);
-        if self.has_crowd() { 0 } else { copies }
+    /// The copies that one router may keep.
+    pub(crate) fn router_copies(&self) -> usize {
+        if self.has_crowd() { 0 } else { self.copies }
     }
 
     /// The move budget, as a number of items.
@@ -130,7 +164,7 @@ impl Config {
 
     /// When the query with this number comes. Each pass follows the same clock.
     pub(crate) fn time_of(&self, query: u64) -> Time {
-        let even_micros = |queries: u64| (queries as f64 * 1e6 / self.rate) as u64;
+        let even_micros = |queries: u64| (queries as f64 * 1e6 / self.rate()) as u64;
         let micros = self.query_micros.as_ref().map_or(even_micros(query), |times| {
             let within_pass = query % times.len() as u64;
             even_micros(query - within_pass) + times[within_pass as usize]
@@ -150,8 +184,11 @@ impl Config {
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         ensure!((3..=30_000).contains(&self.servers), "--servers must be from 3 to 30000");
-        ensure!((0.01..=1e9).contains(&self.rate), "--rate must be from 0.01 to 1000000000");
-        ensure!((0.0..=1e6).contains(&self.slack), "--slack must be from 0 to 1000000");
+        ensure!((0.01..=1e9).contains(&self.rate()), "--rate must be from 0.01 to 1000000000");
+        ensure!(
+            self.slack.is_none_or(|it| (0.0..=1e6).contains(&it)),
+            "--slack must be from 0 to 1000000"
+        );
         ensure!((1..=4096).contains(&self.routers), "--routers must be from 1 to 4096");
         ensure!(
             (1..=86_400).contains(&self.period_seconds),
@@ -169,7 +206,7 @@ impl Config {
         ensure!(self.passes != Some(0), "--passes must be at least 1");
         let (least, most) = MOVE_PRICE_RANGE_VISITS;
         ensure!(
-            (least..=most).contains(&self.move_price),
+            (least..=most).contains(&self.move_price()),
             "--move-price must be from {least} to {most}"
         );
         ensure!(self.evidence_bytes <= 64 << 20, "--evidence-bytes must be at most 64 MiB");

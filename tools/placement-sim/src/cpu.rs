@@ -78,7 +78,7 @@ impl Cores {
             visit_micros,
             item_micros: config.item_micros,
             utilization: 0.0,
-            move_micros: f64::from(config.move_price) * MOVE_PART_OF_PRICE * visit_micros,
+            move_micros: f64::from(config.move_price()) * MOVE_PART_OF_PRICE * visit_micros,
             cells: vec![Default::default(); config.cells()],
             moving_micros: vec![0.0; config.cells()],
             stepped_at: Time::ZERO,

@@ -64,18 +64,19 @@ pub fn doubt_price(
     trace: &Trace,
     outcome: &Outcome,
 ) -> anyhow::Result<Option<String>> {
-    if !config.is_price_assumed {
+    if config.move_price.is_some() {
         return Ok(None);
     }
-    let ([cheap, dear], assumed) = (LIKELY_MOVE_PRICES, config.move_price);
+    let ([cheap, dear], assumed) = (LIKELY_MOVE_PRICES, config.move_price());
     let start = format!(
-        "A real cluster measures what a move costs, which a capture can't tell. This assumes \
+        "A real cluster measures what a move costs, which a log can't tell. This assumes \
          {assumed} visits"
     );
     if is_long(trace) {
         return Ok(Some(format!("{start}; try --move-price {cheap} and {dear}.")));
     }
-    let configs = LIKELY_MOVE_PRICES.map(|move_price| Config { move_price, ..config.clone() });
+    let configs =
+        LIKELY_MOVE_PRICES.map(|price| Config { move_price: Some(price), ..config.clone() });
     let others = replay_side_by_side(trace, configs.iter())?;
     let (least, most) = (others[0].fanout, others[1].fanout);
     let matters = least <= WORTHWHILE * outcome.fanout || outcome.fanout <= WORTHWHILE * most;
@@ -110,8 +111,8 @@ fn suspects(config: &Config, outcome: &Outcome) -> Vec<Suspect> {
         let lifted = Config { move_budget: MoveBudget::Items(items), ..config.clone() };
         suspect("The move budget", format!("--move-budget {items}"), lifted);
     }
-    if outcome.peak_fill >= 0.9 && config.slack < AMPLE_SLACK {
-        let lifted = Config { slack: AMPLE_SLACK, ..config.clone() };
+    if outcome.peak_fill >= 0.9 && outcome.slack < AMPLE_SLACK {
+        let lifted = Config { slack: Some(AMPLE_SLACK), ..config.clone() };
         suspect("The servers' capacity", format!("--slack {AMPLE_SLACK}"), lifted);
     }
     let is_uneven = outcome.busiest_server_reads >= 1.5 * outcome.mean_server_reads;

@@ -56,15 +56,12 @@ pub fn page(
         plot("Permits in the last minute", &seconds, &moves)?,
         plot("Items served a second", &seconds, &load)?,
     ];
-    let Config { servers, rate, slack, .. } = config;
-    let copies = outcome.router_copies;
     let (trace, policy) = (escape(trace), serde_json::to_string(&config.policy)?);
     Ok(format!(
         "<!doctype html><html lang=en><meta charset=utf-8><title>Huddle: {trace}</title>
 <style>{STYLE}</style><h1>Huddle on {trace}</h1>
 <p><strong>{}</strong></p>
-<p>{} queries at {rate:.0} a second, on {servers} simulated servers with a slack of {slack:.2}.
-Policy {policy}, with {copies} copies a router.</p><pre>{}</pre>{}</html>\n",
+<p>{} queries on simulated servers, with the policy {policy}.</p><pre>{}</pre>{}</html>\n",
         escape(verdict),
         outcome.queries,
         escape(figures),

@@ -13,7 +13,7 @@ use huddle_placement_sim::{Config, Outcome, replay};
 use huddle_workload::Trace;
 
 const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 32768 \
-                     --copies 0";
+                     --copies 0 --routers 8 --slack 0.25 --move-price 10";
 const LIMITED: &str = "--read-limit 200";
 
 struct Run {
@@ -68,7 +68,7 @@ impl Run {
 
     #[track_caller]
     fn spends_under_a_tenth_of_its_budget(self) -> Self {
-        let budget_per_query = self.config.move_budget_items() as f64 / 60.0 / self.config.rate;
+        let budget_per_query = self.config.move_budget_items() as f64 / 60.0 / self.config.rate();
         self.moves_at_most(budget_per_query / 10.0)
     }
 
