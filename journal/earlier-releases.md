@@ -1,7 +1,56 @@
-# The notes of releases 0.1 to 0.6
+# The notes of releases 0.1 to 0.7
 
 These are the notes as each release had them, with what every fix cost. Much of it no longer holds.
 [The changelog](../CHANGELOG.md) has what a user must still know.
+
+## 0.7.0
+
+This release only fixed bugs. [The changelog](../CHANGELOG.md) has its upgrade steps, and what the fixes cost.
+
+### Lost data that is fixed
+
+- A refused `SETEX`, or the drain of a large `{tag}`, no longer erases another client's confirmed write.
+- Settings and users survive power cuts, recoveries and delayed orders. A cell evicts only by the policy in its own log. Estimates,
+  placeholders, moves, salvages, drains, new cells and a refused capacity evict nothing.
+- No key is lost to one wrong or frozen clock, nor to two that leap or that other cells contradict.
+- `import`, `verify`, `export` and `restore` fail if Redis restarts, reloads, swaps databases, loses a primary, moves
+  slots or fails over, if a clock is wrong, or if the target would evict. `import`, `verify` and `restore` also fail after a recovery.
+  `--follow` no longer brings back keys that it finds deleted in Huddle.
+- A backup beside a new cell is whole, and shards of two backups are never restored together. `RESTORE` reads the
+  dumps of Redis 8.8 and Valkey 9.1 rightly.
+- A recovery loses only what its plan prints, uses every sound disk, and names each damaged one. Sound cells keep
+  their parts of a transaction that any of them knows to be decided. Servers that it gave up serve nothing when they
+  boot again, nor does a cell that other servers know to be rolled back.
+
+### Wrong answers that are fixed
+
+- Every read of several keys is a snapshot, including a plain `MGET`, `HUDDLE.FETCH` and the library's reads.
+  Pipelined reads stay one on a busy connection.
+- `HUDDLE.LAST` counts reads inside transactions and scripts.
+- Keys that one transaction gives one time to live expire together, and small differences between clocks no longer
+  make scripts see `TIME` go back. A snapshot that shows a key as expired has every transaction that found it alive.
+- A flush takes effect at one point in each cell's log, and deletes no later write.
+- A long command or pipeline no longer makes redis-py 8 send its writes twice, in its default protocol.
+- An `EXEC` answers within 4 s. `SCRIPT` keeps its place in a transaction, and a limit fails a transaction or script
+  whole.
+- A subscriber that may have missed a message or an event is closed. Messages keep their pipeline's order, and
+  that of commits that share a key, even if clients hang up.
+- Stock clients raise for a failed scan or `EXEC`, and keep their user, database and scripts.
+
+### Other fixes
+
+- A right ends when it is taken away, also for queued commands, subscribers, monitors, HTTP and replaced certificates.
+- Bundles keep to the move budget, placeholders to 2% of the capacity, and backups and recoveries to the capacity.
+- A large cluster keeps answering when a tenth of its servers die.
+- A command that meets a bug no longer stops its cell.
+- Readers, backups, large commands and broken links no longer hold up other clients, and slow commands get their turn.
+- A large item no longer keeps an emptied server from catching up over a slow link.
+- Scripts on sound keys don't fail for others that need a dead cell.
+- Large reads, writes and collections within the documented limits are no longer refused.
+- Gateways judge overload by the waits that servers measure, and not by elections, locks or distance.
+- GLIDE's cluster client connects to any number of gateways, and redis-rb's turns to another.
+
+[The journal](bugs/README.md) has each bug, from number 216 on.
 
 ## 0.6.0 (2027-01-09)
 
