@@ -490,4 +490,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | **open** |
 | [490](490-shards-forget-a-recovery.md) | A restore in shards lists none as left, though a recovery has lost an earlier one's keys | fixed |
 | [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | **open** |
+| [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |

@@ -1,4 +1,4 @@
-//! `huddle backup`: every item of a running cluster, into one file, or one for each of several machines.
+//! `huddle backup`: every item of a running cluster, into one file or stream, or one for each of several machines.
 //!
 //! Invariant: a file is marked complete only if each of its parts was read to its end, at one instant
 //! of one cluster, and no cell was lost or salvaged meanwhile.
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use huddle_wire::dump::entries;
 use indicatif::HumanBytes;
 
-use crate::file::{Draft, Origin, Page, Writer};
+use crate::file::{Draft, Origin, Page, Writer, stream};
 use crate::link::{Cluster, Lapsed, Link, Options};
 use crate::progress;
 use crate::shard::Shard;
@@ -32,6 +32,7 @@ const EXAMPLES: &str = "\
 Examples:
   huddle backup --gateway shop.example:6379 --to shop.backup
   huddle backup --gateway a.example:6379,b.example:6379 --to shop.backup --resume
+  huddle backup --to - | age -r KEY > shop.backup.age
   huddle backup --run 'seq 8 | xargs -P 8 -I % ssh host% huddle backup \\
       --snapshot $HUDDLE_SNAPSHOT --shard %/8 --to monday'";
 
@@ -40,7 +41,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The file to write, or a folder for it; an earlier one is replaced only once the new one is
-    /// complete
+    /// complete. It may also be a named pipe, or - for standard output
     #[arg(long, value_name = "PATH", required_unless_present = "run")]
     to: Option<PathBuf>,
     // Gains all that an interrupted run had copied. Off because the file is then of that run's
@@ -89,14 +90,23 @@ struct Losses {
     may_miss_losses: bool,
 }
 
-/// Makes the backup, and returns once it is on the disk.
+/// Makes the backup, and returns once it is on the disk, or its stream has been read.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Some(to) = &args.to else {
         return hold_for(args.run.as_deref().expect("clap requires one"), &args.options);
     };
+    let failure = |to: &Path| format!("no backup to {}", to.display());
+    // First, so that a pipe's reader sees its end whatever fails.
+    if let Some(output) = stream::open_output(to).with_context(|| failure(to))? {
+        let report = send(&output, to, &args).with_context(|| failure(to))?;
+        return match stream::is_standard_output(&output)? {
+            true => progress::print_to(io::stderr(), &report, args.options.json),
+            false => progress::print(&report, args.options.json),
+        };
+    }
     let name = args.shard.map_or("huddle".into(), |it| it.to_string().replace('/', "-of-"));
     let to = &if to.is_dir() { to.join(name + ".backup") } else { to.clone() };
-    let report = make(to, &args).with_context(|| format!("no backup to {}", to.display()))?;
+    let report = make(to, &args).with_context(|| failure(to))?;
     progress::print(&report, args.options.json)
 }
 
@@ -147,11 +157,7 @@ fn make(to: &Path, args: &Args) -> anyhow::Result<Report> {
     };
     let bytes = draft.file.metadata()?.len();
     let kept = draft.commit(&copied.origin)?;
-    if let Some(held) = args.snapshot.as_ref().and_then(|it| it.snapshot.as_ref())
-        && let Err(error) = held.note_saved(&cluster, args.shard)
-    {
-        eprintln!("the file is saved, but --run can't be told so: {error:#}");
-    }
+    tell_holder(&cluster, args);
     Ok(Report {
         path: to.display().to_string(),
         copied,
@@ -159,6 +165,49 @@ fn make(to: &Path, args: &Args) -> anyhow::Result<Report> {
         seconds: started.elapsed().as_secs_f64(),
         earlier_backup_kept_as: kept.map(|path| path.display().to_string()),
     })
+}
+
+/// Makes one attempt, since a stream can't begin again.
+fn send(output: &File, to: &Path, args: &Args) -> anyhow::Result<Report> {
+    ensure!(!args.resume, "--resume needs a file, since a stream can't be read back");
+    let (started, cluster) = (Instant::now(), Cluster::find(&args.options)?);
+    let origin = match args.snapshot.clone() {
+        Some(given) => Origin { shard: args.shard, ..given },
+        None => with_new_snapshot(&cluster, origin_now(&cluster)?)?,
+    };
+    let snapshot = origin.snapshot.as_ref().expect("both have one");
+    let plan = Plan { shard: origin.shard, ..Plan::default() };
+    let copy = || copy(&cluster, snapshot, &plan, Writer::new(output, &origin).map_err(Unwritten)?);
+    let writer = snapshot.keep_during(&cluster, |_| Duration::ZERO, copy);
+    if args.snapshot.is_none() {
+        snapshot.end(&cluster);
+    }
+    let writer = writer?;
+    // Before the last frame, by which whoever has the stream takes it for whole.
+    check_nothing_was_lost(&mut cluster.link(), &origin)?;
+    let (bytes, items) = (writer.final_bytes(), writer.finish().map_err(Unwritten)?);
+    stream::wait_for_delivery(output).map_err(Unwritten)?;
+    tell_holder(&cluster, args);
+    Ok(Report {
+        path: to.display().to_string(),
+        copied: Copied { items, resumed_items: 0, origin },
+        bytes,
+        seconds: started.elapsed().as_secs_f64(),
+        earlier_backup_kept_as: None,
+    })
+}
+
+fn with_new_snapshot(cluster: &Cluster, origin: Origin) -> anyhow::Result<Origin> {
+    Ok(Origin { snapshot: Some(Snapshot::take(cluster)?), ..origin })
+}
+
+/// Tells the process of `--run`, if there is one, that this part is saved.
+fn tell_holder(cluster: &Cluster, args: &Args) {
+    if let Some(held) = args.snapshot.as_ref().and_then(|it| it.snapshot.as_ref())
+        && let Err(error) = held.note_saved(cluster, args.shard)
+    {
+        eprintln!("the file is saved, but --run can't be told so: {error:#}");
+    }
 }
 
 /// Writes the whole draft. It begins again whenever a cell has given its own snapshot up.
@@ -180,7 +229,7 @@ fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied>
             (None, None) => {
                 // A disk that can't be written shows before the cluster's writes are made to wait.
                 draft.begin(&now)?;
-                let origin = Origin { snapshot: Some(Snapshot::take(cluster)?), ..now.clone() };
+                let origin = with_new_snapshot(cluster, now.clone())?;
                 (origin.clone(), Plan::default(), draft.begin(&origin)?)
             }
         };
@@ -191,7 +240,7 @@ fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied>
             if given.is_none() && resumed_items > 0 {
                 snapshot.check_kept(cluster)?;
             }
-            copy(cluster, snapshot, &plan, &draft.file, writer)
+            finish_syncing(&draft.file, || copy(cluster, snapshot, &plan, writer))
         };
         let copied = snapshot.keep_during(cluster, |taken| taken + GRACE_MIN, copy);
         let is_resumable =
@@ -213,20 +262,19 @@ fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied>
     }
 }
 
-/// Marks an error of the backup's own disk.
+/// Marks an error of the backup's own disk or stream.
 #[derive(Debug, thiserror::Error)]
 #[error("can't write it")]
 struct Unwritten(#[from] io::Error);
 
-/// Writes the rest of the file, and says how many items it has.
-fn copy(
+/// Writes the pages that are left, but not the last frame.
+fn copy<'a>(
     cluster: &Cluster,
     snapshot: &Snapshot,
     plan: &Plan,
-    file: &File,
-    writer: Writer<&File>,
-) -> anyhow::Result<u64> {
-    let (writer, failed_sync) = (Mutex::new(writer), OnceLock::new());
+    writer: Writer<&'a File>,
+) -> anyhow::Result<Writer<&'a File>> {
+    let writer = Mutex::new(writer);
     let add = |encoded: Bytes, bookmark: &Bookmark| {
         let count = entries(encoded.clone()).try_fold(0, |count, entry| {
             ensure!(entry?.is_within_limits(), "an item is too large to be restored");
@@ -235,11 +283,20 @@ fn copy(
         let page = Page::new(&encoded, count, bookmark)?;
         Ok(writer.lock().expect("no thread panics").add(&page).map_err(Unwritten)?)
     };
+    snapshot.read(cluster, "backing up", plan, || add)?;
+    Ok(writer.into_inner().expect("no thread panics"))
+}
+
+/// Syncs the file while `copy` runs, ends it, and says how many items it has.
+fn finish_syncing<'a>(
+    file: &File,
+    copy: impl FnOnce() -> anyhow::Result<Writer<&'a File>>,
+) -> anyhow::Result<u64> {
+    let failed_sync = OnceLock::new();
     // The kernel reports a failed write to one sync only.
     let sync = || _ = file.sync_data().map_err(|error| failed_sync.set(error));
-    repeat_during(SYNC_INTERVAL, sync, || snapshot.read(cluster, "backing up", plan, || add))?;
-    let finish = || writer.into_inner().expect("no thread panics").finish();
-    Ok(failed_sync.into_inner().map_or_else(finish, Err).map_err(Unwritten)?)
+    let writer = repeat_during(SYNC_INTERVAL, sync, copy)?;
+    Ok(failed_sync.into_inner().map_or_else(|| writer.finish(), Err).map_err(Unwritten)?)
 }
 
 /// It needs every cell, as the reading did, but not the coordinator.

@@ -24,8 +24,17 @@ pub fn bar(activity: &'static str, length: u64) -> ProgressBar {
 
 /// Prints a report, for people or for programs.
 pub fn print(report: &(impl Display + serde::Serialize), as_json: bool) -> anyhow::Result<()> {
+    print_to(io::stdout(), report, as_json)
+}
+
+/// The same, somewhere else than on standard output.
+pub fn print_to(
+    mut output: impl Write,
+    report: &(impl Display + serde::Serialize),
+    as_json: bool,
+) -> anyhow::Result<()> {
     let text = if as_json { serde_json::to_string(report)? } else { report.to_string() };
-    Ok(writeln!(io::stdout(), "{text}")?)
+    Ok(writeln!(output, "{text}")?)
 }
 
 /// How work without an end stands. A terminal gets one line that changes, and a log gets each.

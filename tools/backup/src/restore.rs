@@ -2,20 +2,20 @@
 //!
 //! Invariant: nothing is written until every file has been checked, and they are shown to be one whole
 //! backup. Each is then read again through the same descriptor, and checked again, so a newer backup
-//! that takes its name changes nothing.
+//! that takes its name changes nothing. A stream can be read only once, so it is kept in a temporary file.
 //!
 //! Keys that the backup doesn't have are left alone. Placement isn't restored: items start at home.
 
 use std::fmt::{self, Display};
 use std::fs::{self, File};
-use std::io::{BufReader, Read, Seek};
+use std::io::{self, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 
-use crate::file::{Origin, Reader};
+use crate::file::{Origin, Reader, stream};
 use crate::link::{Cluster, Options};
 use crate::loader::{Loader, Mode, Totals};
 use crate::progress;
@@ -28,13 +28,15 @@ Examples:
   huddle restore --gateway shop.example:6379 --from shop.backup
   huddle restore --from shop.backup --replace
   huddle restore --from monday --shard 3/8
+  age -d -i KEY shop.backup.age | huddle restore --from -
   huddle restore --from monday --check";
 
 /// The options of `huddle restore`.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The file that `huddle backup` wrote, or a folder whose *.backup files are one backup
+    /// The file that `huddle backup` wrote, or a folder whose *.backup files are one backup. It
+    /// may also be a named pipe, or - for standard input
     #[arg(long, value_name = "PATH")]
     from: PathBuf,
     // Gains a test of the file without a cluster; no speed was measured. Off because it restores
@@ -70,14 +72,22 @@ struct Input {
     file: File,
     bytes: u64,
     origin: Origin,
+    /// How many items it has, if it has been checked already.
+    items: Option<u64>,
 }
 
 /// Restores the backup, and returns once every item is saved.
 pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<()> {
     let started = Instant::now();
-    let cluster = (!check).then(|| Cluster::find(&options)).transpose()?;
     let refusal = || format!("can't use {}, and nothing was written", from.display());
-    let inputs = open_all(&from, shard).with_context(refusal)?;
+    // First, so that a pipe's writer fails too if there is no cluster.
+    let stream = stream::open_input(&from).with_context(refusal)?;
+    let cluster = (!check).then(|| Cluster::find(&options)).transpose()?;
+    let inputs = match stream {
+        Some(stream) => Input::receive(&from, stream, check).map(|it| vec![it]),
+        None => open_all(&from),
+    };
+    let inputs = inputs.and_then(|all| one_backup(all, shard)).with_context(refusal)?;
     let items = count_items(&inputs, &from).with_context(refusal)?;
     let origin = Origin { shard, ..inputs[0].origin.clone() };
     let (mut totals, mut shards_left) = (None, Vec::new());
@@ -96,8 +106,7 @@ pub fn run(Args { from, check, shard, mode, options }: Args) -> anyhow::Result<(
     progress::print(&Report { items, origin, totals, shards_left, seconds }, options.json)
 }
 
-/// The files of one whole backup, or else the one that has the `wanted` shard. There is at least one.
-fn open_all(from: &Path, wanted: Option<Shard>) -> anyhow::Result<Vec<Input>> {
+fn open_all(from: &Path) -> anyhow::Result<Vec<Input>> {
     let mut inputs = Vec::new();
     if from.is_dir() {
         for entry in fs::read_dir(from)? {
@@ -109,6 +118,11 @@ fn open_all(from: &Path, wanted: Option<Shard>) -> anyhow::Result<Vec<Input>> {
     } else {
         inputs.push(Input::open(from)?);
     }
+    Ok(inputs)
+}
+
+/// The files of one whole backup, or else the one that has the `wanted` shard. There is at least one.
+fn one_backup(mut inputs: Vec<Input>, wanted: Option<Shard>) -> anyhow::Result<Vec<Input>> {
     inputs.sort_by_key(|input| input.origin.shard);
     for [one, other] in inputs.array_windows() {
         let (a, b) = (one.path.display(), other.path.display());
@@ -137,7 +151,7 @@ fn count_items(inputs: &[Input], from: &Path) -> anyhow::Result<u64> {
         Err(error) if input.path != from => Err(error.context(input.path.display().to_string())),
         counted => counted,
     };
-    inputs.iter().map(count).sum()
+    inputs.iter().map(|input| input.items.map_or_else(|| count(input), Ok)).sum()
 }
 
 /// Each connection unpacks and writes one page at a time. A page's keys are neighbours in the order
@@ -171,7 +185,19 @@ impl Input {
         ensure!(fs::metadata(path)?.is_file(), "it is not an ordinary file");
         let file = File::open(path)?;
         let (bytes, origin) = (file.metadata()?.len(), Reader::new(&file)?.1);
-        Ok(Self { path: path.to_owned(), file, bytes, origin })
+        Ok(Self { path: path.to_owned(), file, bytes, origin, items: None })
+    }
+
+    /// Checks all of a stream. Unless that is all that is wanted, it keeps a copy to read again.
+    fn receive(path: &Path, stream: File, only_checks: bool) -> anyhow::Result<Self> {
+        let ((origin, items), file) = if only_checks {
+            (stream::receive(&stream, io::sink())?, stream)
+        } else {
+            let copy = tempfile::tempfile().context("can't keep it in $TMPDIR")?;
+            (stream::receive(&stream, &copy)?, copy)
+        };
+        let bytes = file.metadata()?.len();
+        Ok(Self { path: path.to_owned(), file, bytes, origin, items: Some(items) })
     }
 
     fn reader(&self, bar: &ProgressBar) -> anyhow::Result<Reader<impl Read + Send>> {

@@ -9,6 +9,7 @@ mod lost_replies;
 mod removed_cells;
 mod resuming;
 mod shards;
+mod streams;
 mod unseen_losses;
 
 use std::collections::BTreeMap;

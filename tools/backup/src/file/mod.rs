@@ -25,6 +25,7 @@
 mod page;
 mod replace;
 mod sample;
+pub mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -117,6 +118,11 @@ impl<W: Write> Writer<W> {
 
     pub fn items(&self) -> u64 {
         self.position.items
+    }
+
+    /// With the last frame, which `finish` adds.
+    pub fn final_bytes(&self) -> u64 {
+        self.position.after_frame(&[0; 5], &self.position.items.to_le_bytes()).bytes
     }
 
     pub fn add(&mut self, page: &Page) -> io::Result<()> {
