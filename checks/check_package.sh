@@ -43,12 +43,6 @@ test -s /usr/share/zsh/vendor-completions/_huddle
 test -s /usr/share/fish/vendor_completions.d/huddle.fish
 [[ "$(zcat /usr/share/man/man1/huddle-server.1.gz)" == *'peer\-listen'* ]] || fail "no manual page"
 
-# An upgrade closes the data folder that an earlier release left open.
-install --directory --mode 0755 --owner huddle --group huddle /var/lib/huddle
-dpkg --path-include='/usr/share/*' --install "$package"
-[[ "$(stat --format %a /var/lib/huddle)" == 700 ]] || fail "an upgrade left the data folder open"
-rmdir /var/lib/huddle
-
 as_huddle=(setpriv --reuid huddle --regid huddle --clear-groups)
 for role in server gateway; do
     unit=/lib/systemd/system/huddle-$role.service

@@ -21,6 +21,8 @@ from sample import Sample
 
 SERVERS = 6
 ADVICE = "stop all gateways and servers"
+# What an earlier program says of a later one.
+MISMATCH = "one end supports"
 
 
 @dataclass
@@ -128,7 +130,7 @@ def rolling(upgrade: Upgrade) -> None:
         upgrade.logs(f"server-{server}", "still runs the earlier release")
         if is_first:
             upgrade.load.goes_on()
-            upgrade.logs("gateway-0", ADVICE)
+            upgrade.logs("gateway-0", MISMATCH)
             assert upgrade.folder(server) == folders[server], "a folder was written to"
             upgrade.swap(server, upgrade.old)
             cluster.wait_healthy()
@@ -139,7 +141,7 @@ def rolling(upgrade: Upgrade) -> None:
     upgrade.swap(0, upgrade.new)
     upgrade.swap_gateway(0, upgrade.new)
     upgrade.swap_gateway(1, upgrade.old)
-    upgrade.logs("gateway-1", ADVICE)
+    upgrade.logs("gateway-1", MISMATCH)
     upgrade.refuses(1, "UNAVAILABLE")
     upgrade.swap_gateway(1, upgrade.new)
 

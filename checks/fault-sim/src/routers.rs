@@ -59,7 +59,7 @@ impl World {
         self.routers[router].router = Some(first);
         for &member in family.iter().filter(|_| family.len() > 1) {
             let host = &mut self.routers[member];
-            let sibling = || Router::sibling(Arc::clone(&common), clock.read(self.now));
+            let sibling = || Router::sibling(Arc::clone(&common));
             host.router.get_or_insert_with(sibling).set_waker(&Arc::clone(&host.woken).into());
             host.clock = clock;
         }

@@ -25,6 +25,11 @@ impl TokenBucket {
         self.full_at = self.full_at.max(now) + cost;
     }
 
+    /// Pays off some of the debt at once.
+    pub fn refund(&mut self, amount: Duration) {
+        self.full_at = Time::ZERO + (self.full_at - Time::ZERO).saturating_sub(amount);
+    }
+
     /// Forgives any debt above `debt_max`.
     pub fn limit_debt(&mut self, now: Time, debt_max: Duration) {
         self.full_at = self.full_at.min(now + debt_max);

@@ -136,8 +136,7 @@ impl Client {
     #[must_use]
     pub fn sibling(&self) -> Self {
         let Inner { task, admin, deadline, value_bytes_max, .. } = &*self.inner;
-        let (task, _) =
-            Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
+        let (task, _) = Task::spawn(Router::sibling(Arc::clone(&task.common)), &admin.dialer);
         let (admin, first) = (admin.clone(), Arc::clone(&self.inner));
         let (deadline, value_bytes_max) = (*deadline, *value_bytes_max);
         let inner = Inner { task, admin, deadline, value_bytes_max, first: Some(first) };

@@ -1,6 +1,7 @@
 //! Why a command failed. Each error displays as the whole text of its Redis reply.
 
 use bytes::Bytes;
+use huddle_wire::item::ItemError;
 pub use huddle_wire::step::Limit;
 use serde::{Deserialize, Serialize};
 
@@ -15,21 +16,21 @@ pub enum Error {
     Other(String),
     #[error("ERR syntax error")]
     Syntax,
-    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    #[error("{}", ItemError::WrongType)]
     WrongType,
-    #[error("ERR value is not an integer or out of range")]
+    #[error("{}", ItemError::NotAnInteger)]
     NotAnInteger,
-    #[error("ERR hash value is not an integer")]
+    #[error("{}", ItemError::FieldNotAnInteger)]
     FieldNotAnInteger,
-    #[error("ERR increment or decrement would overflow")]
+    #[error("{}", ItemError::Overflow)]
     Overflow,
-    #[error("ERR value is not a valid float")]
+    #[error("{}", ItemError::NotAFloat)]
     NotAFloat,
-    #[error("ERR hash value is not a float")]
+    #[error("{}", ItemError::FieldNotAFloat)]
     FieldNotAFloat,
-    #[error("ERR value is NaN or Infinity")]
+    #[error("{}", ItemError::IncrementNotFinite)]
     IncrementNotFinite,
-    #[error("ERR increment would produce NaN or Infinity")]
+    #[error("{}", ItemError::SumNotFinite)]
     SumNotFinite,
     /// A script's own error, which may be any bytes.
     #[error("{}", String::from_utf8_lossy(.0))]

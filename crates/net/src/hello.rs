@@ -33,8 +33,6 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) const OTHER_NAME: &str = "this server belongs to the cluster";
 const MAGIC: &[u8] = b"huddle";
-/// Builds before this version give one number, not a range.
-const FIRST_WITH_RANGE: FormatVersion = FormatVersion(5);
 /// The longest first frame, which bounds what an unknown caller can make us read. Guessed.
 const GREETING_BYTES_MAX: usize = 1024;
 
@@ -153,9 +151,10 @@ pub async fn accept(
             Ok(hello) => screen(&hello).and_then(|()| admit(&hello, me, port)).map(|()| hello),
             Err(Error::Refused(reason)) => Err(reason),
             Err(error @ Error::NotHuddle) => Err(error.to_string()),
-            Err(Error::EarlierRelease(theirs)) => {
-                connection.writer.send(&RefusalOfEarlier(theirs)).await?;
-                return Err(Error::EarlierRelease(theirs));
+            Err(error @ Error::EarlierRelease(_)) => {
+                // It reads no further than our range, and names both.
+                connection.writer.send(&Greeting(())).await?;
+                return Err(error);
             }
             Err(error) => return Err(error),
         };
@@ -225,8 +224,7 @@ pub(crate) async fn receive_greeting<T: DeserializeOwned>(
 
 fn split_range(frame: &[u8]) -> Option<(Supported, &[u8])> {
     let (oldest, rest) = split_version(frame.strip_prefix(MAGIC)?)?;
-    let (newest, body) =
-        if oldest < FIRST_WITH_RANGE { (oldest, rest) } else { split_version(rest)? };
+    let (newest, body) = split_version(rest)?;
     Some((Supported { oldest, newest }, body))
 }
 
@@ -244,36 +242,14 @@ pub(crate) struct Greeting<T>(pub T);
 
 impl<T: Serialize + DeserializeOwned> Message for Greeting<T> {
     fn encode_head(&self, head: &mut BytesMut) {
-        put_greeting(head, Supported::by_this_build(), &self.0);
+        let range = Supported::by_this_build();
+        head.put_slice(MAGIC);
+        head.put_u16_le(range.oldest.0);
+        head.put_u16_le(range.newest.0);
+        put_postcard(head, &self.0);
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         read_known_fields(split_range(&frame).ok_or(Malformed)?.1).map(Self)
     }
-}
-
-/// Goes under the caller's own range, since it reads no further than one that it doesn't speak.
-struct RefusalOfEarlier(Supported);
-
-impl Message for RefusalOfEarlier {
-    fn encode_head(&self, head: &mut BytesMut) {
-        let reason = format!(
-            "this server runs a later release ({}), which can't talk to the caller's ({}): stop all \
-             gateways and servers, and then start them all on the later release",
-            Supported::by_this_build(),
-            self.0
-        );
-        put_greeting(head, self.0, &Err::<(), _>(reason));
-    }
-
-    fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        Ok(Self(split_range(&frame).ok_or(Malformed)?.0))
-    }
-}
-
-fn put_greeting(head: &mut BytesMut, range: Supported, body: &impl Serialize) {
-    head.put_slice(MAGIC);
-    head.put_u16_le(range.oldest.0);
-    head.put_u16_le(range.newest.0);
-    put_postcard(head, body);
 }

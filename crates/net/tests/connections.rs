@@ -99,7 +99,7 @@ async fn servers_must_support_each_others_active_version() {
 #[tokio::test]
 async fn a_build_with_no_version_in_common_is_named_by_its_range() {
     for (numbers, expected) in
-        [([4, 0], "earlier release (format version 4)"), ([900, 901], "versions 900 to 901,")]
+        [([9, 9], "earlier release (format version 9)"), ([900, 901], "versions 900 to 901,")]
     {
         let listener = huddle_net::listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();

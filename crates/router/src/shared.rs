@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use huddle_base::Time;
 use huddle_copies::{Signal, Uncounted};
 use huddle_placement::Planner;
 use huddle_wire::commit::shares::Writer;
@@ -59,7 +58,7 @@ pub(crate) struct Sighting {
 }
 
 impl Shared {
-    pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
+    pub fn new(common: Arc<Common>, signal: Arc<Signal>) -> Self {
         let number = common.routers.fetch_add(1, Relaxed);
         let seed = common.id.0.wrapping_add(number);
         let mut cluster = Cluster::new(Arc::clone(&common), seed);
@@ -78,8 +77,8 @@ impl Shared {
             doubts: Vec::new(),
             planner: Planner::new(cluster.map().live_cells().count()),
             counters: Counters::default(),
-            hedge_budget: Budget::full(now),
-            fallback_budget: Budget::full(now),
+            hedge_budget: Budget::default(),
+            fallback_budget: Budget::default(),
             value_bytes: 0,
             sightings: Vec::new(),
             uncounted: Uncounted::default(),

@@ -166,8 +166,8 @@ impl SettingsArgs {
             ("--placement", placement),
             ("--capacity", self.capacity.map(|bytes| format!("{bytes}B"))),
             ("--move-budget", self.move_budget.map(|budget| budget.to_string())),
-            ("--move-price", self.move_price.map(String::from)),
-            ("--read-limit", self.read_limit.map(String::from)),
+            ("--move-price", self.move_price.map(|price| price.to_string())),
+            ("--read-limit", self.read_limit.map(|limit| limit.to_string())),
             ("--evidence-bytes", text(self.evidence_bytes)),
             ("--inbound-rate", text(self.inbound_rate)),
         ];

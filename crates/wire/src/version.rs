@@ -35,16 +35,6 @@ impl FormatVersion {
     pub fn is_readable(self) -> bool {
         (OLDEST_STORED_VERSION..=WIRE_VERSION).contains(&self)
     }
-
-    /// Whether the messages and log entries that release 0.4 added may be used.
-    pub fn is_at_least_0_4(self) -> bool {
-        self >= Self(6)
-    }
-
-    /// Whether the messages and log entries that release 0.5 added may be used.
-    pub fn is_at_least_0_5(self) -> bool {
-        self >= Self(7)
-    }
 }
 
 /// The versions that a build speaks, both ends included.

@@ -41,7 +41,7 @@ impl Assumed {
             slack: outcome.slack,
             move_budget: config.move_budget_items(),
             move_price: config.move_price(),
-            read_limit: config.modelled_read_limit().into(),
+            read_limit: config.modelled_read_limit().to_string(),
             copies: outcome.router_copies,
             evidence_bytes: config.evidence_bytes,
         }

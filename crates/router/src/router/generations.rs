@@ -40,7 +40,7 @@ impl Router {
         self.held = Default::default();
         self.shared.closings.forget(&mut self.shared.cluster);
         self.shared.cluster.close_all();
-        let next = Shared::new(now, common, Arc::clone(&self.shared.signal));
+        let next = Shared::new(common, Arc::clone(&self.shared.signal));
         let Shared { cluster, in_flight, counters, .. } = std::mem::replace(&mut self.shared, next);
         (self.shared.cluster.outputs, self.shared.counters) = (cluster.outputs, counters);
         // The shell may yet report requests of the closed connections as unsent.

@@ -70,16 +70,16 @@ impl Router {
     pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
         let common = Arc::new(Common::new(id, options, map));
         let signal = Arc::clone(&common.background);
-        let mut shared = Shared::new(now, common, signal);
+        let mut shared = Shared::new(common, signal);
         Self::from_parts(Some(Background::new(now, &mut shared)), shared)
     }
 
     /// A router for another thread, which shares the id, hints, copies and beliefs of the one whose
     /// [`Self::common`] this is. It opens only data connections, so that first router must keep
     /// running. Each of them needs a [waker](Self::set_waker).
-    pub fn sibling(common: Arc<Common>, now: Time) -> Self {
+    pub fn sibling(common: Arc<Common>) -> Self {
         let common = common.successor().unwrap_or(common);
-        Self::from_parts(None, Shared::new(now, common, Arc::default()))
+        Self::from_parts(None, Shared::new(common, Arc::default()))
     }
 
     /// What it shares with its siblings.

@@ -15,6 +15,7 @@ pub(crate) mod read_limit;
 pub mod recovery;
 pub mod seating;
 pub mod service;
+mod setting_text;
 
 use std::sync::Arc;
 

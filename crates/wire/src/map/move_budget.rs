@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::setting_text::auto_or;
+
 /// The automatic budget for each server that is in a cell. Derived: the target's 50,000 moves a
 /// second on 400 servers.
 const AUTO_ITEMS_PER_SERVER: u64 = 7_500;
@@ -37,11 +39,8 @@ impl FromStr for MoveBudget {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match text.parse() {
-            Ok(items) => Ok(Self::Items(items)),
-            _ if text.eq_ignore_ascii_case("auto") => Ok(Self::Auto),
-            _ => Err("a move budget is auto, or a number of items".into()),
-        }
+        let fixed = |items| Some(Self::Items(items));
+        auto_or(text, Self::Auto, fixed, "a move budget is auto, or a number of items")
     }
 }
 

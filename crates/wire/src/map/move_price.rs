@@ -4,14 +4,13 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use super::setting_text::{auto_or, stored_as_text};
 
 /// The prices that an operator may set, in visits. Cells accept no others. Guessed.
 const VISITS_RANGE: RangeInclusive<f32> = 0.25..=1024.0;
 
 /// What moving one item is taken to cost. As text: `auto`, or a number of visits such as `7.5`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MovePrice {
     /// What the cluster measures.
     Auto,
@@ -30,13 +29,12 @@ impl FromStr for MovePrice {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match text.parse::<f32>() {
-            Ok(visits) if VISITS_RANGE.contains(&visits) => {
-                Ok(Self::Hundredths((visits * 100.0).round() as u32))
-            }
-            _ if text.eq_ignore_ascii_case("auto") => Ok(Self::Auto),
-            _ => Err("a move price is auto, or 0.25 to 1024 visits".into()),
-        }
+        let fixed = |visits: f32| {
+            VISITS_RANGE
+                .contains(&visits)
+                .then(|| Self::Hundredths((visits * 100.0).round() as u32))
+        };
+        auto_or(text, Self::Auto, fixed, "a move price is auto, or 0.25 to 1024 visits")
     }
 }
 
@@ -49,19 +47,7 @@ impl fmt::Display for MovePrice {
     }
 }
 
-impl From<MovePrice> for String {
-    fn from(price: MovePrice) -> Self {
-        price.to_string()
-    }
-}
-
-impl TryFrom<String> for MovePrice {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
+stored_as_text!(MovePrice);
 
 #[cfg(test)]
 mod tests {

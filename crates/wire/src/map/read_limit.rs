@@ -3,11 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use super::setting_text::{auto_or, stored_as_text};
 
 /// How much load placement may steer onto one server. As text: `auto`, `off`, `50000` or `1.5x`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadLimit {
     /// A server sheds load if its CPU is both busy and well above the mean.
     Auto,
@@ -32,19 +31,16 @@ impl FromStr for ReadLimit {
     fn from_str(text: &str) -> Result<Self, String> {
         let times_mean =
             |times: &str| times.parse::<f32>().ok().filter(|it| (1.1..=600.0).contains(it));
-        let limit = match text.to_ascii_lowercase().as_str() {
-            "auto" => Some(Self::Auto),
-            "off" => Some(Self::Off),
-            text => match text.strip_suffix('x') {
-                Some(times) => {
-                    times_mean(times).map(|it| Self::PercentOfMean((it * 100.0).round() as u16))
-                }
-                None => text.parse().ok().filter(|&items| items > 0).map(Self::ItemsPerSecond),
-            },
+        let fixed = |text: String| match text.strip_suffix(['x', 'X']) {
+            Some(times) => {
+                times_mean(times).map(|it| Self::PercentOfMean((it * 100.0).round() as u16))
+            }
+            None if text.eq_ignore_ascii_case("off") => Some(Self::Off),
+            None => text.parse().ok().filter(|&items| items > 0).map(Self::ItemsPerSecond),
         };
-        limit.ok_or_else(|| {
-            "a read limit is auto, off, items a second (not zero), or 1.1x to 600x the mean".into()
-        })
+        let allowed =
+            "a read limit is auto, off, items a second (not zero), or 1.1x to 600x the mean";
+        auto_or(text, Self::Auto, fixed, allowed)
     }
 }
 
@@ -59,19 +55,7 @@ impl fmt::Display for ReadLimit {
     }
 }
 
-impl From<ReadLimit> for String {
-    fn from(limit: ReadLimit) -> Self {
-        limit.to_string()
-    }
-}
-
-impl TryFrom<String> for ReadLimit {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
+stored_as_text!(ReadLimit);
 
 #[cfg(test)]
 mod tests {

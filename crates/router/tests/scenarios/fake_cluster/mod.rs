@@ -187,7 +187,7 @@ impl FakeCluster {
 
     /// The same cluster, as a sibling of this router sees it.
     pub fn sibling(self) -> Self {
-        let router = Router::sibling(Arc::clone(self.router.common()), self.now);
+        let router = Router::sibling(Arc::clone(self.router.common()));
         let fresh = Self::cold(self.map.cells.len() as u16, Options::default());
         self.router.set_waker(&Waker::from(Arc::clone(&self.woken)));
         router.set_waker(&Waker::from(Arc::clone(&fresh.woken)));
