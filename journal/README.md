@@ -5,7 +5,7 @@ and the wrong guesses. Where an option lost by argument and was never built, its
 
 An entry describes the code of its time, and its figures belong to that commit. [The benchmarks](../BENCHMARKS.md) have the current
 figures, and [the logs of runs](runs/README.md) the measurements behind them. Entries use [the manual's words](../docs/concepts.md) and
-[the code's](walks.md#the-words). A *set* is keys that are read together, and a *loud* set takes a large share of all queries.
+[the code's](../ARCHITECTURE.md#the-words). A *set* is keys that are read together, and a *loud* set takes a large share of all queries.
 
 ## Where to start
 
@@ -227,7 +227,9 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 
 | entry | the question |
 |---|---|
-| [walks](walks.md) | Which files does a query, a write or a move pass, and which keeps each invariant? |
+| [walks](walks.md) | Which files did a query, a write or a move pass in 0.6? |
+| [layout](layout.md) | How are the files grouped, and which doubles were deleted? |
+| [assumptions](assumptions.md) | Which losses can no system prevent, and why are they no longer listed as bugs? |
 | [manual](manual.md) | How did the manual lose a third of its words, and where did its details go? |
 | [first-version](first-version.md) | What did 0.1.0 show? |
 | [earlier-releases](earlier-releases.md) | What did each release up to 0.5 change, and at what cost? |

@@ -3,9 +3,21 @@
 These are the notes as each release had them, with what every fix cost. Much of it no longer holds.
 [The changelog](../CHANGELOG.md) has what a user must still know.
 
-## 0.7.0
+## 0.7.0 (2027-01-10)
 
-This release only fixed bugs. [The changelog](../CHANGELOG.md) has its upgrade steps, and what the fixes cost.
+This release only fixes bugs. **The fixes below have exceptions,** which [the known issues](../README.md#known-issues) list.
+
+### Upgrading
+
+**Stop the whole cluster to upgrade,** because 0.7 can't talk to any earlier program. It reads the folders and
+backups of 0.3 to 0.6. Take a backup with the old program, and follow [the
+guide](../docs/operating.md#restarting-and-upgrading). Each server's first start reads the head of every record once. An
+upgraded folder can't go back.
+
+[Its steps](#of-070-2027-01-10) are below.
+
+If you come from 0.3, 0.4 or 0.5, also take [the steps for the releases that you
+skip](#skipping-releases). Above all, **give each gateway `--cluster-id`.**
 
 ### Lost data that is fixed
 
@@ -51,6 +63,31 @@ This release only fixed bugs. [The changelog](../CHANGELOG.md) has its upgrade s
 - GLIDE's cluster client connects to any number of gateways, and redis-rb's turns to another.
 
 [The journal](bugs/README.md) has each bug, from number 216 on.
+
+### What the fixes cost
+
+- After all cells stop at once, as in a power cut, nothing is served until two servers of every cell run, or until
+  `huddle recover`.
+- Where clocks disagree, a command whose answer depends on the difference waits, or gets `UNAVAILABLE`. With one cell
+  0.6 s ahead, transactions on keys that live for 0.5 s always fail. With over nine servers, a cell's restart may
+  wait 4 s for a count of the clocks.
+- While a cell is down, `ACL SETUSER`, `ACL DELUSER` and `CONFIG SET` take effect but get `UNKNOWN`, and `panels off`
+  stays pending.
+- If the cluster has users, a gateway that reaches no two servers of any cell serves no keys to them.
+- `maxmemory` limits the whole cluster's keys. It lags by about 2 s, and needs the coordinator.
+- A full cell can't be backed up while its items are being overwritten.
+- Each `PUBLISH` takes one more round trip. Subscribers are closed if a transaction that publishes gets `UNKNOWN`.
+- A flush needs every cell at its start, and a few more syncs.
+- A server that is stopped serves on for up to two minutes while a follower catches up, and writes go at that one's pace.
+- A cell whose three servers have all restarted waits for two servers of the next two cells.
+- A write that sets or relies on an expiry takes one more round trip inside its cell, and about 15% fewer such writes
+  fit in a second. A transaction that relies on a key with under 2 s to live may take two log entries.
+- A script that sets an expiry as a time of day, and then reads that key, takes three log entries.
+- A transaction that writes and has a `SUNION`, a `PFCOUNT` or their like reads its keys whole first. A union that
+  outlasts the deadline gets `UNAVAILABLE`.
+- `import --follow` takes one more pass at its end, and after each break.
+- At full load, [reads](../BENCHMARKS.md) are 7 to 26% fewer than in 0.6, and their p99 up to doubles. On 399 servers,
+  writes' p99 doubles or triples. [The journal](runs/0.7-costs.md) has more.
 
 ## 0.6.0 (2027-01-09)
 
@@ -578,7 +615,38 @@ the router, the gateway, the benchmark and the demo. See [its figures](first-ver
 
 ## Skipping releases
 
-These are the steps of 0.6, 0.5 and 0.4, for somebody who skips those releases.
+These are the steps of 0.7, 0.6, 0.5 and 0.4, for somebody who skips those releases.
+
+### Of 0.7.0 (2027-01-10)
+
+Each server's first start reads the head of every record once.
+
+| if you use | do this |
+|---|---|
+| expiries | Check in `huddle status` that no clock is off. |
+| `capacity` in `server.toml` | Rename it to `founding-capacity`, unless you mean it as that server's own limit. |
+| `backup`, `restore`, `import`, `verify` or `export` | Use the program of the gateway's release. |
+| `import`, `verify` or `export` as a Redis user | Give that user [the rights that show failovers and evictions](../docs/coming-from-redis.md#what-an-import-copies), and `+time` for `export`. |
+| `DEBUG` on Redis beside those tools | Pause it, or they fail. |
+| `import --prune` | Add `--prune-up-to KEYS` if it may delete over a fifth of a database. |
+| `import` from a Redis that evicts | Add `--allow-skipped`, because evicted keys now count as skipped. |
+| HTTP, with `default` turned off or lacking `+info` | Make a user with `+info` for it. The dashboard names keys only with `+huddle.hotkeys`. |
+| `HUDDLE.MOVE` or `HUDDLE.BUNDLE` as a user | Give that user the keys' patterns. |
+| `huddle recover --apply` in a script | Allow it more time, since it waits until every cell serves. If another cluster's server has a lost one's address, give `--cluster` and `--strangers`. |
+| `huddle status` | Expect it to exit with 3 if a disk needs space, or if `--domain` has only one or two names. |
+| `CONFIG SET`, `ACL SETUSER` or `ACL DELUSER` in `MULTI`, before a command with keys | Send it before `MULTI`. Such a transaction is now aborted, where it ran out of order. |
+| a capacity below 10000 without a unit | Give the unit. |
+| a service manager | Allow a server 135 s to stop, and let it exit before you start it again. |
+| redis-py 8 with pipelines of over 32 MiB | Give the gateways a writable `TMPDIR`, where the rest of such a pipeline waits. |
+| `huddle init` | Name only running servers as seeds, since it waits for each. Stop an earlier cluster's gateways first. |
+| `backup --run` | Let its command save every shard, or it now fails. |
+| `FULL` from `EXEC` | Expect `EXECABORT` if the transaction passes a limit. `FULL` now always means a lack of room. |
+| pipelined writes that belong together | Use `MULTI`. If they all get `UNKNOWN`, a later one may now be applied without an earlier one. |
+| clocks that you set back by over 5 s | Wait as long, or run `huddle admin accept-clocks`. Until then, commands that could contradict earlier answers get `UNAVAILABLE`. |
+| `SELECT` before `AUTH` | Send `AUTH` first. Any refused `SELECT` now leaves no database selected. |
+| over 512 MiB of unfinished writes in the library | Await some first, or raise `write_bytes_max`. |
+| the library's `begin_flush` | Call `prepare_flush`, `mark` and `finish`. |
+| the library's `query_strings` or `query_replies` | Pass `false` for `is_medley`. Every query is a snapshot. |
 
 ### Of 0.6.0 (2027-01-09)
 

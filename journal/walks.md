@@ -1,6 +1,6 @@
 # Walks through the code, and every invariant
 
-[The architecture](../ARCHITECTURE.md) has the short form. This is the long one, file by file, as the code stood on the way to 0.6.
+This is the code as it stood on the way to 0.6, and much has changed since. [The architecture](../ARCHITECTURE.md) has today's invariants and words.
 Paths are inside `crates/`.
 
 ## One query

@@ -53,7 +53,8 @@ enum Order {
         #[arg(value_parser = ["on", "off"])]
         state: String,
     },
-    /// After clocks were set back, stop refusing what could contradict earlier answers
+    /// After clocks were set back, stop refusing what could contradict earlier answers. While
+    /// under half of the servers are heard, this lets any fast clocks delete keys early
     AcceptClocks,
     /// Begin no more moves or bundles
     Pause,

@@ -105,3 +105,5 @@ Before each batch of that client, the gateway now looks whether it has hung up, 
 |---|---|
 | Send the reply's head a byte at a time, with leading zeros | It helps only the synchronous parser, and hiredis refuses such a number. Nor could an error follow. |
 | Refuse a long command for 5 s after a write | It fails a `DBSIZE` after a bulk load for every user who follows the manual, and turns retries and the timeout off. Those gain nothing by it. |
+
+**Outside the promises.** What is left is the client's doing, and happens with Redis too. [The steps for switching over](../../docs/coming-from-redis.md#switching-over) have the setting that avoids it. That is [no fix](../assumptions.md), and its tests stay.

@@ -110,3 +110,5 @@ On a new connection, phpredis and aioredis send the same bytes for a pipelined t
 
 So each reply that makes phpredis raise gives some client a wrong answer or a hang. Real Redis 7.0 gives it the same `[]` for a pipelined transaction that didn't run: we saw that with a broken watch.
 `a_failed_transaction_in_a_pipeline_raises` and the case `clients/phpredis_pipeline_looks_empty` are expected to fail.
+
+**Outside the promises.** What is left is the client's doing, and happens with Redis too. [The steps for switching over](../../docs/coming-from-redis.md#switching-over) have the setting that avoids it. That is [no fix](../assumptions.md), and its tests stay.

@@ -60,3 +60,5 @@ Neither has a proof. A teller could remember which servers made the majority, in
 One more part is a choice. While the coordinator's servers are all silent, a cell goes by its nine clocks and their last count. It could ask every server instead, but a cold start of a thousand servers would then open a million connections.
 
 `nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start` is expected to fail.
+
+**Outside the promises.** What is left breaks [assumption 5](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.

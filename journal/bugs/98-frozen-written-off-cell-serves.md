@@ -41,3 +41,5 @@ It found a silent wait: a peer that runs 0.4 renews a pass for ever, so beside t
 
 **After 0.6.** Cells that were paused while their clocks ran now [wait for a roll call](../roll-calls.md). That can't help those whose clocks stood still, since nothing tells them that they were away.
 We then had the router [ask half of the cells for every operation](../the-guard.md#asking-half-of-the-cells). That closed four of nine. But with 48 cells a write took 47 requests instead of 7, and a read 48 instead of 8, so it was undone.
+
+**Outside the promises.** What is left breaks [assumption 3](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.

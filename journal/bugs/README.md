@@ -8,7 +8,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 |---|---|---|
 | [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
-| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
+| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | fixed in part; the rest is outside the promises |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | fixed |
 | [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | fixed |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
@@ -34,7 +34,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
 | [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
-| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | **fixed in part** |
+| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | fixed in part; the rest is outside the promises |
 | [30](30-override-reuses-numbers.md) | After the override, reused numbers of moves give a new key two owners | fixed |
 | [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | fixed |
 | [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
@@ -97,13 +97,13 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | fixed |
 | [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | fixed |
 | [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | fixed |
-| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
+| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | fixed in part; the rest is outside the promises |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | fixed |
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | fixed |
-| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
+| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | fixed in part; the rest is outside the promises |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
@@ -163,7 +163,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed |
-| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
+| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | fixed in part; the rest is the client's |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **fixed in part** |
@@ -189,7 +189,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
 | [182](182-kept-disk-is-readmitted-over-and-over.md) | A server that keeps its disk is excluded and readmitted over and over | fixed |
 | [183](183-restarted-pair-stops-as-the-upgrade-ends.md) | Two sound disks that restarted after a seat had moved stop as the upgrade ends | fixed |
-| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |
+| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | fixed in part; the rest is the client's |
 | [185](185-move-after-a-pause.md) | A leader that has missed a confirmed `pause` begins moves | fixed |
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
@@ -262,9 +262,9 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [255](255-slow-clock-after-a-restart.md) | After a cell restarts, one slow clock makes it lose confirmed writes | fixed |
 | [256](256-fast-clock-and-a-late-answer.md) | One fast clock and a late answer end locks early | fixed |
 | [257](257-drifting-clock-beside-a-dead-server.md) | Beside a dead server, one drifting clock overrules the right one | fixed |
-| [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | **fixed in part** |
+| [258](258-two-fast-clocks.md) | Two fast clocks delete keys early, under a leader whose clock is right | fixed in part; the rest is outside the promises |
 | [259](259-twins-expire-apart.md) | Keys that one transaction gives one time to live expire apart | fixed |
-| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | **fixed in part** |
+| [260](260-snapshot-misses-a-commit-before-expiry.md) | A snapshot shows a key as expired, and lacks a transaction that found it alive | fixed in part; the rest is outside the promises |
 | [261](261-script-time-goes-back.md) | Scripts that share a key see `TIME` go back, with one clock 15 ms ahead | fixed |
 | [262](262-script-time-on-a-changing-key.md) | `TIME` goes back on a key that is named after a counter | fixed |
 | [263](263-follow-mirrors-a-restart.md) | `import --follow` deletes the only copy after Redis restarts empty | fixed |
@@ -338,7 +338,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [331](331-backup-passes-the-capacity.md) | During a backup, a server holds more than its capacity | fixed |
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | fixed |
-| [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | **fixed in part** |
+| [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | fixed in part; the rest is outside the promises |
 | [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
 | [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
 | [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | **open** |

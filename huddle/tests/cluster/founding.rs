@@ -305,6 +305,7 @@ fn init_makes_up_no_map_for_disks_that_have_lost_theirs() {
 }
 
 /// Bug 92.
+/// Outside the promises: it breaks assumption 4 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "init founded")]
 fn init_founds_no_second_cluster_while_the_first_is_down() {

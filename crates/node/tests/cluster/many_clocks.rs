@@ -194,6 +194,7 @@ fn nor_if_the_coordinators_servers_freeze_with_their_clocks() {
 }
 
 /// What is left of bug 258: the majority has lost the time of the freeze, so the right clocks vote against it too.
+/// Outside the promises: it breaks assumption 5 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it went early")]
 fn nor_by_such_a_freeze_with_no_majority_left() {
@@ -244,6 +245,7 @@ fn step_beside_a_dead_majority(then: impl FnOnce(&mut Shop)) {
 }
 
 /// What is left of bug 258: no clock that has run on says how long the power was off.
+/// Outside the promises: it breaks assumption 5 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it went early")]
 fn nor_after_a_power_cut_with_no_majority_left() {

@@ -104,6 +104,7 @@ fn a_key_that_was_deleted_after_the_time_that_the_plan_shows_may_return() {
 }
 
 /// Bug 334.
+/// Outside the promises: it breaks assumption 2 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "not None")]
 fn no_key_returns_that_only_the_lost_disks_had_deleted() {

@@ -292,6 +292,7 @@ fn nor_do_they_if_they_elect_a_second_leader_in_a_lost_term() {
 }
 
 /// What is left of bug 3: only that leader can tell, and its followers serve until they have its next entry.
+/// Outside the promises: it breaks assumption 1 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it is ready with its old disks")]
 fn not_even_for_a_moment_if_that_leader_was_elected_before_any_keeper_was_heard() {
@@ -341,6 +342,7 @@ fn a_cell_may_restart_beside_any_one_dead_cell() {
 }
 
 /// What is left of bug 3. No disk or process has a trace of the write, so this is a power cut to all of them.
+/// Outside the promises: it breaks assumption 1 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it answers from its old disks")]
 fn old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write() {
@@ -348,6 +350,7 @@ fn old_disks_give_no_old_value_even_if_no_other_cell_ever_heard_of_the_write() {
 }
 
 /// Also left of bug 3: no server learns what a router has seen.
+/// Outside the promises: it breaks assumption 1 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it answers from its old disks")]
 fn nor_to_a_router_that_has_seen_the_write() {

@@ -206,6 +206,7 @@ fn nor_do_they_if_they_were_paused() {
 }
 
 // Outside the assumption that given-up servers are off. It looks like a power cut after which one machine stays down.
+/// Outside the promises: it breaks assumption 3 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "a given-up cell was believed")]
 fn nor_do_all_but_one_server_if_the_recovery_went_on_from_that_one() {
@@ -407,6 +408,7 @@ fn the_only_cell_is_not_written_off() {
 }
 
 // Outside the assumption that given-up servers are off. It can't tell this from the other cell's death, in which it must go on.
+/// Outside the promises: it breaks assumption 3 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "a given-up cell was believed")]
 fn one_cell_of_two_that_is_only_cut_off_fools_no_router_either() {

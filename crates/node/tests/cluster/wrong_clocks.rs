@@ -571,6 +571,7 @@ fn two_clocks_that_drift_together_dont_overrule_another_cells() {
 }
 
 /// What is left of bug 258: all is just as if two hours had passed, and the third clock were slow.
+/// Outside the promises: it breaks assumption 5 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it went early")]
 fn nothing_goes_early_if_most_clocks_of_the_cluster_were_fast_from_the_start() {

@@ -162,6 +162,7 @@ fn or_one_from_a_cell_that_is_far_ahead_unnoticed() {
 }
 
 /// What is left of bug 260.
+/// Outside the promises: it breaks assumption 5 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "it paid after the offer had lapsed unpaid")]
 fn or_one_from_before_that_cell_was_set_back() {

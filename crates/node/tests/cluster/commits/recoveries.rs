@@ -189,6 +189,7 @@ fn a_verdict_that_was_kept_for_other_cells_is_forgotten_in_time() {
 }
 
 /// What is left of bug 334. The whole cells have just what they would have, had the commit been refused.
+/// Outside the promises: it breaks assumption 2 of `docs/promises.md`.
 #[test]
 #[should_panic(expected = "a confirmed write is gone")]
 fn a_whole_cell_keeps_its_share_even_if_only_the_lost_cell_knew_the_verdict() {
