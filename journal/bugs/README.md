@@ -491,4 +491,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [490](490-shards-forget-a-recovery.md) | A restore in shards lists none as left, though a recovery has lost an earlier one's keys | fixed |
 | [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | **open** |
 | [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
+| [493](493-pipelined-reads-go-back.md) | Pipelined reads on one connection go back in time while a cell is busy | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |

@@ -381,6 +381,7 @@ fn every_planted_bug_is_caught() {
             // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
             Bug::MixOwnersAnswers
             | Bug::JudgeByLaterNews
+            | Bug::OrderByOwnStart
             | Bug::ExpireInMidCommit
             | Bug::ExpireInMidQuery
             | Bug::LiveFromOwnShare

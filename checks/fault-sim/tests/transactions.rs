@@ -61,6 +61,7 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
     for bug in [
         Bug::MixOwnersAnswers,
         Bug::JudgeByLaterNews,
+        Bug::OrderByOwnStart,
         Bug::MixCopies,
         Bug::MixBundledCopies,
         Bug::ForgetDelete,

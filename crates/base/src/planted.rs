@@ -189,6 +189,8 @@ pub enum Bug {
     MixOwnersAnswers,
     /// A query judges its answers by what was heard before its latest round, as if that were its first.
     JudgeByLaterNews,
+    /// A query is taken to precede any other, if it had heard of its own answers when it began.
+    OrderByOwnStart,
     /// A router takes its own copies to be no newer than the query.
     MixCopies,
     /// It takes a bundle's copies to be.
@@ -229,7 +231,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 108] = [
+    pub const ALL: [Self; 109] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -239,6 +241,7 @@ impl Bug {
         Self::CutBesideShares,
         Self::MixOwnersAnswers,
         Self::JudgeByLaterNews,
+        Self::OrderByOwnStart,
         Self::MixCopies,
         Self::MixBundledCopies,
         Self::ForgetDelete,

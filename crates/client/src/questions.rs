@@ -40,8 +40,6 @@ pub struct Replies {
     pub too_large: bool,
     /// The memory that its own values take, or had taken when it was given up.
     pub value_bytes: usize,
-    /// As in [`Answered`]. If not, a query that began later may have seen an earlier state.
-    pub held_at_start: bool,
     /// As in [`Answered`].
     pub dating: Dating,
     /// What it waited for.
@@ -95,7 +93,6 @@ impl Client {
             servers_waited_for,
             mut too_large,
             mut value_bytes,
-            held_at_start,
             dating,
             waits,
             ..
@@ -126,7 +123,6 @@ impl Client {
             servers_waited_for,
             too_large,
             value_bytes,
-            held_at_start,
             dating,
             waits,
         })

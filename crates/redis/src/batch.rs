@@ -154,9 +154,7 @@ pub struct Answered {
     pub values: Result<Values, Refusal>,
     /// The memory that those take.
     pub value_bytes: usize,
-    /// Whether its values held when it began. If not, the queries behind it may have seen an earlier state.
-    pub held_at_start: bool,
-    /// Shows whether they held together with those of other queries.
+    /// Shows whether they held together with those of other queries, or after them.
     pub dating: Dating,
     /// The distinct servers that it contacted, failed or not.
     pub servers: Vec<ServerId>,
@@ -166,7 +164,7 @@ impl From<Refusal> for Answered {
     /// For a query that wasn't sent.
     fn from(refusal: Refusal) -> Self {
         let (value_bytes, dating, servers) = Default::default();
-        Self { values: Err(refusal), value_bytes, held_at_start: true, dating, servers }
+        Self { values: Err(refusal), value_bytes, dating, servers }
     }
 }
 

@@ -67,8 +67,6 @@ impl Waves {
 
 /// Whether the values of all these queries held at one instant.
 pub(crate) fn are_one_snapshot(answers: &[Answered]) -> bool {
-    let is_final = |it: &Answered| {
-        it.held_at_start && matches!(it.values, Ok(_) | Err(Refusal::Unavailable(_)))
-    };
+    let is_final = |it: &Answered| matches!(it.values, Ok(_) | Err(Refusal::Unavailable(_)));
     answers.iter().all(is_final) && Dating::is_one_snapshot(answers.iter().map(|it| &it.dating))
 }

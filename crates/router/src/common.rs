@@ -96,7 +96,7 @@ impl Common {
             signs: Lock::new(Signs::new(options.sign_bytes_max)),
             user_news: Arc::default(),
             proofs: Lock::default(),
-            progress: Progress::default(),
+            progress: Progress::new(map.generation()),
             contacts: Arc::default(),
             fences: KnownFences::default(),
             latest: Lock::new(Latest { map, prices: None }),

@@ -155,10 +155,8 @@ pub struct Answered {
     pub too_large: bool,
     /// The bytes of the values that servers sent it.
     pub value_bytes: usize,
-    /// Whether its answers all held when it began. Otherwise it may have seen a write that a query
-    /// which began after it has not.
-    pub held_at_start: bool,
-    /// For a caller who needs several queries to be one snapshot.
+    /// For a caller who needs several queries to be one snapshot, or in order. A query may begin long after one that
+    /// was asked for later.
     pub dating: Dating,
     /// What it waited for.
     pub waits: Waits,

@@ -201,7 +201,6 @@ impl World {
         let answered = Answered {
             values: Ok(values),
             value_bytes: answered.value_bytes,
-            held_at_start: answered.held_at_start,
             dating: answered.dating.clone(),
             servers,
         };

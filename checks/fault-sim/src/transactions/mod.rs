@@ -22,7 +22,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_commands::{Command, Reply};
-use huddle_router::{Answered, Found, Output, QueryRequest, Resolution, Ticket, Uncommitted, Want};
+use huddle_router::{
+    Answered, Dating, Found, Output, QueryRequest, Resolution, Ticket, Uncommitted, Want,
+};
 use huddle_wire::commit::{Commit, Committed};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
@@ -60,6 +62,10 @@ pub(crate) struct Transactions {
     seated_at: Option<usize>,
     /// The lists, as the last query that reached all keys found them.
     lists: Option<BTreeMap<usize, Vec<usize>>>,
+    /// Each router's query that ended last.
+    last_answers: BTreeMap<usize, (usize, Dating)>,
+    /// Pairs of queries whose answers a connection would have given out in this order.
+    in_order: Vec<[usize; 2]>,
     instant: usize,
 }
 
@@ -154,14 +160,27 @@ impl Transactions {
             BTreeMap::from_iter(values.range(LISTS).map(|(&key, it)| (key, numbers_in(it))));
         cycles::check_wholeness(&self.calls, &lists)?;
         self.calls[call].reads = lists.clone().into_iter().collect();
-        if !answered.held_at_start {
+        if !answered.dating.held_at_start() {
             self.calls[call].precedes.clear();
         }
         self.end(call, Some(true));
+        self.note_order(at.0, call, &answered.dating);
         if values.len() == LISTS.end {
             self.lists = Some(lists);
         }
         Ok(())
+    }
+
+    /// Any two queries might have been of one pipeline, in either order, since either may have waited for its turn.
+    fn note_order(&mut self, router: usize, call: usize, dating: &Dating) {
+        if let Some((last, other)) = self.last_answers.insert(router, (call, dating.clone())) {
+            for (calls, pair) in
+                [([last, call], [&other, dating]), ([call, last], [dating, &other])]
+            {
+                self.in_order
+                    .extend((Dating::count_in_order(pair.into_iter()) == 2).then_some(calls));
+            }
+        }
     }
 }
 
@@ -339,7 +358,11 @@ impl World {
                 "some keys can't be read with everything up".into()
             })?;
         }
-        let Transactions { calls, lists, instant, .. } = self.transactions();
+        let Transactions { calls, lists, in_order, instant, .. } = self.transactions();
+        for &[first, second] in &*in_order {
+            let start = calls[first].start.min(calls[second].start);
+            calls.push(Call { start, precedes: vec![second], ..calls[first].clone() });
+        }
         cycles::judge(calls, &lists.take().unwrap_or_default(), *instant).map_err(not_atomic)
     }
 }

@@ -132,7 +132,6 @@ impl From<huddle_client::Answered> for Ended {
             blocks,
             servers,
             value_bytes,
-            held_at_start,
             dating,
             waits,
             too_large,
@@ -150,7 +149,7 @@ impl From<huddle_client::Answered> for Ended {
         }
         let hits = found.len() - misses - unreached;
         let values = Ok(Values::Strings(found.into_iter(), blocks));
-        let answered = Answered { values, value_bytes, held_at_start, dating, servers };
+        let answered = Answered { values, value_bytes, dating, servers };
         Self { answered, waits, sent_bytes, too_large, hits, misses }
     }
 }
@@ -170,21 +169,11 @@ impl Ended {
 
 impl From<Replies> for Ended {
     fn from(replies: Replies) -> Self {
-        let Replies {
-            values,
-            misses,
-            servers,
-            too_large,
-            value_bytes,
-            held_at_start,
-            dating,
-            waits,
-            ..
-        } = replies;
+        let Replies { values, misses, servers, too_large, value_bytes, dating, waits, .. } =
+            replies;
         let sent_bytes = values.iter().flatten().map(encoded_bytes).sum();
         let hits = values.iter().flatten().count().saturating_sub(misses);
-        let answered =
-            Answered { values: Ok(values.into()), value_bytes, held_at_start, dating, servers };
+        let answered = Answered { values: Ok(values.into()), value_bytes, dating, servers };
         Self { answered, waits, sent_bytes, too_large, hits, misses }
     }
 }

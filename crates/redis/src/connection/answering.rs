@@ -1,10 +1,12 @@
 //! Giving each read of a batch its share of the queries' values, and its reply.
 //!
 //! Invariants: a key that couldn't be reached is never shown as absent. If any key of a command or of a
-//! transaction failed, the whole reply is one error that identifies those keys.
+//! transaction failed, the whole reply is one error that identifies those keys. A query's answers are taken only if
+//! they show themselves to be no older than all before them, since the queries may have begun in any order.
 
 use huddle_base::probe;
 use huddle_commands::{Error, Limit, Reply};
+use huddle_router::Dating;
 use huddle_wire::keyspace::unqualified;
 use smallvec::SmallVec;
 
@@ -21,6 +23,8 @@ use crate::waves::are_one_snapshot;
 enum Fate {
     Taken,
     AskedAgain,
+    /// It is asked again, since it may be older than the answers before it.
+    OutOfOrder,
     MadeMedley,
 }
 
@@ -47,6 +51,10 @@ impl Connection {
             self.sizes.note_read(keys, answers.iter().map(|it| it.value_bytes).sum());
         }
 
+        let in_order = match answers.len() {
+            1 => 1,
+            _ => Dating::count_in_order(answers.iter().map(|it| &it.dating)),
+        };
         let (mut has_failed, mut fate, mut taken_keys, mut run) = (false, Fate::Taken, 0, None);
         for (place, (number, commands, own_keys)) in queries.into_iter().enumerate() {
             if let Err(Refusal::Overflow(bytes)) = answers[place].values {
@@ -57,7 +65,12 @@ impl Connection {
                 self.answer_ready(outbox);
                 if run.is_none() || run != self.queue[0].run {
                     run = self.queue[0].run;
-                    fate = self.judge_oldest_run(running, keys, &answers[place..]);
+                    let in_order = in_order.saturating_sub(place);
+                    fate = self.judge_oldest_run(running, keys, &answers[place..], in_order);
+                    if fate == Fate::OutOfOrder {
+                        probe::hit("redis: queries went again, to keep their order");
+                        self.sizes.note_disorder(taken_keys.max(1));
+                    }
                 }
                 if fate == Fate::Taken {
                     if answered == 0 {
@@ -71,11 +84,6 @@ impl Connection {
                 self.fanout.note_dropped(number, &answers[place].servers);
             }
             taken_keys += own_keys;
-            if fate == Fate::Taken && !answers[place].held_at_start && taken_keys < keys {
-                probe::hit("redis: queries went again, to keep their order");
-                self.sizes.note_disorder(taken_keys);
-                fate = Fate::AskedAgain;
-            }
         }
         if fate == Fate::MadeMedley {
             probe::hit("redis: a run went again as one query");
@@ -84,9 +92,15 @@ impl Connection {
         has_failed
     }
 
-    /// Its values are the next ones of `answers`. The whole batch has `keys` keys.
+    /// Its values are the next ones of `answers`, whose first `in_order` are in order. The whole batch has `keys` keys.
     #[inline]
-    fn judge_oldest_run(&mut self, running: Running, keys: usize, answers: &[Answered]) -> Fate {
+    fn judge_oldest_run(
+        &mut self,
+        running: Running,
+        keys: usize,
+        answers: &[Answered],
+        in_order: usize,
+    ) -> Fate {
         // The number of each of its queries, and how many keys it has in that one.
         let mut parts = SmallVec::<[(u64, usize); 1]>::new();
         for entry in self.queue.range(..self.run_length(0)).filter(|it| !it.request.is_ready()) {
@@ -102,7 +116,9 @@ impl Connection {
         let is_crowded = keys > 1
             && !oldest.is_in_medley
             && own.iter().zip(parts).any(|(it, (_, count))| has_limit(it, count));
-        if is_crowded && oldest.run.is_none() && running.can_be_cut {
+        if in_order == 0 || is_whole && in_order < own.len() {
+            Fate::OutOfOrder
+        } else if is_crowded && oldest.run.is_none() && running.can_be_cut {
             self.cut_smaller(running, keys);
             Fate::AskedAgain
         } else if is_crowded || !is_whole {

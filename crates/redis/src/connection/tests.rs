@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Buf;
 use huddle_base::UnixMillis;
 use huddle_commands::Keys;
-use huddle_router::{Contact, Uncommitted};
+use huddle_router::{Contact, Dating, Uncommitted};
 use huddle_script::Part;
 use huddle_wire::guard::Version;
 use huddle_wire::step::Step;
@@ -22,7 +22,8 @@ const DEADLINE: Duration = Duration::from_secs(3);
 
 /// Keys that start with `down` are in a cell that doesn't answer, and those with `lost` in one that dies as it
 /// decides. Either takes a batch its whole time, unless that is hasty. One read of a key that starts with `long`
-/// uses up the work that its cell allows.
+/// uses up the work that its cell allows. A query of a `busy` key meets a write. So does one of a `late` key, which
+/// begins after that write, and so after the queries beside it.
 struct Bench {
     connection: Connection,
     outbox: Outbox,
@@ -217,8 +218,10 @@ impl Bench {
         } else {
             Ok(values.into())
         };
-        let held_at_start = !asked.keys().any(|key| key.starts_with(b"busy"));
-        Answered { values, value_bytes, held_at_start, dating: Default::default(), servers }
+        let has = |start: &[u8]| asked.keys().any(|key| key.starts_with(start));
+        let dating =
+            Dating::of_one_cell(has(b"late").into(), (has(b"late") || has(b"busy")).into());
+        Answered { values, value_bytes, dating, servers }
     }
 
     fn commit(
@@ -630,7 +633,7 @@ fn a_read_that_is_crowded_out_within_its_own_room_is_asked_again() {
         assert!(rooms.last() < Some(&batch.reply_bytes), "{rooms:?}");
         rooms.push(batch.reply_bytes);
         let (values, dating, servers) = (Err(Refusal::Overflow(1)), Default::default(), Vec::new());
-        let answered = Answered { values, value_bytes: 1, held_at_start: true, dating, servers };
+        let answered = Answered { values, value_bytes: 1, dating, servers };
         connection.finish(now, Outcome::Answered(vec![answered]), &mut outbox);
     }
     assert!(rooms.len() > 1);
@@ -773,6 +776,20 @@ fn queries_side_by_side_go_again_if_one_before_them_may_have_seen_a_later_state(
     let mut bench = Bench::new();
     bench.ask("HUDDLE.FETCH busy, GET a, GET b");
     assert_eq!(bench.batches, ["Q3", "Q2"], "a snapshot goes again whole");
+}
+
+#[test]
+fn so_they_do_if_one_before_them_has_begun_after_them() {
+    for (pipeline, batches) in [
+        ("HUDDLE.FETCH late, HUDDLE.FETCH a", &["Q2", "Q1"][..]),
+        ("MGET a late, HUDDLE.LAST, GET a, GET b", &["Q3", "Q2"]),
+        ("HUDDLE.FETCH late, HUDDLE.FETCH late, HUDDLE.FETCH a", &["Q3", "Q1"]),
+        ("HUDDLE.FETCH a, HUDDLE.FETCH late, HUDDLE.FETCH late", &["Q3"]),
+    ] {
+        let mut bench = Bench::new();
+        bench.ask(pipeline);
+        assert_eq!(bench.batches, batches, "{pipeline}");
+    }
 }
 
 #[test]

@@ -11,22 +11,30 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, RwLock};
 
 use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::CellId;
 use huddle_wire::commit::Times;
+use huddle_wire::generation::Generation;
 use huddle_wire::snapshot::{CLOCK_WAIT_MAX, Entry};
 use smallvec::SmallVec;
 
 const POISONED: &str = "nothing panics under it";
 
-/// Indexed by cell.
 #[derive(Default)]
-pub(crate) struct Progress(RwLock<Vec<AtomicU64>>);
+pub(crate) struct Progress {
+    generation: Generation,
+    /// Indexed by cell.
+    indexes: RwLock<Vec<AtomicU64>>,
+}
 
 /// What had been heard at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Heard(Arc<[u64]>);
+pub(crate) struct Heard {
+    generation: Generation,
+    indexes: Arc<[u64]>,
+}
 
-/// What shows whether a query's answers held together with those of other queries.
+/// What shows whether a query's answers held together with those of other queries, or after them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dating {
     /// From before it asked anybody. None if it has no answers.
@@ -38,6 +46,8 @@ pub struct Dating {
     pub(crate) expiries: Times,
     pub(crate) expired_early: UnixMillis,
     pub(crate) has_copies: bool,
+    /// The time of day of the cells that spoke for those.
+    pub(crate) copies_vouched_at: UnixMillis,
     pub(crate) relied: Option<UnixMillis>,
 }
 
@@ -66,57 +76,155 @@ impl Dating {
         (0..).zip(&self.changes).map(|(cell, &index)| Entry { cell: CellId(cell), index })
     }
 
+    /// Adds what another query's answers show.
+    fn add(&mut self, other: &Self) {
+        other.changes().for_each(|change| self.note_change(change));
+        self.times = self.times.and(other.times);
+        self.expiries = self.expiries.and(other.expiries);
+        self.expired_early = self.expired_early.max(other.expired_early);
+    }
+
+    /// Whether `later` can lack nothing that these answers show, whichever was asked first. It must have heard of
+    /// their writes before it asked, and its own answers must outlast the expiries that they show.
+    fn is_known_to(&self, later: &Self) -> bool {
+        let Some(heard) = &later.heard else { return true };
+        let expired = self.expiries.from;
+        let copies_time = later.times.from.max(later.copies_vouched_at);
+        self.changes().all(|it| heard.includes(it))
+            && self.times.from <= later.times.until
+            && self.expired_early < later.times.until
+            && expired <= later.expiries.until
+            && (!later.has_copies || expired <= copies_close(copies_time))
+            && later.relied.is_none_or(|it| self.times.from <= it)
+    }
+
+    /// Indexes of different generations can't be compared.
+    fn generation(&self) -> Option<Generation> {
+        self.heard.as_ref().map(|it| it.generation)
+    }
+
+    /// How many of the first queries may be taken to have run one after another, in this order. They may have been
+    /// asked in any order and at any times, since only what each had heard counts.
+    pub fn count_in_order<'a>(queries: impl Iterator<Item = &'a Self>) -> usize {
+        let (mut earlier, mut generation) = (Self::default(), None);
+        let is_next = |query: &&Self| {
+            let mut follows = query.generation().is_none_or(|own| {
+                generation.replace(own).is_none_or(|it| it == own && earlier.is_known_to(query))
+            });
+            if planted::is_on(Bug::OrderByOwnStart) {
+                follows = std::mem::replace(&mut earlier, (*query).clone()).held_at_start();
+            }
+            earlier.add(query);
+            follows
+        };
+        queries.take_while(is_next).count()
+    }
+
     /// Whether each query had heard of all their answers before it asked, and they have a time of day in common.
     /// All those then held when the first began.
-    pub fn is_one_snapshot<'a>(queries: impl Iterator<Item = &'a Self> + Clone) -> bool {
+    pub fn is_one_snapshot<'a>(mut queries: impl Iterator<Item = &'a Self> + Clone) -> bool {
         let mut all = Self::default();
-        for query in queries.clone() {
-            query.changes().for_each(|change| all.note_change(change));
-            all.times = all.times.and(query.times);
-            all.expiries = all.expiries.and(query.expiries);
-            all.relied = all.relied.into_iter().chain(query.relied).min();
-            all.expired_early = all.expired_early.max(query.expired_early);
-            all.has_copies |= query.has_copies;
-        }
-        if queries.clone().count() > 1 && all.relied.is_some_and(|it| it < all.times.from) {
-            return false;
-        }
-        let mut heard = queries.flat_map(|query| &query.heard);
-        !all.times.is_empty()
-            && all.expired_early < all.times.until
-            && !all.may_lack_commits(all.times.from)
-            && heard.all(|heard| all.changes().all(|it| heard.includes(it)))
+        queries.clone().for_each(|query| all.add(query));
+        let generation = queries.clone().find_map(Self::generation);
+        queries.all(|it| {
+            it.generation().is_none_or(|own| Some(own) == generation) && all.is_known_to(it)
+        })
+    }
+
+    /// Whether its router had heard of all its answers before it asked. That says nothing of other queries, which
+    /// may have ended by then.
+    pub fn held_at_start(&self) -> bool {
+        self.heard.iter().all(|heard| self.changes().all(|it| heard.includes(it)))
+    }
+
+    /// For callers' tests: a query of one cell had heard of the entry `heard`, and shows a write of the entry `changed`.
+    #[doc(hidden)]
+    pub fn of_one_cell(heard: u64, changed: u64) -> Self {
+        let heard = Heard { indexes: [heard].into(), ..Heard::default() };
+        Self { heard: Some(heard), changes: [changed][..].into(), ..Self::default() }
     }
 }
 
 impl Progress {
+    pub fn new(generation: Generation) -> Self {
+        Self { generation, ..Self::default() }
+    }
+
     pub fn note(&self, Entry { cell, index }: Entry) {
         let cell = usize::from(cell.0);
-        if let Some(known) = self.0.read().expect(POISONED).get(cell) {
+        if let Some(known) = self.indexes.read().expect(POISONED).get(cell) {
             if known.load(SeqCst) < index {
                 known.fetch_max(index, SeqCst);
             }
             return;
         }
-        let mut all = self.0.write().expect(POISONED);
+        let mut all = self.indexes.write().expect(POISONED);
         let cells = all.len().max(cell + 1);
         all.resize_with(cells, AtomicU64::default);
         all[cell].fetch_max(index, SeqCst);
     }
 
     pub fn heard(&self) -> Heard {
-        Heard(self.0.read().expect(POISONED).iter().map(|known| known.load(SeqCst)).collect())
+        let all = self.indexes.read().expect(POISONED);
+        Heard {
+            generation: self.generation,
+            indexes: all.iter().map(|it| it.load(SeqCst)).collect(),
+        }
     }
 }
 
 impl Heard {
     /// Indexed by cell.
     pub fn indexes(&self) -> &[u64] {
-        &self.0
+        &self.indexes
     }
 
     #[inline]
     pub fn includes(&self, Entry { cell, index }: Entry) -> bool {
-        index <= self.0.get(usize::from(cell.0)).copied().unwrap_or(0)
+        index <= self.indexes.get(usize::from(cell.0)).copied().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn in_order(queries: &[&Dating]) -> usize {
+        Dating::count_in_order(queries.iter().copied())
+    }
+
+    #[test]
+    fn a_query_follows_only_those_whose_writes_it_had_heard_of() {
+        let (early, late) = (Dating::of_one_cell(10, 9), Dating::of_one_cell(11, 11));
+        assert_eq!(in_order(&[&early, &late, &late]), 3);
+        assert_eq!(in_order(&[&late, &early, &late]), 1);
+        let (other_key, failed) = (Dating::of_one_cell(11, 3), Dating::default());
+        assert_eq!(in_order(&[&late, &failed, &other_key, &early]), 3);
+    }
+
+    #[test]
+    fn nor_does_it_follow_one_that_shows_an_expiry_which_its_own_answers_are_older_than() {
+        let (plain, end) = (Dating::of_one_cell(10, 9), UnixMillis(5000));
+        let after = Times { from: end.plus(1), ..Times::default() };
+        let before = Times { from: end.plus(-9), until: end };
+        let expired = Dating { times: after, expiries: after, ..plain.clone() };
+        for earlier in [
+            Dating { times: before, ..plain.clone() },
+            Dating { expiries: before, ..plain.clone() },
+            Dating { relied: Some(end), ..plain.clone() },
+            Dating { has_copies: true, copies_vouched_at: before.from, ..plain.clone() },
+        ] {
+            assert_eq!(in_order(&[&earlier, &expired]), 2, "{earlier:?}");
+            assert_eq!(in_order(&[&expired, &earlier]), 1, "{earlier:?}");
+            assert!(!Dating::is_one_snapshot([&expired, &earlier].into_iter()), "{earlier:?}");
+        }
+    }
+
+    #[test]
+    fn queries_of_two_generations_are_neither_in_order_nor_one_snapshot() {
+        let (old, mut new) = (Dating::of_one_cell(10, 9), Dating::of_one_cell(10, 9));
+        new.heard.as_mut().unwrap().generation = Generation { count: 1, id: 7 };
+        assert_eq!(in_order(&[&new, &old]), 1);
+        assert!(!Dating::is_one_snapshot([&new, &old].into_iter()));
     }
 }

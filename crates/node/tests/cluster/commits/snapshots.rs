@@ -136,7 +136,7 @@ fn writes_to_other_keys_cost_a_query_no_second_round() {
     for pair in others.chunks(2) {
         shop.begin(on_all("incr", &pair[..1], &[]));
         shop.begin(on_all("del", &pair[1..], &[]));
-        assert!(shop.query_keys(keys.clone(), Want::Values).held_at_start);
+        assert!(shop.query_keys(keys.clone(), Want::Values).dating.held_at_start());
     }
     assert_eq!(shop.router().counters().queries_repeated, before);
 }
@@ -225,7 +225,7 @@ fn two_queries_are_one_snapshot_only_if_each_had_heard_of_the_others_answers() {
         commit.map(|it| shop.commit(it).unwrap());
         shop.run(seconds(1));
         let answered = shop.query_keys(vec![key.clone()], Want::Values);
-        assert!(answered.held_at_start);
+        assert!(answered.dating.held_at_start());
         answered.dating
     };
     let both = || Some(on_all("incr", &keys, &[]));
@@ -233,6 +233,8 @@ fn two_queries_are_one_snapshot_only_if_each_had_heard_of_the_others_answers() {
         [read_after(both(), &keys[0]), read_after(both(), &keys[1]), read_after(None, &keys[0])];
     assert!(!Dating::is_one_snapshot(all[..2].iter()));
     assert!(Dating::is_one_snapshot(all[1..].iter()));
+    assert_eq!(Dating::count_in_order(all.iter()), 3);
+    assert_eq!(Dating::count_in_order(all.iter().rev()), 2, "as if the last had begun first");
 }
 
 #[test]

@@ -238,17 +238,20 @@ impl Query {
         for Lent { position, value, origin, expires_at } in loan.copies {
             let key_search = &mut self.search.per_key[position];
             // Its leader would have revoked it a second before its expiry, unless that was frozen too.
-            let is_alive = |wall_time| Grantor::may_copy(0, expires_at, wall_time);
+            let is_alive = |&wall_time: &UnixMillis| Grantor::may_copy(0, expires_at, wall_time);
             if key_search.stage == Stage::Done || !self.rounds.wants(position, round) {
                 continue;
             }
-            if fence.is_some() || !heard.time_for(origin.cell).is_some_and(is_alive) {
+            let Some(time) =
+                heard.time_for(origin.cell).filter(|it| fence.is_none() && is_alive(it))
+            else {
                 probe::hit("router: a copy wasn't confirmed");
                 if key_search.stage == ON_LOAN {
                     key_search.direct_to(origin.cell, Reason::Hint);
                 }
                 continue;
-            }
+            };
+            self.rounds.note_vouching(time);
             (key_search.stage, key_search.reason, key_search.cell) =
                 (Stage::Done, Reason::Copy, origin.cell);
             let age = if is_undated { Age::default() } else { origin.age };

@@ -305,7 +305,6 @@ impl Query {
             hashed_fanout,
             too_large: self.too_large,
             value_bytes: self.value_bytes,
-            held_at_start: self.rounds.held_at_start(),
             dating: self.rounds.into_dating(),
             waits,
         };

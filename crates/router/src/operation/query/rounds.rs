@@ -202,11 +202,6 @@ impl Rounds {
         self.is_in_doubt
     }
 
-    /// Whether all answers held at the start of the first round.
-    pub fn held_at_start(&self) -> bool {
-        !self.has_young_part
-    }
-
     pub fn into_dating(self) -> Dating {
         // Earlier rounds' answers have been replaced.
         let standing = (self.latest() > 0).then(|| {
@@ -304,6 +299,12 @@ impl Rounds {
         let part = self.parts.last_mut().expect("its reply has begun");
         part.born = part.born.max(born);
         self.take(position);
+    }
+
+    /// Cells with this time of day have spoken for a copy.
+    #[inline]
+    pub fn note_vouching(&mut self, time: UnixMillis) {
+        self.dating.copies_vouched_at = self.dating.copies_vouched_at.max(time);
     }
 
     /// Copies that are no newer than the query all held at the start of their round, and share a part.
@@ -419,10 +420,10 @@ mod tests {
     fn old_answers_and_a_lone_new_one_need_no_second_round() {
         let mut query = rounds(3);
         (0..3).for_each(|key| reply(&mut query, key, Some(10)));
-        assert!(query.0.held_at_start() && next(&mut query).is_empty());
+        assert!(!query.0.has_young_part && next(&mut query).is_empty());
         let mut query = rounds(1);
         reply(&mut query, 0, Some(11));
-        assert!(!query.0.held_at_start() && next(&mut query).is_empty());
+        assert!(query.0.has_young_part && next(&mut query).is_empty());
     }
 
     #[test]
