@@ -276,8 +276,13 @@ def list_cases():
     for name in sorted({type(test).__name__ for test in tests}):
         command = [sys.executable, "-W", "ignore", __file__, "--verbose", name]
         environment = {key: os.environ[key] for key in ("HUDDLE", "PYTHONPATH")}
+        # These inject no fault, and would spend half of their time on syncs.
+        if name.startswith(("AgainstRedis", "RandomCommands")):
+            environment["TMPDIR"] = "/dev/shm"
+        lane = "calm" if name == f"AgainstRedis{redis_suite.PARTS.index(redis_suite.TIMED_PART) + 1}" else "timed"
         # One of them downloads Redis's own tests.
-        print("case", json.dumps({"name": name, "command": command, "environment": environment, "shares_network": True}))
+        case = {"name": name, "command": command, "environment": environment, "lane": lane, "shares_network": True}
+        print("case", json.dumps(case))
 
 
 if __name__ == "__main__" and "--list" in sys.argv:

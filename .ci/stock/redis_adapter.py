@@ -32,7 +32,8 @@ LONG = [
     "/^Fuzzing dense/sparse encoding",
     "/^PFCOUNT multiple-keys merge returns cardinality of union",
 ]
-# A busy machine may fail these. The first is a long script, and the others have margins of a second or less.
+# A busy machine may fail these, so they are a case of their own.
+# The first is a long script, and the others have margins of a second or less.
 TIMED = [
     "EVAL - cmsgpack pack/unpack smoke test",
     "RESTORE can set an absolute expire",
@@ -67,11 +68,12 @@ EDITS = [
 ]
 
 
-def adapt(tests: Path) -> list[str]:
+def adapt(tests: Path, is_timed: bool) -> list[str]:
     """Edits that folder, and gives the options to run it with."""
     for name, old, new in EDITS:
         text = (tests / name).read_text("latin-1")
         assert old in text, f"{name} no longer has {old!r}"
         (tests / name).write_text(text.replace(old, new.replace("&", old)), "latin-1")
     skipped = SPOILERS + RACES + GAUGES + ([] if RUNS_ALL else LONG + TIMED)
-    return ["--tags", "-needs:repl", *(word for name in skipped for word in ("--skiptest", name))]
+    option, names = ("--only", TIMED) if is_timed else ("--skiptest", skipped)
+    return ["--tags", "-needs:repl", *(word for name in names for word in (option, name))]

@@ -13,7 +13,7 @@ import tarfile
 import unittest
 from pathlib import Path
 
-from redis_adapter import RUNS_ALL, adapt
+from redis_adapter import RUNS_ALL, TIMED, adapt
 
 # Each part is a case of its own. Its tests write one key at a time, so most of their time is waiting.
 PARTS = [["unit/type/string", "unit/type/incr"], ["unit/type/hash", "unit/expire", "unit/keyspace"], ["unit/scan"],
@@ -23,6 +23,9 @@ ADAPTED = [["unit/type/list", "unit/type/list-2", "unit/type/list-3"], ["unit/ty
            ["unit/bitops", "unit/bitfield", "unit/hyperloglog"],
            ["unit/dump", "unit/multi", "unit/scripting", "unit/acl-v2"],
            ["unit/pubsub", "unit/pubsubshard", "unit/auth", "unit/acl"]]
+# Of these, only the tests that a busy machine may fail.
+TIMED_PART = ["unit/dump", "unit/multi", "unit/scripting"]
+ADAPTED.append(TIMED_PART)
 PARTS += ADAPTED
 OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest"]
 GUIDE = Path(__file__).with_name("README.md")
@@ -62,7 +65,8 @@ def check(port, scratch, part):
     with tarfile.open(source) as archive:
         archive.extractall(scratch, filter="data")
     root = next(scratch.glob("redis-*"))
-    choice = adapt(root / "tests") if PARTS[part] in ADAPTED else ["--tags", "-needs:debug -needs:repl"]
+    is_timed = PARTS[part] == TIMED_PART
+    choice = adapt(root / "tests", is_timed) if PARTS[part] in ADAPTED else ["--tags", "-needs:debug -needs:repl"]
     # Its port is below those that clusters pick, since it binds that only some time after finding it free.
     units = [word for unit in PARTS[part] for word in ("--single", unit)] + ["--baseport", str(5111 + 100 * part)]
     command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *choice, *units]
@@ -76,7 +80,8 @@ def check(port, scratch, part):
     passed = re.findall(r"(?m)^\[ok\]: (.*) \(\d+ ms\)$", results)
     # An error outside any test has no name, and cuts its file short.
     failed = [(name.split(" in tests/")[0], text) for name, text in re.findall(r"(?ms)^\[err\]: (.*?)$(.*?)(?=^\[|\Z)", results)]
-    patterns = listed_patterns(PARTS[part])
+    assert not is_timed or (len(passed) >= len(TIMED) and not failed), f"passed: {passed}; failed: {failed}"
+    patterns = [] if is_timed else listed_patterns(PARTS[part])
     lacking = [name for name, text in failed if "ERR unknown command" in text and "(procedure \"test\"" not in name]
     others = [name for name, _ in failed if name not in lacking]
     unexplained = [name for name in others if not any(fnmatch.fnmatchcase(name, each) for each in patterns)]

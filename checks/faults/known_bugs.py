@@ -38,16 +38,23 @@ FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 PINNED = ("overload:", "audit: loud_sets")
 # These need the machine to themselves.
 DELICATE = {
-    # It tests nothing unless a server starts within 0.15 s.
-    "follower_that_crashes_whenever_it_is_ready",
-    # Their links take half of a write's deadline, and other cases' syncs can take the rest.
-    "large_writes_fail_with_no_fault",
-    "slow_follower_fails_large_writes",
     # Its 70 clients take every core that they can get.
     "audit: written_set_limited --seed 4711",
 }
+# These need only a core or two without delay, and no real disk. They run together, with their data in memory.
+HURRIED = {
+    # It fails its set-up unless a server starts within 0.15 s.
+    "follower_that_crashes_whenever_it_is_ready",
+    # Each has to do a lot of work within a deadline, or begin it within one.
+    "find: disks/broken_connections_slow_a_copy_of_large_items",
+    "find: transactions/flush_undoes_writes_of_its_second_second",
+    "find: transactions/transaction_drops_its_messages",
+    "find: transactions/write_overtakes_an_unknown_flush",
+}
+# These run with them. Their links take half of a write's deadline, and a crowd's syncs can take the rest.
+SLOW_LINKS = {"large_writes_fail_with_no_fault", "slow_follower_fails_large_writes"}
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
-BULKY_BUGS = {217, 280, 281, 298, 304, 315, 327, 329}
+BULKY_BUGS = {217, 272, 280, 281, 298, 304, 315, 327, 329, 423}
 # These allow a gap of 2 s, and other cases' syncs alone can cause nearly that.
 STOPS = {"stop_beside_a_slow_follower", "sound_follower_stops_beside_a_slow_one"}
 
@@ -128,7 +135,9 @@ def objection(row: Row, exit_code: int | None, output: str, is_release: bool = F
 def run(row: Row, program: Path, is_release: bool) -> bool:
     exit_code: int | None
     # Not in /tmp, which may be in memory: some cases need a real disk.
-    parent = "/dev/shm" if row.bug in BULKY_BUGS or row.test in STOPS else "/var/tmp"
+    parent = "/dev/shm" if row.bug in BULKY_BUGS or row.test in STOPS | HURRIED else "/var/tmp"
+    if row.test in DELICATE | SLOW_LINKS:
+        os.sync()  # or what the builds wrote would delay its syncs
     with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as folder:
         os.chmod(folder, 0o755)  # or no case could show that files are readable by others
         log = Path(folder, "output.txt")
@@ -170,7 +179,7 @@ def lacking_for(rows: list[Row]) -> str | None:
 
 def print_case(row: Row, program: Path) -> None:
     lane = "last" if row.test in FLOODS else "pinned" if row.test.startswith(PINNED) else "timed"
-    lane = "alone" if row.test in DELICATE else lane
+    lane = "alone" if row.test in DELICATE else "calm" if row.test in HURRIED | SLOW_LINKS else lane
     words = [sys.executable, "-B", __file__, str(program), row.name]
     print("case", json.dumps({"name": row.name, "command": words, "lane": lane}))
 

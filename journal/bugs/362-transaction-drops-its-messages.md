@@ -11,6 +11,6 @@ After the commit, and after each answer, the next request has at least a sixth o
 
 **What failed.** We first only sent them together. On a busy machine the commit then used nearly all the time, and 37,952 messages were dropped.
 
-**Test.** `a_long_transaction_sends_all_its_messages_in_time`, in `crates/redis/src/connection/tests.rs`. The case `transactions/transaction_drops_its_messages` depends on the machine's speed, so CI leaves it out.
+**Test.** `a_long_transaction_sends_all_its_messages_in_time`, in `crates/redis/src/connection/tests.rs`. The case `transactions/transaction_drops_its_messages` depends on the machine's speed, so CI runs it beside only a few others.
 
 **Cost.** One request can keep the hub's thread for longer. A transaction whose commit has taken nearly 4 s is silent for as long again as its messages take.

@@ -10,7 +10,8 @@
 A repeated page counts as crossing too, or each later request would bring another copy. The same case took 16 to 18 s, in seven runs.
 
 **Test.** `a_broken_connection_costs_a_copy_only_the_page_that_was_on_it`, in `slow_tables.rs` in `replica`, fails without either half of the change to the source.
-The case `disks/broken_connections_slow_a_copy_of_large_items` also covers the server's part. It judges time, so CI excuses its symptom.
-It tests nothing in a run where the source has a higher id than the emptied server, since the pages then use that server's own connection, which the case neither slows nor resets.
+The case `disks/broken_connections_slow_a_copy_of_large_items` also covers the server's part.
+At first it tested nothing in a run where the source had a higher id than the emptied server, since the pages then used that server's own connection, which the case neither slows nor resets.
+It now empties the server with the highest id, after taking the lead from it. It fails unless the pages crossed the slow link and a connection was reset, and CI no longer excuses its symptom.
 
 **Cost.** A page that had arrived just before its connection ended may be sent twice. A page that no connection lasts long enough to carry still never arrives, since an item is never split.

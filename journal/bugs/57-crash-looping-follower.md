@@ -15,4 +15,4 @@ latest end. Each life got a lease before the last one's had ended, so the limit 
 
 **Review.** A review reran both cases with the new rules for rejoining, and read how the list of fenced leases is bounded. It found nothing.
 
-**A set-up that failed.** The second case tests nothing unless a server starts within 0.15 s, which a busy machine can spoil. CI now excuses that complaint alone, and still fails if writes stop.
+**A set-up that failed.** The second case tests nothing unless a server starts within 0.15 s, which a busy machine can spoil. CI excused that complaint at first. The case now runs with its data in memory, beside only a few others, and a slow start fails it.

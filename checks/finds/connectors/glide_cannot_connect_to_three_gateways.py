@@ -20,7 +20,7 @@ const addresses = process.argv.slice(1).map(port => ({host: '127.0.0.1', port: +
     const began = Date.now(), took = () => Date.now() - began;
     await glide.GlideClusterClient.createClient({addresses}).then(
       async client => { seen.push([await client.get('tea'), took()]); client.close() },
-      error => seen.push([error.message, took()]));
+      error => seen.push([`failed: ${error.message}`, took()]));
   }
   console.log(JSON.stringify(seen));
   process.exit();
@@ -34,6 +34,7 @@ def case(cluster):
     assert all(it("GET", "tea") == b"3" for it in gateways)
     seen = json.loads(ended(spawn("node", "-e", PROGRAM, *[it.port for it in gateways[CONTROL:]]))[1])
     errors, times = [it for it, _ in seen if it != "3"], [it for _, it in seen]
+    assert all(str(it).startswith("failed: ") for it in errors), f"a wrong value: {errors}"
     return (
         errors,
         f"{len(errors)} of {len(seen)} connections failed {set(errors) or ''}; "

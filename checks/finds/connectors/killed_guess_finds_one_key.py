@@ -10,6 +10,7 @@ import sys
 import time
 
 import case_rig
+from rig import Error
 
 BY_CPU = "--cpu" in sys.argv
 COUNT = 200 if BY_CPU else 900
@@ -29,6 +30,7 @@ def case(cluster):
     declared, began = keys if case_rig.CONTROL else [], time.monotonic()
     replies = [client("EVAL", SCRIPT, len(declared), *declared) for _ in range(3)]
     took = (time.monotonic() - began) / 3
+    assert all(it == COUNT or isinstance(it, Error) for it in replies), f"a wrong sum: {replies}"
     return COUNT not in replies, f"three calls gave {[str(it)[-24:] for it in replies]}, in {took:.1f} s each"
 
 

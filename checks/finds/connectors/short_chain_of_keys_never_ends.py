@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import case_rig
-from rig import Client
+from rig import Client, Error
 
 DEPTH = 20
 JSON = """local id, names = 0, {}
@@ -48,6 +48,7 @@ def case(cluster):
     with ThreadPoolExecutor(8 if is_path else 1) as pool:
         results = list(pool.map(call, range(16 if is_path else 3)))
     failed = [reply for reply, _ in results if reply != DEPTH]
+    assert all(isinstance(it, Error) for it in failed), f"a wrong depth: {failed}"
     slowest = max(took for _, took in results)
     return failed, f"{len(failed)} of {len(results)} failed, the slowest took {slowest:.2f} s {str(failed[:1])[:120]}"
 

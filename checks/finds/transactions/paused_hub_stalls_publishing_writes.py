@@ -29,6 +29,8 @@ def case(cluster):
     written = time.monotonic() - began
     sender.join()
     answered = time.monotonic() - began
+    (reply,) = replies
+    assert reply and (reply[0] == 2 or str(reply).startswith("UNKNOWN")), f"the write shows, but EXEC gave {reply}"
     return (
         written > 2,
         f"the write took effect after {written:.1f} s, and EXEC gave {replies[0]} after {answered:.1f} s",

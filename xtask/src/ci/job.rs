@@ -40,6 +40,8 @@ pub enum Lane {
     Timed,
     /// The same, and it pins its processes to certain cores, so one runs at a time.
     Pinned,
+    /// It needs a few cores without delay, so only others of its lane run beside it.
+    Calm,
     /// It needs quick syncs or many cores, so no other timed job runs beside it.
     Alone,
     /// It would disturb timed jobs, as by flooding the disk, so it starts when they have ended.
@@ -181,7 +183,7 @@ impl Job {
         let priority = match self.lane {
             Lane::Background => "nice -n 15",
             Lane::Idle | Lane::Long => "chrt --idle 0",
-            Lane::Urgent | Lane::Timed | Lane::Pinned | Lane::Alone | Lane::Last => "",
+            Lane::Urgent | Lane::Timed | Lane::Pinned | Lane::Calm | Lane::Alone | Lane::Last => "",
         };
         let is_apart =
             workplace.has_namespaces && !self.shares_network && shell::is_installed("ip");

@@ -6,7 +6,7 @@ use super::times::Times;
 /// How tightly the jobs with real timeouts are packed. Their stage's length falls nearly in
 /// proportion, but more of them share the cores and the disk. Lower it if jobs fail in a whole run
 /// and pass alone. `journal/ci.md` has the minutes for each value.
-const CROWDING: f64 = 1.0;
+const CROWDING: f64 = 1.75;
 /// Before crowding, a timed job is given this many times the cores that it uses on average, since it
 /// works in bursts. Guessed.
 const HEADROOM: f64 = 2.0;
@@ -47,8 +47,9 @@ impl<'a> Queue<'a> {
                 Lane::Idle | Lane::Long => {
                     (cpu_seconds, used.min(self.cores / IDLE_AT_ONCE_MIN).max(1.0))
                 }
-                // It goes first, when no other has to end for it or has left work for the disk.
-                Lane::Alone => (f64::INFINITY, self.cores),
+                // These go first, when no other has to end for them or has left work for the disk.
+                Lane::Calm => (f64::INFINITY, reserved.min(self.cores)),
+                Lane::Alone => (f64::MAX, self.cores),
                 Lane::Timed | Lane::Pinned => (wall_seconds, (reserved / CROWDING).min(self.cores)),
                 Lane::Last => (wall_seconds, reserved.min(self.cores)),
             };
@@ -112,11 +113,13 @@ impl<'a> Queue<'a> {
         let is_before_the_last = || unended().any(|it| it.lane != Lane::Last);
         // A low priority isn't enough for what computes: Linux may share the cores out by session.
         let is_computing = || unended().any(|it| pool(it.lane) != Lane::Timed);
+        let must_wait = || is_computing() || unended().any(|it| it.lane == Lane::Calm);
         let is_held = match job.lane {
             Lane::Urgent | Lane::Background | Lane::Idle => false,
             Lane::Long => entry.is_put_off && is_before_the_last(),
-            Lane::Timed | Lane::Alone => is_computing(),
-            Lane::Pinned => is_computing() || self.running.iter().any(|it| it.lane == Lane::Pinned),
+            Lane::Calm => is_computing(),
+            Lane::Timed | Lane::Alone => must_wait(),
+            Lane::Pinned => must_wait() || self.running.iter().any(|it| it.lane == Lane::Pinned),
             Lane::Last => is_before_the_last(),
         };
         !is_held
@@ -129,7 +132,7 @@ fn pool(lane: Lane) -> Lane {
     match lane {
         Lane::Urgent | Lane::Background => Lane::Urgent,
         Lane::Idle | Lane::Long => Lane::Idle,
-        Lane::Timed | Lane::Pinned | Lane::Alone | Lane::Last => Lane::Timed,
+        Lane::Timed | Lane::Pinned | Lane::Calm | Lane::Alone | Lane::Last => Lane::Timed,
     }
 }
 
@@ -206,6 +209,18 @@ mod tests {
             assert_eq!(started(&mut queue), [name]);
             queue.end(name);
         }
+    }
+
+    #[test]
+    fn calm_jobs_run_together_and_beside_no_other() {
+        let times = Times::default();
+        let mut queue = Queue::new(32, &times);
+        queue.add(vec![job("timed", Lane::Timed), job("a", Lane::Calm), job("b", Lane::Calm)]);
+        assert_eq!(started(&mut queue), ["a", "b"]);
+        queue.end("a");
+        assert!(started(&mut queue).is_empty());
+        queue.end("b");
+        assert_eq!(started(&mut queue), ["timed"]);
     }
 
     #[test]
