@@ -1,5 +1,7 @@
 # CI fails for every lost write, from one queue
 
+The sections are in the order of events. [The last three](#from-35-minutes-to-23) have today's rules.
+
 ## The problem
 
 A review of 0.5 ran the judge of the known bugs on made-up output, and read the rest.
@@ -124,28 +126,6 @@ One whole run failed on `after_a_power_cut_one_machine_that_never_returns_stops_
 On a busy machine the test failed 18 times in 60, always with "connection refused": it restarted the gateway, and asked for the status before the new process had opened its port.
 No program can listen before it runs, so the test was wrong. The tests' `restart` now waits until a gateway listens, which covers the 13 other places that restart one. It then passed 30 times in 30.
 
-## The checks
-
-| check | what it does |
-|---|---|
-| `build`, `run`, `test` | builds with the lock file as it is, starts the program as the README does, and runs `cargo test --workspace` |
-| `format`, `clippy`, `doc` | rustfmt, and Clippy and rustdoc without warnings |
-| `lint`, `ruff` | ruff, mypy, ShellCheck, ESLint, Luacheck and the C compiler's warnings. The files in `.ci/lint/exempt.txt` get only ruff's search for likely bugs |
-| `tidy` | no crate imports a higher layer; links and paths in documents exist; the indexes are complete |
-| `fuzz-targets` | the fuzzer's targets still compile. Fuzzing is random, so it is not part of this run |
-| `audit` | [a short audit](../checks/independent-audit/short.py) of real processes: a sound build keeps every promise, and each planted bug breaks the one that it should. Half of it needs root, `nft`, `tcpdump` and `redis-server` |
-| `known-bugs` | [each known bug's cases](../checks/README.md) on real processes. A wrong answer, a lost write or a hang fails it. It needs root |
-| `audit-checks`, `known-bugs-judge` | try the judges of those two on outcomes that are known to be bad |
-| `planted-loss` | plants a bug that loses a write, and requires that a run of `known-bugs` fail for it |
-| `guide` | follows the operating guide on three hosts, with TLS, a partition and new certificates |
-| `dependencies`, `advisories` | `cargo deny`: licences, sources and banned crates; the RustSec database |
-| `dist`, `package` | makes the archive and the Debian package; installs the package, runs a cluster from it, and removes it |
-| `stock-clients` | drives real clusters with unmodified Redis clients, applications and a browser |
-
-All cases run from one queue, longest first, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo
-hands to the queue. Those in virtual time run first. A case with real timeouts starts after them, when there are cores for it.
-The queue goes by the times in `.ci/times.tsv`, and a new case needs no entry. To renew them, copy `target/ci/times.tsv` there after a whole run on an idle machine.
-
 ## A search for a leader that kept its first map
 
 `the_small_samples_of_0_3_and_0_4_are_opened` failed in one whole run of four: `HUDDLE.MOVE` found no leader of a cell that had one. That test starts every server at a new address.
@@ -180,3 +160,97 @@ To look for other fragile cases, we ran about 440 of the known bugs' cases once,
 The third paused an export after half of the time that an earlier one had taken. It and its sibling now flush the target by a count of bytes, and both still fail on a program without bug 450's fix.
 
 In the first run of this queue, the three jobs passed. Bug 80's case used 20 cores on average, where the record had given it under five. One other job failed, which was [bug 433's case](bugs/433-wide-requests-starve.md).
+
+## From 35 minutes to 23
+
+Waiting for the simulation, and 0.7's new cases, had brought a whole run to 35 minutes. The README's `cargo test --workspace` took 4.6 hours of CPU.
+No case's limits, workload or seed changed in what follows. **The minutes here are calculated, and no whole run had been timed.**
+
+We first measured what the record lacked: 176 known-bug cases and 1,861 tests, about eight at once on four cores of a machine at a load of 60 to 80.
+The cases used about 0.35 cores on average. Only one failed: bug 423's transaction of 70 MB got `UNAVAILABLE`, presumably at its deadline. It has no fault and needs no disk, so it now has its data in memory.
+
+| step | what it gains by itself | what it risks |
+|---|---|---|
+| The comparisons with Redis keep their data in memory. | 19 CPU minutes of the random commands. With Redis's own tests they now take 29, where the record had guessed 83. | Items move by the clock, so about half as many move for each command: 16,000 in 100,000 commands, where 100 are required. |
+| The simulation has the profile `checked`. | It ran 1.24 times as fast, with the same results. That saves about 28 CPU minutes, and its build costs 16. | Nothing, since it has the same assertions. |
+| `default-members` makes `cargo run --release` share the package's build. | 9 CPU minutes, which ran beside the floods. | A bare `cargo test` tests only the program's package. |
+| The last of the long tests in virtual time run beside the floods, kept off 16 cores. | Up to 61 CPU minutes leave the first stage, or about two minutes. | The floods share the caches and memory with them. They had a build beside them before. |
+| Three small cases that ran alone now run together, with five more that need a calm machine. | A minute. | Two of them share the disk. The others are in memory. |
+| `CROWDING` is 1.75. | Seven minutes. | This is the real risk: more clusters share the disk and the cores. |
+
+For the first step, 5,130 random commands took these CPU seconds, once each:
+
+| | on disk | in memory |
+|---|---|---|
+| the debug build | 12.5 | **6.8** |
+| the release build | 7.7 | 4.6 |
+
+We replayed the queue's rules on the recorded times, for 32 cores. The 871 timed jobs add up to 363 minutes, and 180 of CPU.
+
+| `CROWDING` | the timed stage, minutes | jobs at once, mean and most | cores in use, mean and most | a whole run, minutes |
+|---|---|---|---|---|
+| 1, as before | 16.2 | 22, 31 | 11, 14 | 29.8 |
+| 1.25 | 12.9 | 28, 38 | 14, 18 | 26.5 |
+| 1.5 | 10.8 | 34, 46 | 17, 22 | 24.4 |
+| **1.75** | 9.2 | 39, 51 | 20, 25 | 22.8 |
+| 2 | 8.9 | 41, 59 | 20, 29 | 22.5 |
+
+More gains nothing, because the four cases that pin their cores take 8.8 minutes in a row.
+The rest of a run is 5.5 minutes for the first stage, 0.6 for the calm cases, 3.6 for `written_set_limited` and 3.9 for the floods.
+The first stage is its 147 CPU minutes at nine tenths of the cores, after building `xtask`. The largest ranges of seeds have only been scaled up from samples, and may add two minutes.
+The record probably also lacks the CPU time of servers that a case leaves to end with its namespace, so more cores may be in use than the table says.
+
+| what we didn't do | why |
+|---|---|
+| Build all tests at `opt-level = 3`. | It changes the timing of every case on real processes, and planted bugs must still show in those. |
+| Compare the release build with Redis. | It would save 7 more CPU minutes, but lose the assertions and the checks for overflow. |
+| Run the floods first, beside the simulation. | It gains as much, but every timed case would then follow their writes to its disk. |
+| Keep all cases' data in memory. | Real syncs are part of what a fault test tests. |
+| Give the pinned cases separate cores. | Servers choose their threads by the cores that they see, so it changes the workload. |
+| Lower the least share to half a core, and the factor only to 1.5. | The replay took 10.4 minutes with up to 57 jobs at once, which is worse in both. |
+
+**The README's command.** A test that takes over about 20 s is marked `#[ignore = "long"]`, and `sample.rs` gives the simulation eight seeds of each workload and of six modes in their place.
+What is left adds up to 38 CPU minutes, and the build to 25. Cargo runs one test program after another, and the recorded times give about nine minutes for that on eight cores, after the build.
+Four of those are tests on real clusters, which mostly wait. `--quick` runs the same tests from the queue, with the linters.
+We considered `test = false` for the long files, but `cargo check --all-targets` would then skip them. A variable for the number of seeds would have needed a condition on every check of a rare path.
+
+The simulation spends 12% of its time in `memcmp`, and comparisons of `Lineage` and `SavedState` are high in its profile. We didn't follow that up.
+
+## No wrong answer is excused
+
+We read every case of `checks/finds` that was excused or left out, and the verdicts that the others' symptoms match.
+
+| cases | what was wrong | now |
+|---|---|---|
+| Eight of bugs 361, 362 and 439, and one of 272 | They judge data or order, and were left out. | They must pass. Three have deadlines that a crowd could spoil, so they run among the calm cases. |
+| 57 and 468 | They could pass without reaching their fault. | That fails them, and nothing of theirs is excused. |
+| 321, 378, and two scripts of 322 | A wrong value counted as the excused failure, or wasn't looked at. | They assert that each reply is right or an error. |
+| 455 | Any reply to `EXEC` was excused, even one that denied a write that showed. | It asserts the reply. |
+| Seven of Redis's own tests, mostly of expiry under `WATCH` | They were skipped for their margins of a second. | They are a calm case. |
+
+The others excuse only a wait, a rate or an error reply. The audit's cases are judged breach by breach, so their symptoms hide nothing.
+
+Two gaps are left. Seven cases of bugs 92, 284, 374, 413 and 454 need the programs of 0.5 or 0.6, which CI doesn't build, and some of them judge lost keys.
+And Redis's stress tests, and a few that count on its single thread, are still skipped: `.ci/stock/redis_adapter.py` names them.
+
+## The checks
+
+| check | what it does |
+|---|---|
+| `build`, `run`, `test` | builds with the lock file as it is, starts the program as the README does, and runs `cargo test --workspace`, with the long tests that it leaves out |
+| `simulation` | the fault simulation's long ranges of seeds, and its search for each planted bug |
+| `format`, `clippy`, `doc` | rustfmt, and Clippy and rustdoc without warnings |
+| `lint`, `ruff` | ruff, mypy, ShellCheck, ESLint, Luacheck and the C compiler's warnings. The files in `.ci/lint/exempt.txt` get only ruff's search for likely bugs |
+| `tidy` | no crate imports a higher layer; links and paths in documents exist; the indexes are complete |
+| `fuzz-targets` | the fuzzer's targets still compile. Fuzzing is random, so it is not part of this run |
+| `audit` | [a short audit](../checks/independent-audit/short.py) of real processes: a sound build keeps every promise, and each planted bug breaks the one that it should. Half of it needs root, `nft`, `tcpdump` and `redis-server` |
+| `known-bugs` | [each known bug's cases](../checks/README.md) on real processes. A wrong answer, a lost write or a hang fails it. It needs root |
+| `audit-checks`, `known-bugs-judge` | try the judges of those two on outcomes that are known to be bad |
+| `planted-loss` | plants a bug that loses a write, and requires that a run of `known-bugs` fail for it |
+| `guide` | follows the operating guide on three hosts, with TLS, a partition and new certificates |
+| `dependencies`, `advisories` | `cargo deny`: licences, sources and banned crates; the RustSec database |
+| `dist`, `package` | makes the archive and the Debian package; installs the package, runs a cluster from it, and removes it |
+| `stock-clients` | drives real clusters with unmodified Redis clients, applications and a browser |
+
+All cases run from one queue, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo hands to the queue.
+[The checks' README](../checks/README.md#how-ci-runs-them) has the stages of a run, and says how to renew the times.

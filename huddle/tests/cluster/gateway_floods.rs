@@ -326,6 +326,7 @@ fn scripts_whose_replies_find_no_room_are_refused_and_change_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_items_that_scripts_read_and_make_stay_within_the_budget() {
     let cluster = TestCluster::start_with(3, |options, _| {
         options

@@ -92,6 +92,7 @@ fn copies_of_a_set_that_is_read_again_and_again_are_counted() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_wide_set_counts_as_the_memory_that_it_takes() {
     let (cluster, sets) = (start(3), keys("set", 100));
     sets.iter().for_each(|set| add_members(&cluster, set, 20_000));
@@ -125,6 +126,7 @@ fn the_results_of_writes_dont_pile_up_behind_a_silent_cell() {
 }
 
 #[test]
+#[ignore = "long"]
 fn wide_queries_that_wait_for_a_silent_cell_make_way_for_one_that_doesnt_need_it() {
     let cluster = TestCluster::start_with(6, |options, _| {
         let args = ["--buffer-bytes=33554432", "--deadline-ms=60000"];

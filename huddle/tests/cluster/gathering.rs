@@ -148,6 +148,7 @@ fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_large_set_gathers_although_it_is_all_that_the_cluster_holds() {
     let cluster = TestCluster::start_without_copies(12);
     let (mut redis, keys) = (cluster.redis(), keys("item", 600));

@@ -190,6 +190,7 @@ fn a_server_cut_off_from_its_cell_is_healthy_but_not_ready() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_status_shows_an_order_as_soon_as_it_is_confirmed() {
     let cluster = TestCluster::start(3);
     let mut gateway = cluster.gateway(0).unwrap();

@@ -10,6 +10,7 @@ use serde_json::Value;
 use crate::support::*;
 
 #[test]
+#[ignore = "long"]
 fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
     let mut cluster = TestCluster::start_with(9, |options, _| {
         options.server_args.push("--placement=hash".into());
@@ -138,6 +139,7 @@ fn a_gateway_says_why_it_refuses_an_unrelated_generation() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     let mut cluster = TestCluster::start_with(6, |options, _| {
         options.server_args.push("--placement=hash".into());
@@ -257,6 +259,7 @@ fn recover_succeeds_only_once_every_cell_serves() {
 }
 
 #[test]
+#[ignore = "long"]
 fn recover_fails_if_a_cell_stops_in_the_mend() {
     let (mut cluster, apply) = with_a_cell_to_salvage();
     let (tool, report) = cluster.start_recover(&apply);

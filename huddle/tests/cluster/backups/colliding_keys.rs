@@ -68,6 +68,7 @@ fn scan(redis: &mut [Connection]) -> (Vec<Vec<u8>>, usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed() {
     let cluster = TestCluster::start_with(3, |options, _| {
         options.gateways = 2;

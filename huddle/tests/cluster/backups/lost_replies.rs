@@ -175,6 +175,7 @@ fn a_restore_goes_on_if_a_key_in_doubt_has_only_moved() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_does_if_the_new_cells_leader_has_restarted_since() {
     let mut cluster = TestCluster::start(6);
     let (mut redis, finish) = hold_restore(&cluster, REPLACE, Some(5), false);
