@@ -71,6 +71,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
 | [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |
+| [what-a-query-costs](what-a-query-costs.md) | How are a query's requests counted, and the servers that it waits for? |
 
 ## Moving and finding items
 

@@ -111,7 +111,7 @@ def watch_under_load(cluster, options):
 
     timing = "--ramp", WARMUP_SECONDS, "--warmup", WARMUP_SECONDS, "--seconds", options.seconds + 3 + round(servers * READING_SECONDS_PER_SERVER)
     run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load, *timing, on_line=on_line)
-    print("at {queries_per_second:.0f}/s: fan-out {fanout:.1f}, {moves_per_query:.2f} moves a query, {errors} errors, {wrong_answers} wrong".format(**run))
+    print("at {queries_per_second:.0f}/s: fan-out {fanout:.1f}, {costs}, {moves_per_query:.2f} moves a query, {errors} errors, {wrong_answers} wrong".format(costs=lab.costs(run), **run))
     print_roles(cluster, *readings)
 
 

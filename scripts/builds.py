@@ -82,6 +82,7 @@ def play(options, trace, cluster, number):
     return {
         "server_cpu_us": round(1000 * cpu_ms / options.rate),
         **{name: round(run[name], 3) for name in figures},
+        **{name: run.get(name) for name in lab.COSTS},
         "leader": leader,
         "follower": follower,
         "most_own_mb": round(max(map(own_megabytes, cluster.servers.values())), 1),

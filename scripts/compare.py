@@ -156,7 +156,8 @@ class Arena:
         peak = (result["peak"] or {}).get("rate") or 0
         lab.note(
             f"{row} {self.servers} {system}: {result['queries_per_second']:.0f}/s, p99 {result['p99_ms']:.2f} ms, "
-            f"fan-out {result['fanout']:.2f}, {result['errors']} errors" + (f"; peak {peak:.0f}/s" if peak else "")
+            f"fan-out {result['fanout']:.2f}, {lab.costs(result)}, {result['errors']} errors"
+            + (f"; peak {peak:.0f}/s" if peak else "")
         )
 
     def throughput(self, system):

@@ -10,6 +10,8 @@ FIGURES = {
     "p99_ms": 1,
     "write_p99_ms": 1,
     "fanout": 2,
+    "servers_waited_for": 1,
+    "requests_per_query": 1,
     "moves_per_query": 2,
     "move_price": 0,
     "busiest_over_mean_cpu": 2,
@@ -28,6 +30,8 @@ COLUMNS = [
     ("p99 ms", "p99_ms", 1, max),
     ("write p99 ms", "write_p99_ms", 1, max),
     ("fan-out", "fanout", 1, max),
+    ("servers waited for", "servers_waited_for", 1, max),
+    ("requests", "requests_per_query", 1, max),
     ("moves a query", "moves_per_query", 2, max),
     ("busiest / mean CPU", "busiest_over_mean_cpu", 1, max),
     ("CPU µs a query", "machine_cpu_us_per_query", 0, max),
@@ -45,7 +49,7 @@ def from_record(record):
     result = record["result"]
     peak = result["peak"]["rate"] if result["peak"] else 0 if result["probes"] else None
     result = result | {"peak": peak, "write_p99_ms": result["write_p99_ms"] if result["writes"] else None}
-    figures = {name: "" if result[name] is None else f"{result[name]:.{digits}f}" for name, digits in FIGURES.items()}
+    figures = {name: "" if result.get(name) is None else f"{result[name]:.{digits}f}" for name, digits in FIGURES.items()}
     probes = " ".join(map(probe_text, result["probes"]))
     return {name: str(record[name]) for name in LABELS} | figures | {"probes": probes}
 
@@ -56,7 +60,7 @@ def read(path):
 
 
 def text(rows):
-    return "\n".join(",".join(line) for line in [HEADING, *(row.values() for row in rows)])
+    return "\n".join(",".join(line) for line in [HEADING, *([row.get(name, "") for name in HEADING] for row in rows)])
 
 
 def spread(values, digits, worst):
@@ -83,7 +87,7 @@ def table(rows):
     for (workload, servers), systems in groups.items():
         for system, runs in systems.items():
             ours = systems.get("huddle", []) if system != "huddle" else []
-            figures = lambda name: [float(run[name]) for run in runs if run[name]]
+            figures = lambda name: [float(run[name]) for run in runs if run.get(name)]
             yield [
                 *[workload, servers, system, len(runs)],
                 *[spread(ratios(name, ours, runs), 2, min) for name in ("queries_per_second", "peak")],

@@ -52,7 +52,8 @@ def measure(options, case, cores):
         run = lab.bench(options.bench or options.program, trace, "--gateway", cluster.addresses, *timing, on_line=on_line)
     seconds, gateway_cpu, server_cpu = (last - first for first, last in zip(*marks))
     rate = run["queries_per_second"]
-    print(f"{case} {rate:.0f}/s, fan-out {run['fanout']:.2f}, gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
+    print(f"{case} {rate:.0f}/s, fan-out {run['fanout']:.2f}, {lab.costs(run)},",
+          f"gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
           f"({gateway_cpu / seconds / len(gateway_cores):.0%} busy), servers {server_cpu / seconds / len(server_cores):.0%} busy,",
           f"{run['moves_per_query']:.2f} moves a query, {run['errors']} errors, {run['wrong_answers']} wrong", flush=True)
     return run["wrong_answers"]

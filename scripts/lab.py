@@ -21,6 +21,8 @@ from pathlib import Path
 
 PROGRAM = str(Path(__file__).resolve().parent.parent / "target" / "release" / "huddle")
 STARTED = time.monotonic()
+# What `huddle bench` reports beside fan-out. A release before 0.8 counts neither.
+COSTS = "servers_waited_for", "requests_per_query"
 # A key of about six digits, and what capacity charges for each record.
 ITEM_OVERHEAD_BYTES = 6 + 16
 
@@ -115,6 +117,12 @@ def bench(program, *options, on_line=None):
             raise RuntimeError(f"this failed: {' '.join(command)[:300]}")
         output.seek(0)
         return json.load(output)
+
+
+def costs(run):
+    """Those figures of a run, in words."""
+    servers, requests = ("-" if run.get(name) is None else f"{run[name]:.1f}" for name in COSTS)
+    return f"{servers} servers waited for, {requests} requests"
 
 
 def at_second(second, action):

@@ -19,9 +19,10 @@ from typing import Any
 # `huddle bench` charges a failure this wait too.
 FAILURE_MICROS = 5_000_000
 HEADING = (
-    "second queries/s fan-out    p50    p90    p99  p99.9  failed | writes/s    p99 failed |"
+    "second queries/s fan-out waits for requests    p50    p90    p99  p99.9  failed | writes/s    p99 failed |"
     " moves/s copies/s keyless busiest | CPU %, mean and most: servers, clients"
 )
+SLOW_FIELDS = "fanout", "rounds", "requests", "server"
 Part = dict[str, Any]
 
 
@@ -81,6 +82,12 @@ class Span:
             cells[max(sample.get("cell", -1) for sample in server)].append(self.rate(server, "items_arrived"))
         return sum(map(statistics.median, cells.values()))
 
+    def cost(self, name: str) -> str:
+        """A mean over the clients' seconds. One without an answer still has its requests."""
+        known = [it for it in self.seconds if it.get(name) is not None]
+        weights = [max(it["queries"], 1) for it in known]
+        return f"{statistics.fmean([it[name] for it in known], weights):.1f}" if known else "-"
+
     def line(self) -> str:
         (reads, rate, failed), (writes, write_rate, failed_writes) = self.waits("read"), self.waits("write")
         fanout = sum(it["fanout"] * it["queries"] for it in self.seconds) / max(reads.total() - failed, 1)
@@ -88,7 +95,7 @@ class Span:
         served = self.server_rates("items_served") or [0]
         busy = (self.machine_rates(parts, "machine", "busy") for parts in (self.hosts, self.clients))
         return (
-            f"{rate:9.0f} {fanout:7.2f} "
+            f"{rate:9.0f} {fanout:7.2f} {self.cost('servers_waited_for'):>9} {self.cost('requests_per_query'):>8} "
             + " ".join(f"{quantile_ms(reads, quantile):6.1f}" for quantile in (0.5, 0.9, 0.99, 0.999))
             + f" {failed:7} | {write_rate:8.0f} {quantile_ms(writes, 0.99):6.1f} {failed_writes:6} |"
             + f" {self.moves():7.0f} {sum(self.server_rates('bundle_pushed')):8.0f} {keyless:7.1f}"
@@ -117,7 +124,7 @@ class Span:
             commonest = collections.Counter(query.get(name) for query in queries).most_common(4)
             return f"{name} " + ", ".join(f"{value}: {times / len(queries):.0%}" for value, times in commonest)
 
-        return f"of {len(queries)} slow queries: " + "; ".join(map(shares, ("fanout", "rounds", "server")))
+        return f"of {len(queries)} slow queries: " + "; ".join(map(shares, SLOW_FIELDS))
 
 
 def show(parts: list[Part], step: int, start: int = 0, end: int | None = None, without_zone: int | None = None) -> None:

@@ -13,7 +13,10 @@ import time
 
 import lab
 
-COUNTED = ("queries_per_second", "fanout", "keyless_messages_per_query", "p50_ms", "p99_ms", "errors", "wrong_answers")
+COUNTED = (
+    *("queries_per_second", "fanout", "servers_waited_for", "requests_per_query", "keyless_messages_per_query"),
+    *("p50_ms", "p99_ms", "errors", "wrong_answers"),
+)
 
 
 def measure(options: argparse.Namespace, gateways: int) -> dict[str, float]:

@@ -117,7 +117,7 @@ def rate(options, cluster, gateways):
         "feed_cpu_percent": round(100 * feed / seconds, 1),
         "coordinator_cpu_percent": round(100 * max(servers[host] for host in hosts) / seconds, 1),
         "median_server_cpu_percent": round(100 * statistics.median(servers) / seconds, 1),
-    } | {name: reads[name] for name in ("fanout", "errors", "wrong_answers")}
+    } | {name: reads[name] for name in ("fanout", *lab.COSTS, "errors", "wrong_answers")}
 
 
 def beside(options, cluster, gateways):
@@ -172,7 +172,7 @@ def storm(options, cluster, gateways):
         with on_cores(options.reader_cores):
             run = bench(options, map(keys_of, sets[:READ_SETS]), gateways, *load)
         taken_in = (samples[-1][2] - first[2]) / (samples[-1][1] - first[0])
-        figures = {name: run[name] for name in ("p50_ms", "p99_ms", "fanout", "errors", "wrong_answers")}
+        figures = {name: run[name] for name in ("p50_ms", "p99_ms", "fanout", *lab.COSTS, "errors", "wrong_answers")}
         return figures | {"share_of_inbound_rate": round(taken_in / options.inbound_rate, 3)}
 
     watcher = threading.Thread(target=watch, daemon=True)

@@ -95,6 +95,8 @@ class Trial:
         if self.options.verbose:
             print("  answers", *[round(count) for count in arrived[: loads[0][2]]])
             print("  fan-out", *[round(row["fanout"], 1) for row in results[0]["timeline"][::3]])
+            for name in lab.COSTS:
+                print(f"  {name}", *[round(row.get(name) or 0, 1) for row in results[0]["timeline"][::3]])
             print("  p99, ms", *["-" if row["read_errors"] else round(row["p99_ms"]) for row in results[0]["timeline"]])
         return results, arrived
 

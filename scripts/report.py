@@ -62,18 +62,20 @@ def ratios(figure, ours, theirs):
 
 def throughput_table(sizes):
     yield [
-        *["servers", "system", "peak queries/s", "closed-loop queries/s", "its p99 ms", "fan-out", "moves a query"],
+        *["servers", "system", "peak queries/s", "closed-loop queries/s", "its p99 ms", "fan-out"],
+        *["servers waited for", "requests", "moves a query"],
         *["busiest / mean", "CPU µs a query", "write p50 ms", "write p99 ms", "errors / wrong", "runs"],
     ]
     for servers, systems in sorted(sizes.items()):
         for system, runs in systems.items():
             at_peak = [run["peak"] or run for run in runs]
-            column = lambda name, digits: spread([run[name] for run in at_peak], digits)
+            column = lambda name, digits: spread([run.get(name) for run in at_peak], digits)
             skews = [run["busiest_server_reads"] / run["mean_server_reads"] for run in at_peak if run["mean_server_reads"]]
             writes = [column(f"write_{name}_ms", 1) if at_peak[0]["writes"] else "-" for name in ("p50", "p99")]
             yield [
                 *[servers, LABELS[system], spread(map(peak, runs), 0, min), spread(map(closed, runs), 0, min)],
-                *[spread([run["p99_ms"] for run in runs], 1), column("fanout", 2), column("moves_per_query", 3)],
+                *[spread([run["p99_ms"] for run in runs], 1), column("fanout", 2)],
+                *[column("servers_waited_for", 1), column("requests_per_query", 1), column("moves_per_query", 3)],
                 *[spread(skews, 1), column("machine_cpu_us_per_query", 0), *writes, failures(runs), len(runs)],
             ]
 
@@ -88,14 +90,19 @@ def ratio_table(sizes):
 
 
 def moving_table(sizes):
-    yield ["servers", "queries/s", "p99 still", "p99 moving", "ratio", "moves a query", "fan-out", "errors / wrong"]
+    yield [
+        *["servers", "queries/s", "p99 still", "p99 moving", "ratio", "moves a query"],
+        *["fan-out", "servers waited for", "requests", "errors / wrong"],
+    ]
     p99 = lambda run: run["p99_ms"]
     for servers, systems in sorted(sizes.items()):
         still, moving = systems.get("still", []), systems.get("moving", [])
         yield [
             *[servers, f"{still[0]['rate']:,.0f}", spread(map(p99, still), 2), spread(map(p99, moving), 2)],
             *[spread(ratios(p99, moving, still), 2), spread([run["moves_per_query"] for run in moving], 3, min)],
-            *[spread([run["fanout"] for run in moving], 2), failures(still + moving)],
+            spread([run["fanout"] for run in moving], 2),
+            *[spread([run.get(name) for run in moving], 1) for name in ("servers_waited_for", "requests_per_query")],
+            failures(still + moving),
         ]
 
 

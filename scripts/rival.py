@@ -33,6 +33,8 @@ Figures = dict[str, float]
 Turn = dict[str, Figures]
 # The names of `bench`'s figures of a whole cluster. A program that doesn't count one has none.
 CLUSTER_FIGURES = {
+    "waited_for": "servers_waited_for",
+    "requests": "requests_per_query",
     "moved": "moves_per_query",
     "copied": "copies_per_query",
     "keyless": "keyless_messages_per_query",
@@ -40,7 +42,7 @@ CLUSTER_FIGURES = {
 # Each column of the report, and its decimal places.
 COLUMNS = {
     **{"rate": 0, "p50": 2, "p99": 1, "write_p99": 1, "servers_cpu": 0, "front_cpu": 0},
-    **{"fanout": 2, "moved": 2, "copied": 2, "keyless": 1, "busiest": 1, "errors": 0},
+    **{"fanout": 2, "waited_for": 1, "requests": 1, "moved": 2, "copied": 2, "keyless": 1, "busiest": 1, "errors": 0},
 }
 # Several processes of clients must each draw the trace before they start together.
 CLIENTS_START_SECONDS = 4
@@ -177,7 +179,8 @@ def summary(runs: list[Figures], column: str) -> str:
 
 def report(systems: dict[str, System], turns: dict[str, list[Turn]]) -> None:
     print("Each figure is the median run's, with the worst in brackets. Waits are in ms, and CPU is in µs a query.")
-    print("Items moved and copied, and keyless messages, are for one query. The busiest load is over the mean.")
+    print("The servers waited for, requests, items moved and copied, and keyless messages are for one query.")
+    print("The busiest load is over the mean.")
     for pace in "closed", "fixed":
         print(f"\n| {pace} | {' | '.join(COLUMNS)} |\n|---{'|---' * len(COLUMNS)}|")
         for name, own in turns.items():

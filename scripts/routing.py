@@ -20,7 +20,7 @@ FAULT_SECOND, PAUSE_SECONDS = 5, 2
 
 def show(name, run):
     print(
-        f"{name:28} fan-out {run['fanout']:6.3f}  {run['queries_per_second']:7.0f} queries/s  "
+        f"{name:28} fan-out {run['fanout']:6.3f}, {lab.costs(run)}  {run['queries_per_second']:7.0f} queries/s  "
         f"p99 {run['p99_ms']:6.2f} ms  {run['errors']} errors  {run['wrong_answers']} wrong",
         flush=True,
     )

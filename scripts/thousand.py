@@ -112,6 +112,7 @@ def tenth(options: argparse.Namespace, cluster: lab.Huddle, bench: Callable[...,
 
 def summary(run):
     names = ["queries", "writes", "fanout", "moves_per_query", "p50_ms", "p99_ms", "wrong_answers", "read_back_errors"]
+    names += lab.COSTS
     failed = {name: sum(second[name] for second in run["timeline"]) for name in ("read_errors", "write_errors")}
     fanouts = [round(second["fanout"], 1) for second in run["timeline"][::20]]
     return {name: run[name] for name in names} | failed | {"fanout_every_20_seconds": fanouts}

@@ -30,9 +30,11 @@ await logIn(readFileSync(passwordFile, "utf8").trim());
 
 await sees("#health", "All cells healthy");
 await sees("#fanout-figure p", /hashing: \d/);
+await sees("#waited-figure strong", /^[1-9]/);
+await sees("#requests-figure strong", /^[1-9]/);
 await sees("#moves-figure strong", /^[1-9]/);
-for (const curve of ["fanout-chart .gathered", "fanout-chart .limit", "moves-chart .moved", "moves-chart .limit",
-  "latency-chart .filled", "errors-chart .down"]) {
+for (const curve of ["fanout-chart .gathered", "fanout-chart .limit", "fanout-chart .filled", "fanout-chart .moved",
+  "moves-chart .moved", "moves-chart .limit", "latency-chart .filled", "errors-chart .down"]) {
   await sees(`#${curve}.curve`);
 }
 await sees("#latency-figure strong", /\d ms$/);

@@ -22,11 +22,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from scenarios import brief, drills, fanout_drills
+from scenarios import brief, cost_drills, drills, fanout_drills
 from harness.namespaces import UNSHARE
 
 COULD_NOT_RUN = 77
-NETWORK_TOOLS = "ip", "nft", "tcpdump", "unshare"
+NETWORK_TOOLS = "ip", "nft", "ss", "tcpdump", "unshare"
 FAULT_SECONDS = 30  # in the scenarios that draw their faults at random
 LINEARIZABLE, FANOUT = "each key is linearizable", "an observer counts the same fan-out"
 WRITTEN_FANOUT = "socket writes show the same fan-out"
@@ -57,7 +57,7 @@ PLANTED = [
     Case("drill_scans", "ScanSkipsPointers", "SCAN, KEYS and DBSIZE"),
     Case("drill_lost_replies", "RepeatUnknownWrite", "an addition counts once"),
 ]
-CONTROLS = [Case(scenario.__name__) for scenario in brief.ALL + drills.ALL + fanout_drills.ALL]
+CONTROLS = [Case(scenario.__name__) for scenario in brief.ALL + drills.ALL + fanout_drills.ALL + cost_drills.ALL]
 UNPRIVILEGED = {
     "brief_crashes", "brief_membership", "brief_bad_disks", "brief_sabotage", "drill_budget", "drill_moves",
     "drill_lost_replies", "drill_old_disk", "drill_unsynced", "drill_two_down", "drill_capacity", "drill_socket_writes",

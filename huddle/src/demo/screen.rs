@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use huddle_bench::Report;
 
-const BAR_COLUMNS: usize = 40;
+const BAR_COLUMNS: usize = 20;
 const BOLD: &str = "1";
 const RED: &str = "31";
 const GREEN: &str = "32";
@@ -30,14 +30,22 @@ impl Screen {
 
     pub fn announce(&self, title: &str) -> io::Result<()> {
         say(&format!("\n{}", self.paint(BOLD, title)))?;
-        say(&format!("      {:46}   moved  copied    median", "servers read per query"))
+        say(&format!(
+            "      {:26}   moved  copied    median  waits for  requests",
+            "servers read per query"
+        ))
     }
 
     pub fn show_second(&mut self, report: &Report) -> io::Result<()> {
         self.seconds += 1;
         let (moved, copied) = (moved(report), copied(report));
         let bar = self.bar(report.fanout);
-        say(&format!("{:3} s {bar} {moved:7} {copied:7} {:6.2} ms", self.seconds, report.p50_ms))
+        let [servers, requests] =
+            [report.servers_waited_for, report.requests_per_query].map(Option::unwrap_or_default);
+        let (seconds, p50_ms) = (self.seconds, report.p50_ms);
+        say(&format!(
+            "{seconds:3} s {bar} {moved:7} {copied:7} {p50_ms:6.2} ms {servers:10.1} {requests:9.1}"
+        ))
     }
 
     /// The reports are one a second.

@@ -40,3 +40,23 @@ fn it_reports_the_pings_that_its_queries_waited_for() {
     assert!(report["keyless_messages_per_query"].is_f64(), "{report}");
     assert!(cluster.servers().iter().any(|it| it["pings"].as_u64() > Some(0)));
 }
+
+#[test]
+fn it_reports_requests_and_servers_waited_for_through_gateways_and_without() {
+    let cluster = TestCluster::start_without_copies(3);
+    let path = cluster.scratch.path().join("trace");
+    std::fs::write(&path, "one two\n").unwrap();
+    for way in ["", "--direct"] {
+        let words = format!("bench {} --clients 2 --warmup 0 --seconds 2 {way}", path.display());
+        let json = succeeds(cluster.command(&format!("{words} --json")));
+        let report: serde_json::Value = serde_json::from_str(&json).unwrap();
+        let seconds = report["timeline"].as_array().unwrap();
+        let is_known = |figures: &serde_json::Value| {
+            figures["requests_per_query"].as_f64() >= Some(1.0)
+                && figures["servers_waited_for"]
+                    .as_f64()
+                    .is_some_and(|it| (2.0..=3.0).contains(&it))
+        };
+        assert!(is_known(&report) && seconds.iter().any(is_known), "{report}");
+    }
+}

@@ -31,6 +31,8 @@ fn a_slow_query_is_logged_with_its_fanout_and_the_server_that_it_waited_for() {
     assert!(address.starts_with("127.0.0.1:"));
     assert!(details.starts_with(&format!("shop commands=1 fanout={fanout} rounds=")), "{details}");
     let number = |name| details.split(' ').find_map(|it| it.strip_prefix(name)?.parse().ok());
+    assert!(number("requests=").is_some_and(|count| count >= fanout.into()), "{details}");
+    assert!(number("servers_waited_for=").is_some_and(|count| count >= 4), "{details}");
     assert!(number("server=").is_some_and(|server| server < 6), "{details}");
     assert!(number("waited_micros=").is_some_and(|waited: u64| waited <= micros), "{details}");
 }

@@ -87,11 +87,16 @@ pub struct ServerStatus {
 impl Endpoint {
     /// Connects, and logs in if there is a password.
     pub(crate) fn open(&self) -> anyhow::Result<TcpStream> {
+        self.open_within(TIMEOUT)
+    }
+
+    /// The same, with another limit on each wait.
+    pub(crate) fn open_within(&self, timeout: Duration) -> anyhow::Result<TcpStream> {
         let connect = || {
             let address = self.address.to_socket_addrs()?.next().context("no such host")?;
-            let mut stream = TcpStream::connect_timeout(&address, TIMEOUT)?;
+            let mut stream = TcpStream::connect_timeout(&address, timeout)?;
             stream.set_nodelay(true)?;
-            stream.set_read_timeout(Some(TIMEOUT))?;
+            stream.set_read_timeout(Some(timeout))?;
             if let Some(password) = &self.password {
                 call(&mut stream, &[b"AUTH", password])?;
             }

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::checker::Checker;
 use crate::drive::{Cue, Driver};
+use crate::meter::Meter;
 use crate::report::Sample;
 use crate::tally::Tally;
 use crate::timer::Timer;
@@ -36,6 +37,7 @@ pub struct Fleet {
     script: Arc<Script>,
     checker: Arc<Checker>,
     target: Target,
+    meters: Vec<Meter>,
     jobs: Vec<Sender<Job>>,
     threads: Vec<JoinHandle<()>>,
     tallies: mpsc::Receiver<anyhow::Result<Tally>>,
@@ -53,18 +55,21 @@ impl Fleet {
         client_count: usize,
         value_bytes: usize,
     ) -> anyhow::Result<Self> {
-        let needed = (client_count * (target.sockets_per_client() + 8) + 100) as u64;
+        let needed = (client_count * (target.sockets_per_client() + 9) + 100) as u64;
         let allowed = huddle_net::raise_open_file_limit();
         ensure!(needed <= allowed, "these clients need {needed} open files; {allowed} are allowed");
         let checker = Arc::new(Checker::new(script.trace().catalogue(), value_bytes));
         let (results, tallies) = mpsc::sync_channel(client_count);
+        let (meter_sender, meters) = mpsc::sync_channel(client_count);
         let (mut jobs, mut threads) = (Vec::new(), Vec::new());
         for index in 0..client_count {
             let (sender, receiver) = channel(1);
             let (script, checker) = (Arc::clone(&script), Arc::clone(&checker));
             let (target, results) = (target.clone(), results.clone());
+            let meter_sender = meter_sender.clone();
             let connect = async move || {
                 let connection = target.connect(index).await?;
+                _ = meter_sender.send(Meter::for_client(&target, index, &connection));
                 Ok(Driver {
                     index,
                     client_count,
@@ -82,10 +87,11 @@ impl Fleet {
             })?);
             jobs.push(sender);
         }
-        let fleet = Self {
+        let mut fleet = Self {
             script,
             checker,
             target,
+            meters: Vec::new(),
             jobs,
             threads,
             tallies,
@@ -93,6 +99,7 @@ impl Fleet {
             shows_progress: false,
         };
         fleet.collect(Duration::ZERO, || ())?;
+        fleet.meters.extend(meters.try_iter().flatten());
         Ok(fleet)
     }
 
@@ -142,14 +149,29 @@ impl Fleet {
         for jobs in &self.jobs {
             jobs.blocking_send(Job::Play(cue.clone())).ok().context("a client has stopped")?;
         }
+        let mut meters = std::mem::take(&mut self.meters);
         let (before, tally) = thread::scope(|scope| {
+            // Each has a thread, so that a frozen gateway delays no other's readings.
+            let (stops, watchers): (Vec<_>, Vec<_>) = (meters.iter_mut())
+                .map(|meter| {
+                    let (cue, (stop, stopped)) = (&cue, mpsc::sync_channel(0));
+                    (stop, scope.spawn(move || meter.watch(cue, &stopped)))
+                })
+                .unzip();
             let sampler = scope.spawn(|| {
                 thread::sleep((cue.start + phase.warmup).saturating_duration_since(Instant::now()));
                 early_sample.unwrap_or_else(|| Sample::take(target))
             });
-            let tally = self.collect(phase.warmup, progress_printer(&cue));
+            let mut tally = self.collect(phase.warmup, progress_printer(&cue));
+            drop(stops);
+            let rises =
+                watchers.into_iter().flat_map(|it| it.join().expect("a meter doesn't panic"));
+            if let Ok(tally) = &mut tally {
+                rises.for_each(|(from, costs)| tally.add_costs(from, costs));
+            }
             (sampler.join().expect("sampling doesn't panic"), tally)
         });
+        self.meters = meters;
         let mut report = Report::new(&cue, &tally?, &before, &Sample::take(target));
         self.next_step += cue.progress.steps.load(Ordering::Relaxed);
         report.next_query = self.next_step;
@@ -207,6 +229,7 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
+        self.meters.clear();
         self.jobs.clear();
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }

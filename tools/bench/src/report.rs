@@ -42,6 +42,10 @@ pub struct Report {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub fanout: f64,
+    /// All that were sent to servers for queries, failed ones included, over the answers.
+    pub requests_per_query: Option<f64>,
+    /// By one query, those that get no keys included.
+    pub servers_waited_for: Option<f64>,
     /// Pings and checks, with their answers. Queries wait for them, and they are no fan-out.
     pub keyless_messages_per_query: Option<f64>,
     pub keys_per_query: f64,
@@ -84,6 +88,9 @@ pub struct Second {
     pub p99_ms: f64,
     pub max_ms: f64,
     pub fanout: f64,
+    /// These two are of the queries that ended in the second.
+    pub requests_per_query: Option<f64>,
+    pub servers_waited_for: Option<f64>,
     pub read_errors: u64,
     pub write_errors: u64,
     pub write_max_ms: f64,
@@ -106,6 +113,8 @@ impl Second {
             p99_ms: span.queries.quantile_ms(0.99),
             max_ms: span.queries.quantile_ms(1.0),
             fanout: span.mean_fanout(),
+            requests_per_query: span.costs.requests_per_query(),
+            servers_waited_for: span.costs.mean_servers_waited_for(),
             read_errors: span.queries.failed(),
             write_errors: span.writes.failed(),
             write_max_ms: span.writes.quantile_ms(1.0),
@@ -119,7 +128,7 @@ impl Second {
 
 impl Report {
     pub(crate) fn new(cue: &Cue, tally: &Tally, before: &Sample, after: &Sample) -> Self {
-        let Span { queries, writes, keys, .. } = &tally.measured;
+        let Span { queries, writes, keys, costs, .. } = &tally.measured;
         let seconds = tally.last_answer.saturating_sub(tally.warmup).max(cue.phase.measured);
         let seconds = seconds.as_secs_f64();
         let answered = queries.answered().max(1) as f64;
@@ -143,6 +152,8 @@ impl Report {
             p999_ms: queries.quantile_ms(0.999),
             max_ms: queries.quantile_ms(1.0),
             fanout: tally.measured.mean_fanout(),
+            requests_per_query: costs.requests_per_query(),
+            servers_waited_for: costs.mean_servers_waited_for(),
             keyless_messages_per_query: keyless.map(per_query),
             keys_per_query: *keys as f64 / answered,
             moves_per_query: usage.as_ref().map(|usage| usage.moves as f64 / answered),
@@ -177,6 +188,10 @@ impl fmt::Display for Report {
         writeln!(output, "queries   {queries_per_second:.0} a second for {seconds:.1} s")?;
         writeln!(output, "wait      p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, most {max_ms:.2} ms")?;
         writeln!(output, "fan-out   {fanout:.2} servers for {:.0} keys", self.keys_per_query)?;
+        if let Some((servers, requests)) = self.servers_waited_for.zip(self.requests_per_query) {
+            writeln!(output, "waits for {servers:.2} servers, with those that get no keys")?;
+            writeln!(output, "requests  {requests:.2} for each answer, with repeats and pings")?;
+        }
         if let Some(messages) = self.keyless_messages_per_query {
             writeln!(output, "keyless   {messages:.2} messages a query, of pings and checks")?;
         }

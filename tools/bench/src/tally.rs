@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 
+use crate::costs::Costs;
+
 /// How long a phase waits for its last answers, and the wait that is charged for a failure.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -70,11 +72,13 @@ pub struct Span {
     /// Summed over the answered queries, like `keys`.
     pub fanout: u64,
     pub keys: u64,
+    pub costs: Costs,
 }
 
 impl Span {
     fn new(digits: u8) -> Self {
-        Self { queries: Waits::new(digits), writes: Waits::new(digits), fanout: 0, keys: 0 }
+        let (queries, writes) = (Waits::new(digits), Waits::new(digits));
+        Self { queries, writes, fanout: 0, keys: 0, costs: Costs::default() }
     }
 
     pub fn mean_fanout(&self) -> f64 {
@@ -86,6 +90,7 @@ impl Span {
         self.writes.add(&other.writes);
         self.fanout += other.fanout;
         self.keys += other.keys;
+        self.costs += other.costs;
     }
 }
 
@@ -110,6 +115,15 @@ impl Tally {
         change(self.second(due.as_secs() as usize));
         if due >= self.warmup {
             change(&mut self.measured);
+        }
+    }
+
+    /// Adds what was spent from `from` on, in the last second if no work was due so late.
+    pub fn add_costs(&mut self, from: Duration, costs: Costs) {
+        let index = (from.as_secs() as usize).min(self.seconds.len().saturating_sub(1));
+        self.seconds.get_mut(index).into_iter().for_each(|span| span.costs += costs);
+        if from >= self.warmup {
+            self.measured.costs += costs;
         }
     }
 

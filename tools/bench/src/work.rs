@@ -13,6 +13,7 @@ use huddle_workload::Item;
 use tokio::sync::Notify;
 
 use crate::checker::{Checker, Draft, Expected, Flaw};
+use crate::costs::Costs;
 use crate::tally::Tally;
 
 const ERRORS_SHOWN_MAX: u64 = 5;
@@ -67,6 +68,8 @@ pub struct Query {
     /// A target may reorder these before it sends anything.
     pub expected: Vec<Expected>,
     pub fanout: Cell<u32>,
+    /// Only for a target that has no meter.
+    costs: Cell<Costs>,
     passed: Cell<usize>,
     is_wrong: Cell<bool>,
 }
@@ -79,9 +82,16 @@ impl Query {
             due,
             expected: items.iter().map(|&item| books.checker.expect(item)).collect(),
             fanout: Cell::new(0),
+            costs: Cell::default(),
             passed: Cell::new(0),
             is_wrong: Cell::new(false),
         }
+    }
+
+    /// It sends one request to each of so many servers, and waits for no other.
+    pub fn goes_to(&self, servers: u32) {
+        self.fanout.set(servers);
+        self.costs.set(Costs::of_plain_query(servers.into()));
     }
 
     pub fn check(&self, position: usize, value: Option<&[u8]>) {
@@ -124,6 +134,7 @@ impl Drop for Query {
             tally.update(self.due, |span| {
                 span.queries.record(wait);
                 span.fanout += fanout;
+                span.costs += self.costs.get();
                 span.keys += self.expected.len() as u64;
             });
             progress.answered.fetch_add(1, Ordering::Relaxed);

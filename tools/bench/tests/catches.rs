@@ -105,12 +105,14 @@ fn an_honest_store_passes() {
     let report = play(start_store(Cheat::None));
     assert_eq!((report.queries, report.writes, report.next_query), (100, 50, 200));
     assert_eq!((report.errors, report.wrong_answers, report.fanout), (0, 0, 3.0));
+    assert_eq!((report.requests_per_query, report.servers_waited_for), (None, None));
 }
 
 #[test]
 fn a_bare_socket_answers_everything() {
     let report = play(Target::BareSocket);
     assert_eq!((report.queries, report.errors, report.fanout), (100, 0, 1.0));
+    assert_eq!((report.requests_per_query, report.servers_waited_for), (Some(1.0), Some(1.0)));
 }
 
 #[test]

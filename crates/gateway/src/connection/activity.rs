@@ -63,6 +63,7 @@ impl<'a> Activity<'a> {
     /// A batch's replies are in `outbox`.
     pub fn note_answered(&mut self, connection: &Connection, outbox: &mut Outbox) {
         let counters = self.worker.counters();
+        counters.answers.fetch_add(std::mem::take(&mut outbox.answers), Relaxed);
         for (word, count) in std::mem::take(&mut outbox.errors) {
             counters.errors.fetch_add(count, Relaxed);
             counters.errors_by_word.add(&word, count);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 use huddle_base::{SeededSet, Time};
-use huddle_client::{Client, Error, Found, Questions, Replies, Waits};
+use huddle_client::{Client, Error, Found, Questions, Replies};
 use huddle_commands::Reply;
 use huddle_commands::dump::record_call;
 use huddle_net::clock;
@@ -39,7 +39,7 @@ pub struct Room<'a> {
 /// A query that has ended, before its values have been given room.
 struct Ended {
     answered: Answered,
-    waits: Waits,
+    cost: Cost,
     /// The router holds one value for a key that is read again and again, but the replies repeat it.
     sent_bytes: usize,
     too_large: bool,
@@ -55,17 +55,17 @@ pub async fn ask(
     cost: &mut Cost,
 ) -> Vec<Answered> {
     let all_bytes = AtomicUsize::new(0);
-    let mut count = |(answered, waits): (Answered, Waits)| {
-        cost.add_query(answered.servers.len(), waits);
+    let mut count = |(answered, own): (Answered, Cost)| {
+        cost.add(own);
         answered
     };
     if queries.len() == 1 {
         return vec![count(ask_one(worker, &client, queries.remove(0), &room, &all_bytes).await)];
     }
     let ask = async |asked| {
-        let (mut answered, waits) = ask_one(worker, &client, asked, &room, &all_bytes).await;
+        let (mut answered, cost) = ask_one(worker, &client, asked, &room, &all_bytes).await;
         answered.values.iter_mut().for_each(unshare_all);
-        (answered, waits)
+        (answered, cost)
     };
     let mut waves = Waves::new(clock::now(), queries, room.keys_at_once, room.ends_by);
     while let Some(wave) = waves.next(clock::now()) {
@@ -80,7 +80,7 @@ async fn ask_one(
     asked: Asked,
     room: &Room<'_>,
     all_bytes: &AtomicUsize,
-) -> (Answered, Waits) {
+) -> (Answered, Cost) {
     let began = clock::now();
     worker.gateway.sharing.observe_query(asked.keys(), began);
     let bytes_max = if room.can_be_cut { SHARED_VALUE_BYTES_MAX } else { usize::MAX };
@@ -102,10 +102,11 @@ async fn ask_one(
     };
     let fanout = result.as_ref().map_or(0, |it| it.answered.servers.len() as u32);
     worker.observe_query(fanout, clock::now() - began);
-    let Ended { mut answered, waits, sent_bytes, too_large, hits, misses } = match result {
+    let Ended { mut answered, cost, sent_bytes, too_large, hits, misses } = match result {
         Ok(ended) => ended,
-        Err(error) => return (refusal(&error).into(), Waits::default()),
+        Err(error) => return (refusal(&error).into(), Cost::default()),
     };
+    worker.counters().count_try(cost.requests, cost.servers_waited_for);
     let (reply_bytes_max, mut value_bytes) =
         (worker.gateway.reply_bytes_max(), answered.value_bytes.max(sent_bytes));
     // The queries of one snapshot share the limit.
@@ -122,7 +123,7 @@ async fn ask_one(
     } else {
         answered.values = Err(Refusal::Overflow(value_bytes));
     }
-    (Answered { value_bytes, ..answered }, waits)
+    (Answered { value_bytes, ..answered }, cost)
 }
 
 impl From<huddle_client::Answered> for Ended {
@@ -131,12 +132,15 @@ impl From<huddle_client::Answered> for Ended {
             found,
             blocks,
             servers,
+            requests,
+            servers_waited_for,
             value_bytes,
             dating,
             waits,
             too_large,
             ..
         } = strings;
+        let cost = Cost { fanout: servers.len(), requests, servers_waited_for, waits };
         let (mut sent_bytes, mut misses, mut unreached) = (0, 0, 0);
         for found in &found {
             sent_bytes += match found {
@@ -150,7 +154,7 @@ impl From<huddle_client::Answered> for Ended {
         let hits = found.len() - misses - unreached;
         let values = Ok(Values::Strings(found.into_iter(), blocks));
         let answered = Answered { values, value_bytes, dating, servers };
-        Self { answered, waits, sent_bytes, too_large, hits, misses }
+        Self { answered, cost, sent_bytes, too_large, hits, misses }
     }
 }
 
@@ -169,12 +173,22 @@ impl Ended {
 
 impl From<Replies> for Ended {
     fn from(replies: Replies) -> Self {
-        let Replies { values, misses, servers, too_large, value_bytes, dating, waits, .. } =
-            replies;
+        let Replies {
+            values,
+            misses,
+            servers,
+            requests,
+            servers_waited_for,
+            too_large,
+            value_bytes,
+            dating,
+            waits,
+        } = replies;
+        let cost = Cost { fanout: servers.len(), requests, servers_waited_for, waits };
         let sent_bytes = values.iter().flatten().map(encoded_bytes).sum();
         let hits = values.iter().flatten().count().saturating_sub(misses);
         let answered = Answered { values: Ok(values.into()), value_bytes, dating, servers };
-        Self { answered, waits, sent_bytes, too_large, hits, misses }
+        Self { answered, cost, sent_bytes, too_large, hits, misses }
     }
 }
 

@@ -91,6 +91,18 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
             "Error replies of every kind",
             gateway.total(|counters| &counters.errors),
         ),
+        ("query_tries", "Clients' queries begun, each time", gateway.total(|it| &it.tries)),
+        ("query_answers", "Clients' queries that didn't fail", gateway.total(|it| &it.answers)),
+        (
+            "query_requests",
+            "Requests that all tries sent to servers, repeats and pings included",
+            gateway.total(|it| &it.requests),
+        ),
+        (
+            "query_servers_waited_for",
+            "Servers that each try waited for, those without keys included",
+            gateway.total(|it| &it.servers_waited_for),
+        ),
         ("overloads", "Queries and writes refused for overload", routers.refusals(gateway)),
         (
             "script_conflicts",

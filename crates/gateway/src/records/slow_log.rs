@@ -31,7 +31,7 @@ const HELP: [&str; 10] = [
     "GET [<count>]",
     "    This gateway's latest <count> slow commands (10 by default; -1 for all). Each has an id,",
     "    a time, microseconds, the command and its keys, the client's address, and its name",
-    "    followed by the fan-out and the server that was waited for longest.",
+    "    followed by what it cost and the server that was waited for longest.",
     "LEN",
     "    The number of entries.",
     "RESET",
@@ -42,8 +42,10 @@ const HELP: [&str; 10] = [
 /// What a batch's queries cost. Of several, it has the waits of the one that waited longest.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
-    fanout: usize,
-    waits: Waits,
+    pub fanout: usize,
+    pub requests: u32,
+    pub servers_waited_for: u32,
+    pub waits: Waits,
 }
 
 /// A batch that has just been answered.
@@ -166,9 +168,11 @@ impl SlowLog {
 }
 
 impl Cost {
-    pub fn add_query(&mut self, fanout: usize, waits: Waits) {
+    pub fn add(&mut self, Self { fanout, requests, servers_waited_for, waits }: Self) {
         let longest = |waits: Waits| waits.longest.map(|wait| wait.duration);
         self.fanout += fanout;
+        self.requests += requests;
+        self.servers_waited_for += servers_waited_for;
         if longest(waits) > longest(self.waits) {
             self.waits = waits;
         }
@@ -214,10 +218,14 @@ impl ShownWords {
 
 fn details(batch: &Finished) -> String {
     let commands = batch.commands;
-    let Cost { fanout, waits: Waits { rounds, longest } } = batch.cost;
+    let Cost { fanout, requests, servers_waited_for, waits: Waits { rounds, longest } } =
+        batch.cost;
     let name = String::from_utf8_lossy(batch.settings.name.as_deref().unwrap_or_default());
     let space = if name.is_empty() { "" } else { " " };
-    let mut details = format!("{name}{space}commands={commands} fanout={fanout} rounds={rounds}");
+    let mut details = format!(
+        "{name}{space}commands={commands} fanout={fanout} rounds={rounds} requests={requests} \
+         servers_waited_for={servers_waited_for}"
+    );
     if let Some(LongestWait { server, leads, duration }) = longest {
         let (role, micros) = (if leads { "leader" } else { "follower" }, duration.as_micros());
         write!(details, " server={} role={role} waited_micros={micros}", server.0)

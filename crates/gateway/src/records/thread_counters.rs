@@ -27,6 +27,12 @@ pub struct ThreadCounters {
     pub failures: [AtomicU64; WORDS.len()],
     /// Reads that were refused because they had waited too long in their connections.
     pub reads_shed: AtomicU64,
+    /// Each try of a client's query, whatever came of it, and the sums of their costs. Scripts' reads are left out.
+    pub tries: AtomicU64,
+    pub requests: AtomicU64,
+    pub servers_waited_for: AtomicU64,
+    /// The queries that got all their values.
+    pub answers: AtomicU64,
     pub hits: AtomicU64,
     pub misses: AtomicU64,
     pub input_bytes: AtomicU64,
@@ -79,6 +85,12 @@ impl ThreadCounters {
     pub fn count_lookups(&self, hits: usize, misses: usize) {
         self.hits.fetch_add(hits as u64, Relaxed);
         self.misses.fetch_add(misses as u64, Relaxed);
+    }
+
+    pub fn count_try(&self, requests: u32, servers_waited_for: u32) {
+        self.tries.fetch_add(1, Relaxed);
+        self.requests.fetch_add(requests.into(), Relaxed);
+        self.servers_waited_for.fetch_add(servers_waited_for.into(), Relaxed);
     }
 
     pub fn time_query(&self, took: Duration) {

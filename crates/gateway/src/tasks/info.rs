@@ -63,6 +63,7 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
         ("Errorstats", errors(gateway)),
         ("Cluster", fields![cluster_enabled: u8::from(gateway.args.cluster_mode)]),
         ("Huddle", huddle(gateway, &cluster_stats)),
+        ("Queries", queries(gateway)),
         ("Keyspace", keyspace(&cluster_stats)),
     ];
     let mut text = String::new();
@@ -196,6 +197,16 @@ fn huddle(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
     ];
     fields.extend(cluster_stats.moves.into_iter().flat_map(|moves| fields![huddle_moves: moves]));
     fields
+}
+
+/// `huddle bench` reads these every second, so they need nothing from the cluster.
+fn queries(gateway: &Gateway) -> Fields {
+    fields![
+        queries_tried: gateway.total(|counters| &counters.tries),
+        queries_answered: gateway.total(|counters| &counters.answers),
+        requests_sent: gateway.total(|counters| &counters.requests),
+        servers_waited_for: gateway.total(|counters| &counters.servers_waited_for),
+    ]
 }
 
 /// Tools need `avg_ttl` to be there. Redis too shows 0 when it has no estimate.

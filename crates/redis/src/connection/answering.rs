@@ -60,7 +60,7 @@ impl Connection {
             if let Err(Refusal::Overflow(bytes)) = answers[place].values {
                 self.sizes.note_overflow(own_keys, bytes);
             }
-            let mut answered = 0;
+            let (mut answered, mut is_reached) = (0, true);
             while fate == Fate::Taken && answered < commands {
                 self.answer_ready(outbox);
                 if run.is_none() || run != self.queue[0].run {
@@ -76,13 +76,16 @@ impl Connection {
                     if answered == 0 {
                         self.fanout.note_answered(number, &answers[place].servers);
                     }
-                    has_failed |= !self.answer_read(&mut answers[place].values, outbox);
+                    is_reached &= self.answer_read(&mut answers[place].values, outbox);
                     answered += 1;
                 }
             }
             if answered == 0 {
                 self.fanout.note_dropped(number, &answers[place].servers);
+            } else if is_reached {
+                outbox.answers += u64::from(self.fanout.is_first_answer(number));
             }
+            has_failed |= !is_reached;
             taken_keys += own_keys;
         }
         if fate == Fate::MadeMedley {

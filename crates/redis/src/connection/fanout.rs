@@ -23,6 +23,8 @@ pub(super) struct Fanout {
     servers: Vec<ServerId>,
     /// The servers of commits and of dropped tries, by query, until that is answered.
     dropped: BTreeSet<(u64, ServerId)>,
+    /// The last one that was counted as an answer.
+    counted: Option<u64>,
 }
 
 impl Fanout {
@@ -64,6 +66,11 @@ impl Fanout {
         }
         self.servers.sort_unstable();
         self.servers.dedup();
+    }
+
+    /// A query that takes several batches is one answer.
+    pub fn is_first_answer(&mut self, number: u64) -> bool {
+        self.counted.replace(number) != Some(number)
     }
 
     pub fn note_dropped(&mut self, number: u64, servers: &[ServerId]) {

@@ -748,6 +748,23 @@ fn a_query_counts_its_servers_across_batches_and_apart_from_the_next() {
 }
 
 #[test]
+fn a_query_is_one_answer_however_often_it_is_tried_and_none_if_it_fails() {
+    let mut bench = Bench::new();
+    bench.ask(&format!("SET large {}", "x".repeat(2 << 20)));
+    bench.spare_bytes = 0;
+    for (pipeline, answers, is_tried_again) in [
+        ("GET large", 1, true),
+        ("GET a, GET b", 1, false),
+        ("HUDDLE.FETCH a, HUDDLE.FETCH b", 2, false),
+        ("MGET a down", 0, false),
+    ] {
+        bench.ask(pipeline);
+        assert_eq!(std::mem::take(&mut bench.outbox.answers), answers, "{pipeline}");
+        assert_eq!(bench.batches.len() > 1, is_tried_again, "{pipeline}");
+    }
+}
+
+#[test]
 fn reads_inside_a_commit_count_the_servers_of_their_own_keys() {
     let mut bench = Bench::new();
     for (pipeline, fanout) in [

@@ -32,6 +32,8 @@ pub struct Outbox {
     /// The first words of the errors that have been added since whoever counts them last took these,
     /// each with how often it came in a row.
     pub errors: Vec<(String, u64)>,
+    /// The queries that have been answered without a failure since then. One that was asked again counts once.
+    pub answers: u64,
     buffer: SendBuffer,
 }
 

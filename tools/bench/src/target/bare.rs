@@ -62,7 +62,7 @@ pub fn read(link: &Link<Awaited>, query: Query) {
         put_request(output, bytes_left, |output| {
             query.expected.iter().for_each(|expected| output.extend_from_slice(expected.key));
         });
-        query.fanout.set(1);
+        query.goes_to(1);
         Awaited { bytes_left, work: Work::Read(query) }
     });
 }

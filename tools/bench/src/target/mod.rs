@@ -130,7 +130,7 @@ impl Connection {
             Self::Redis { links, placement } => {
                 let shares =
                     split(&mut query.expected, |expected| placement[expected.item as usize]);
-                query.fanout.set(shares.len() as u32);
+                query.goes_to(shares.len() as u32);
                 let query = Rc::new(query);
                 for (server, positions) in shares {
                     resp::get_many(&links[server], Rc::clone(&query), positions);

@@ -24,6 +24,8 @@ const millis = (micros) => (micros == null ? null : micros / 1000);
 
 const fanoutChart = new Chart(byId("fanout-chart"), [
   { field: "hashed", colour: "limit" },
+  { field: "waited", colour: "filled" },
+  { field: "requests", colour: "moved" },
   { field: "fanout", colour: "gathered", filled: true },
 ], decimal);
 const movesChart = new Chart(byId("moves-chart"), [
@@ -54,10 +56,13 @@ function between(earlier, later) {
   const change = (field) => later[field] - earlier[field];
   const perQuery = (field) => (change("queries") > 0 ? change(field) / change("queries") : null);
   const perSecond = (field) => (1000 * change(field)) / Math.max(1, change("unix_millis"));
+  const hasTries = change("tries") > 0;
   return {
     fanout: perQuery("fanout"),
     hashed: perQuery("hashed_fanout"),
     bundles: perQuery("bundle_visits"),
+    waited: hasTries ? change("servers_waited_for") / change("tries") : null,
+    requests: hasTries ? change("requests") / Math.max(1, change("answers")) : null,
     p50: millis(later.query_latency?.p50_micros),
     p99: millis(later.query_latency?.p99_micros),
     writeP99: millis(later.write_latency?.p99_micros),
@@ -121,6 +126,8 @@ function describeSavings({ visits_per_second: visits, placement }) {
 
 function showFigures(status, recent) {
   showFigure("fanout", decimal(recent.fanout), describeFanout(recent));
+  showFigure("waited", decimal(recent.waited), "with those that get no keys");
+  showFigure("requests", decimal(recent.requests), "with repeats, pings and failures");
   showFigure("queries", whole(recent.queries), `${short(Math.round(recent.writes))} writes a second`);
   const [p99, p50] = [recent.p99, recent.p50].map((latency) => `${decimal(latency)} ms`);
   showFigure("latency", ...(recent.p99 == null ? [decimal(null), "no queries just now"] : [p99, `p50: ${p50}`]));
