@@ -476,7 +476,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [472](472-recovery-of-another-cluster.md) | `huddle recover` plans for another cluster that has a seed's address | fixed |
 | [473](473-restore-crowds-a-gateway.md) | A restore of large collections gives up, for lack of room in the gateway | fixed |
 | [474](474-cut-peer-port-stops-backups.md) | A backup fails while its gateway can't reach a leader's peer port | **open** |
-| [475](475-simulate-misses-the-fan-out.md) | `simulate` is often over 10% off a live cluster's fan-out | **open** |
+| [475](475-simulate-misses-the-fan-out.md) | `simulate` is often over 10% off a live cluster's fan-out | **fixed in part** |
 | [476](476-late-order-undoes-a-confirmed-one.md) | An order that ended as `UNKNOWN` undoes a later, confirmed one | fixed |
 | [477](477-late-messages-follow-later-ones.md) | A pipeline's messages reach a subscriber out of order | fixed |
 | [478](478-dropped-eval-is-not-cached.md) | After one oversized `EVAL`, ioredis's transactions commit without their script | fixed |

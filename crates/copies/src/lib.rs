@@ -43,8 +43,8 @@ mod grantor;
 mod holder;
 mod sharing;
 
-pub use bundles::{BundleConfig, Bundles};
+pub use bundles::{BundleConfig, Bundles, MEMORY_OVERHEAD_BYTES};
 pub use fences::{Fences, KnownFences};
-pub use grantor::{Action, Address, Counts, Grantor, Member, RosterChange, Wish};
+pub use grantor::{Action, Address, Breadth, Counts, Grantor, Member, RosterChange, Wish};
 pub use holder::{Copies, Copy, Held, Keeper, Uncounted};
 pub use sharing::{Lock, POISONED, Signal};

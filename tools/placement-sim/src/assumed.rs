@@ -26,10 +26,16 @@ pub struct Assumed {
     read_limit: String,
     copies: usize,
     evidence_bytes: u64,
+    bundle_memory: u64,
+    sign_bytes: u64,
+    hint_bytes: u64,
+    /// If there is such a number, the limits on memory are those of a cluster with so many items.
+    stands_for_items: Option<u64>,
 }
 
 impl Assumed {
     pub fn new(config: &Config, outcome: &Outcome) -> Self {
+        let memory = &config.memory;
         Self {
             servers: config.servers,
             routers: config.routers,
@@ -42,8 +48,12 @@ impl Assumed {
             move_budget: config.move_budget_items(),
             move_price: config.move_price(),
             read_limit: config.modelled_read_limit().to_string(),
-            copies: outcome.router_copies,
-            evidence_bytes: config.evidence_bytes,
+            copies: if config.has_crowd() { 0 } else { memory.copies },
+            evidence_bytes: memory.evidence_bytes,
+            bundle_memory: memory.bundle_memory,
+            sign_bytes: memory.sign_bytes,
+            hint_bytes: memory.hint_bytes,
+            stands_for_items: memory.stands_for_items,
         }
     }
 
@@ -60,7 +70,12 @@ impl Assumed {
             count => format!("{count} keys hold collections, which are never copied"),
         };
         let (capacity, percent) = (ByteSize(self.capacity_bytes), 100.0 / (1.0 + self.slack));
+        let catalogue =
+            self.stands_for_items.map_or("the cluster has only these keys".into(), |items| {
+                format!("these keys stand for {items}, and get their share of the memory below")
+            });
         let lines = [
+            ("--stands-for-items", catalogue),
             ("--servers", format!("{servers} servers")),
             ("--routers", gateways),
             ("--rate", format!("{rate:.1} queries a second, {clock}")),
@@ -68,13 +83,16 @@ impl Assumed {
             ("--collections", kinds),
             (
                 "--slack",
-                format!("a server may hold {capacity}, and these keys fill {percent:.1}% of that"),
+                format!("a server may hold {capacity}, and the keys fill {percent:.1}% of that"),
             ),
             ("--move-budget", format!("{move_budget} items a minute")),
             ("--move-price", format!("{move_price} visits for each item")),
             ("--read-limit", read_limit.clone()),
             ("--copies", format!("{copies} in each gateway")),
             ("--evidence-bytes", format!("{} in each cell", ByteSize(self.evidence_bytes))),
+            ("--bundle-memory", format!("{} on each server", ByteSize(self.bundle_memory))),
+            ("--sign-bytes", format!("{} in each gateway", ByteSize(self.sign_bytes))),
+            ("--hint-bytes", format!("{} in each gateway", ByteSize(self.hint_bytes))),
         ];
         let lines = lines.map(|(option, text)| format!("\n  {option:19} {text}"));
         format!("Assumed, with the option that changes it{}", lines.concat())

@@ -22,7 +22,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
   huddle simulate queries.trace --servers 120 --policy hash --json
   timeout 60 redis-cli MONITOR | huddle simulate - --servers 39
   huddle simulate node1.txt node2.txt node3.txt --servers 39
-  huddle simulate builtin:tallow --servers 399 --move-price 2")]
+  huddle simulate builtin:tallow --servers 399 --stands-for-items 2000000000 --move-budget 3000")]
 pub struct Args {
     /// A file with one query a line, a Redis MONITOR capture or CSV, each plain, gzip or xz; `-` for
     /// standard input; or a workload such as builtin:tallow,scale=0.1. Give one capture for each
@@ -108,6 +108,7 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
     let Outcome { fanout, fanout_hashed, fanout_p99, moves_per_query, fanout_whole, moves, .. } =
         outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
+    let Outcome { busiest_server_work, mean_server_work, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
     let (saved, price) = (outcome.visits_saved, config.move_price());
     let (revocations, delayed) = (outcome.revocations_per_query, outcome.writes_delayed * 100.0);
@@ -125,7 +126,7 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
   copies          {copies:.4} a query, at {copy_price} of a move each; {copy_mib:.1} MiB at the end
   revocations     {revocations:.4} a query; {delayed:.1}% of writes wait for one
   saved           {saved:.2} visits a query, less {price} for each move's worth and {COPY_WRITE_VISITS} for each revocation
-  busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
+  busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0}); all its work comes to {busiest_server_work:.1} visits a second (mean {mean_server_work:.1})
 Whole run
   fan-out         {fanout_whole:.2} servers a query
   moves           {moves} items, at most {most_moves} of one item

@@ -11,6 +11,7 @@ use huddle_workload::{Input, Item};
 use rustc_hash::FxHashSet;
 
 use crate::PolicyName;
+use crate::memory::{MemoryArgs, Scale};
 
 const AUTO_PERCENT_OF_MEAN: u16 = 300;
 const DIRECT_ROUTERS_MAX: usize = 64;
@@ -56,15 +57,11 @@ pub struct Config {
     /// Make no copies on servers.
     #[arg(long)]
     pub no_bundles: bool,
-    /// Cached copies that one gateway may keep for itself; 0 is off. More than 64 gateways keep none.
-    #[arg(long, default_value_t = huddle_router::Options::default().copies)]
-    pub copies: usize,
+    /// The limits on memory.
+    #[command(flatten)]
+    pub memory: MemoryArgs,
     #[arg(long, hide = true)]
     pub(crate) mirrors: Option<String>,
-    /// Memory in which one cell counts what is read together.
-    #[arg(long, default_value_t = Settings::default().evidence_bytes)]
-    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
-    pub evidence_bytes: u64,
     /// Replay the trace this often, shuffled [default: once, in order].
     #[arg(long)]
     pub passes: Option<u32>,
@@ -137,10 +134,11 @@ impl Config {
     }
 
     /// What a server may hold, if the mean cell holds `mean_bytes`.
-    pub(crate) fn capacity_bytes(&self, mean_bytes: f64) -> u64 {
+    pub(crate) fn capacity_bytes(&self, mean_bytes: f64, scale: Scale) -> u64 {
         let with = |slack: f64| (mean_bytes * (1.0 + slack)) as u64;
         // A log has only the keys in use. A real cell makes room for them by moving others out.
-        self.slack.map_or(with(USUAL_SLACK).max(Settings::default().capacity_bytes), with)
+        self.slack
+            .map_or(with(USUAL_SLACK).max(scale.shrink(Settings::default().capacity_bytes)), with)
     }
 
     pub(crate) fn cells(&self) -> usize {
@@ -153,8 +151,8 @@ impl Config {
     }
 
     /// The copies that one router may keep.
-    pub(crate) fn router_copies(&self) -> usize {
-        if self.has_crowd() { 0 } else { self.copies }
+    pub(crate) fn router_copies(&self, scale: Scale) -> usize {
+        if self.has_crowd() { 0 } else { scale.shrink(self.memory.copies as u64) as usize }
     }
 
     /// The move budget, as a number of items.
@@ -209,7 +207,14 @@ impl Config {
             (least..=most).contains(&self.move_price()),
             "--move-price must be from {least} to {most}"
         );
-        ensure!(self.evidence_bytes <= 64 << 20, "--evidence-bytes must be at most 64 MiB");
+        ensure!(
+            self.memory.evidence_bytes <= huddle_placement::EVIDENCE_BYTES_MAX,
+            "--evidence-bytes must be at most 64 MiB"
+        );
+        ensure!(
+            self.memory.sign_bytes.max(self.memory.hint_bytes) <= 64 << 30,
+            "--sign-bytes and --hint-bytes must be at most 64 GiB"
+        );
         let value_bytes_max = huddle_wire::limits::VALUE_BYTES_MAX as u64;
         ensure!(
             self.value_bytes <= value_bytes_max,

@@ -13,11 +13,10 @@ use huddle_wire::policy::SeatId;
 
 use crate::Config;
 use crate::policies::Round;
+use crate::work::WRITE_VISITS;
 
 /// What a server uses while it has no work. Guessed.
 const IDLE_UTILIZATION: f64 = 0.1;
-/// What a write costs each replica, in visits. Measured: `journal/move-price.md`.
-const WRITE_VISITS: f64 = 4.0;
 /// What the six servers of a move each pay of its price, which counts a visit's router too.
 const MOVE_PART_OF_PRICE: f64 = 1.5 / 6.0;
 /// The work of a move comes in small steps, over about this long. Guessed.

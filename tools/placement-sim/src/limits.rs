@@ -3,17 +3,19 @@
 //! A limit that was reached may still have cost nothing. So the trace is replayed without it, and it is
 //! named only if that helps. A long trace isn't replayed again, and its limits are only suspected.
 
+use huddle_placement::EVIDENCE_BYTES_MAX;
 use huddle_wire::{MoveBudget, ReadLimit};
 use huddle_workload::Trace;
 
-use crate::{Causes, Config, Outcome, Sample, replay};
+use crate::{Causes, Config, MemoryArgs, Outcome, Sample, replay};
 
 /// A trace with more keys read is not replayed again. Derived: some seconds for each replay.
 const REPLAYED_KEYS_MAX: usize = 20_000_000;
 /// A change is worth naming if it lowers fan-out to this part. Guessed.
 const WORTHWHILE: f64 = 0.85;
-/// What the budget is multiplied by, and the slack, to see whether they matter. Guessed.
+/// What the budget and memory are multiplied by, and the slack, to see whether they matter. Guessed.
 const BUDGET_TIMES: u64 = 10;
+const MEMORY_TIMES: u64 = 4;
 const AMPLE_SLACK: f64 = 10.0;
 
 /// What clusters measure: about the first over a network, and the second on one busy machine.
@@ -114,6 +116,29 @@ fn suspects(config: &Config, outcome: &Outcome) -> Vec<Suspect> {
     if outcome.peak_fill >= 0.9 && outcome.slack < AMPLE_SLACK {
         let lifted = Config { slack: Some(AMPLE_SLACK), ..config.clone() };
         suspect("The servers' capacity", format!("--slack {AMPLE_SLACK}"), lifted);
+    }
+    let mut with_more = |name, option, limit: fn(&mut MemoryArgs) -> &mut u64, bytes: u64| {
+        let mut lifted = config.clone();
+        *limit(&mut lifted.memory) = bytes;
+        suspect(name, format!("{option} {}MiB", bytes >> 20), lifted);
+    };
+    let MemoryArgs { evidence_bytes, bundle_memory, sign_bytes, .. } = config.memory;
+    let more = |bytes: u64| bytes.saturating_mul(MEMORY_TIMES).clamp(1 << 20, 64 << 30) >> 20 << 20;
+    if evidence_bytes < EVIDENCE_BYTES_MAX {
+        let name = "The memory for evidence";
+        with_more(name, "--evidence-bytes", |it| &mut it.evidence_bytes, EVIDENCE_BYTES_MAX);
+    }
+    if outcome.are_shelves_full {
+        let name = "The memory for bundles";
+        with_more(name, "--bundle-memory", |it| &mut it.bundle_memory, more(bundle_memory));
+    }
+    if outcome.are_signs_lacking {
+        with_more(
+            "The memory for signs",
+            "--sign-bytes",
+            |it| &mut it.sign_bytes,
+            more(sign_bytes),
+        );
     }
     let is_uneven = outcome.busiest_server_reads >= 1.5 * outcome.mean_server_reads;
     if config.read_limit != ReadLimit::Off && (is_uneven || config.read_limit != ReadLimit::Auto) {

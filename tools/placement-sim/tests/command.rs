@@ -33,6 +33,7 @@ fn errors_say_what_is_wrong() {
         (&[tiny, "--servers", "2"][..], "--servers must be"),
         (&[tiny, "--servers", "9", "--rate", "0"], "--rate must be"),
         (&[tiny, "--servers", "9", "--html", "no/such/folder/report.html"], "cannot write"),
+        (&[tiny, "--servers", "9", "--stands-for-items", "5"], "--stands-for-items must be"),
         (&["no/such.trace", "--servers", "9"], "cannot read the trace: no/such.trace"),
         (&["builtin:calm", "--servers", "9"], "no workload `calm`; there are steady,"),
     ] {

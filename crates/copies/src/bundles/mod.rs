@@ -26,7 +26,7 @@ use crate::holder::{Copies, Held, Keeper, LIST_PAGE_COPIES_DEFAULT};
 use crate::sharing::Lock;
 
 /// The memory that a copy takes beyond what it counts toward the capacity. Derived from the sizes of its entries.
-const MEMORY_OVERHEAD_BYTES: u64 = 256;
+pub const MEMORY_OVERHEAD_BYTES: u64 = 256;
 /// Measured: `journal/the-servers-share.md`.
 const MISSES_MAX_DEFAULT: u8 = 16;
 /// Hundreds of servers may hold a shared item. Derived: one read costs its cell about as much as the revocation did.

@@ -19,8 +19,9 @@ const WINDOW_SECONDS: usize = 2;
 /// So many servers may hold any item. Guessed: enough for the loudest set.
 const HOLDERS_MIN: usize = 16;
 
+/// One leader's recent revocations, and the limit that follows from them.
 #[derive(Debug, Default)]
-pub(super) struct Breadth {
+pub struct Breadth {
     /// Those of the window, oldest first. Batches bound their rate.
     rounds: VecDeque<Round>,
     /// Their items.
@@ -37,10 +38,12 @@ struct Round {
 }
 
 impl Breadth {
+    /// Whether it needs ticks.
     pub fn is_busy(&self) -> bool {
         !self.rounds.is_empty()
     }
 
+    /// The items have been revoked at that many servers.
     pub fn count(&mut self, now: Time, items: &[KeyHash], servers: usize) {
         if servers >= HOLDERS_MIN {
             self.written.add(items);

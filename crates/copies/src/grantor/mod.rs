@@ -35,7 +35,7 @@ use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
 
 use self::actions::Outbox;
 pub use self::actions::{Action, Address, Member, RosterChange};
-use self::breadth::Breadth;
+pub use self::breadth::Breadth;
 pub use self::counts::Counts;
 use self::fencing::{Everywhere, Saving};
 use self::herald::Herald;

@@ -46,6 +46,11 @@ impl Signs {
         self.sets.bytes() + self.items.bytes()
     }
 
+    /// Whether a sign has ever been lost for lack of room.
+    pub fn has_overflowed(&self) -> bool {
+        self.sets.has_overflowed() || self.items.has_overflowed()
+    }
+
     /// Takes what the server in `seat` has said.
     pub fn hear(&mut self, seat: SeatId, Sign { hash, kind }: Sign) {
         let value = |is_owned| u32::from(seat.0) << 1 | u32::from(is_owned);

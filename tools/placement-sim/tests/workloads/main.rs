@@ -5,6 +5,7 @@
 
 mod bundles;
 mod hard;
+mod proportions;
 mod reference;
 mod rivals;
 

@@ -1,0 +1,54 @@
+//! The limits on memory: as a real cluster has them, and shrunk for a trace that stands for a larger catalogue.
+
+use huddle_copies::BundleConfig;
+use huddle_router::Options;
+use huddle_wire::Settings;
+
+/// The options, which have a real cluster's defaults.
+#[derive(Clone, Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct MemoryArgs {
+    /// The trace's catalogue stands for one of this many items, with as much more traffic. Every limit on
+    /// memory shrinks in that proportion, given or not. The move budget doesn't.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub stands_for_items: Option<u64>,
+    /// Memory in which one cell counts what is read together.
+    #[arg(long, default_value_t = Settings::default().evidence_bytes, value_name = "BYTES")]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
+    pub evidence_bytes: u64,
+    /// Memory for one server's bundles.
+    #[arg(long, default_value_t = BundleConfig::default().memory_bytes, value_name = "BYTES")]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
+    pub bundle_memory: u64,
+    /// Memory in which a gateway remembers where bundles are.
+    #[arg(long, default_value_t = Options::default().sign_bytes_max as u64, value_name = "BYTES")]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
+    pub sign_bytes: u64,
+    /// Memory in which a gateway remembers where moved items are.
+    #[arg(long, default_value_t = Options::default().hint_bytes_max as u64, value_name = "BYTES")]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
+    pub hint_bytes: u64,
+    /// Cached copies that one gateway may keep for itself; 0 is off. More than 64 gateways keep none.
+    #[arg(long, default_value_t = Options::default().copies)]
+    pub copies: usize,
+}
+
+/// The part of the real catalogue that the trace has.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale(pub f64);
+
+impl Scale {
+    pub fn new(args: &MemoryArgs, items: usize) -> Self {
+        Self(args.stands_for_items.map_or(1.0, |real| items as f64 / real as f64))
+    }
+
+    /// The model's share of a real limit.
+    pub fn shrink(self, real: u64) -> u64 {
+        (real as f64 * self.0).round() as u64
+    }
+
+    /// What an amount in the model stands for.
+    pub fn enlarge(self, modelled: u64) -> u64 {
+        (modelled as f64 / self.0).round() as u64
+    }
+}
