@@ -36,6 +36,7 @@ from typing import Any
 import lab
 import machines_record
 import machines_report
+import machines_time
 from machines_meeting import Meeting
 
 # twemproxy has one thread, so a client's machine runs several, each for a share of the shards.
@@ -207,15 +208,22 @@ class Machine:
 
 def carry_out(options: argparse.Namespace, meeting: Meeting, text: str) -> None:
     machine, began = Machine(options, meeting, text), time.time()
+    first = machines_record.sample_machine() | machines_record.sample_programs()
     found = getattr(machine, machine.stage.action)()
     if machine.stage.action == "revive":
         return
+    took = time.time() - began
     parts = [part for part in meeting.meet(found, machine.stage.lose)[1] if part]
+    samples = [first, machines_record.sample_machine() | machines_record.sample_programs()]
+    spent = meeting.meet({"machine": options.index, "is_client": machine.client >= 0, "took": took, "samples": samples})
     if options.index == 0:
         print(f"== {text} ({time.time() - began:.0f} s)")
         if machine.stage.action == "play":
             (options.dir / f"play-{found['at']}.json.gz").write_bytes(gzip.compress(json.dumps(parts).encode(), 3))
             machines_report.show(parts, machine.stage.step)
+            machines_time.show_play(parts)
+        elif machine.stage.action != "stop":
+            machines_time.show_stage(spent[1])
         machines_report.show_notes(parts)
         sys.stdout.flush()
 

@@ -39,11 +39,14 @@ def sample_machine() -> dict[str, Any]:
     tcp = {name: int(values[names.index(name)]) for name in ("OutSegs", "RetransSegs", "ActiveOpens")}
     whole = TICKS_PER_SECOND * (os.cpu_count() or 1)
     busy, stolen = (round(count / whole, 3) for count in (sum(ticks) - ticks[3] - ticks[4], ticks[7]))
-    return {"machine": {"busy": busy, "stolen": stolen} | tcp}
+    idle, on_disk = (round(count / whole, 3) for count in ticks[3:5])
+    shares = {"busy": busy, "stolen": stolen, "idle": idle, "on_disk": on_disk}
+    return {"machine": shares | tcp, "time": time.time(), "cores": os.cpu_count()}
 
 
 def sample_programs() -> dict[str, Any]:
-    """The seconds of CPU of all processes of each name, and the largest one's own memory in bytes."""
+    """The seconds of CPU of all processes of each name, those in the kernel, and the largest one's own bytes."""
+    kernel: dict[str, float] = collections.defaultdict(float)
     cpu: dict[str, float] = collections.defaultdict(float)
     memory: dict[str, int] = collections.defaultdict(int)
     for folder in Path("/proc").glob("[0-9]*"):
@@ -52,10 +55,12 @@ def sample_programs() -> dict[str, Any]:
             name = first_word if first_word in ("server", "gateway", "bench") else Path(program).name
             fields = (folder / "stat").read_text().rpartition(")")[2].split()
             cpu[name] += (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+            kernel[name] += int(fields[12]) / TICKS_PER_SECOND
             _, resident, shared, *_ = map(int, (folder / "statm").read_text().split())
             memory[name] = max(memory[name], (resident - shared) * os.sysconf("SC_PAGE_SIZE"))
     busy = [name for name, seconds in cpu.items() if seconds > 0.2]
-    return {"cpu": {name: round(cpu[name], 2) for name in busy}, "memory": {name: memory[name] for name in busy}}
+    kinds = {"cpu": cpu, "kernel": kernel, "memory": memory}
+    return {kind: {name: round(of[name], 2) for name in busy} for kind, of in kinds.items()}
 
 
 def scrape(address: str, metrics: re.Pattern[str]) -> dict[str, float]:
