@@ -1,6 +1,6 @@
 # 479. A commit that sets an expiry and finds the key alive is missed after that time
 
-**Partly fixed.** A model that checked clients' requests against the promises found it. 0.6 has its second form too.
+**Fixed.** A model that checked clients' requests against the promises found it. 0.6 has its second form too.
 
 **How it showed.** An offer ends at a fixed time. A bid gives its own key that expiry with `PXAT`, and counts only if the key then exists. Clocks were right.
 
@@ -14,7 +14,7 @@ A script's commit only checks versions, and an item that it has yet to write has
 
 - A cell finds that in the steps (`own_expiry`, in `commands/src/running.rs`), and treats it as any other expiry that a commit relies on.
 - A script's commit is *due before* it. The router prepares all its shares, and reports a conflict unless each was locked in time. The script then runs again, and finds the key gone.
-- A script that has read `TIME` or an expiry may work its own out from that, and a short one could never be met. So if it has moved in the next run, it is no deadline.
+- A script that has read `TIME` or an expiry may work its own out from that, and a short one could never be met. So in 0.7 it was no deadline if it had moved in the next run. That excuse is gone: see below.
 
 A new step in the log would have spared a script its locks, but it changes the format. So would locks have served plain transactions, but they once made a rate limiter 47 times slower.
 
@@ -31,5 +31,11 @@ We also made a commit that finds its own expiry *past* leave a note of it, and d
 **Cost.** Such a script takes three log entries instead of one. Such a transaction may take a second entry in the last 2 s before the expiry. Every commit of several steps looks for these expiries, twice on each replica. None of that was timed.
 A script gets `UNAVAILABLE` if one of the expiries that it sets and reads back passes during each of its runs. One with 300 of them, 20 ms apart, did so when syncs took 50 ms. Any other answer could be this bug. A script whose short expiry follows the time loses one try, and with syncs of 0.15 s, 3 of 15 such calls failed.
 
-**What is left.** A script may take the end of its round from `TIME`, miss it, and run again in the next round. That end has moved, so it is no deadline, and the script can outlive it: 8 of 35 bids, with syncs of 0.15 s. `so_does_the_end_of_the_next_round` is expected to fail.
+**What 0.7 left.** A script may take the end of its round from `TIME`, miss it, and run again in the next round. That end has moved, so it is no deadline, and the script can outlive it: 8 of 35 bids, with syncs of 0.15 s.
 We could excuse only an expiry that keeps its distance from the run's time. But a script whose rounds are shorter than its commit would then always fail, and we had no time to try it.
+
+**The rest of the fix.** Every run is due before the first expiry that it has set and relied on. We deleted the excuse, with the memory of the run before and of whether a script had seen the time.
+An excuse by distance would still be wrong: "now plus 50 ms" is a time that a script may store in another key, for others to rely on.
+`so_does_the_end_of_the_next_round` failed before, and passes now. The test of expiries that move expected two commits, of which the second was late. It now expects a third, in time.
+
+The cost falls on a script that sets an expiry as a time of day, reads that key, and takes longer to commit than the key lives. It gets `UNAVAILABLE` and changes nothing, as `docs/scripts.md` says. `PEXPIRE` and `SET PX` are not affected, since they run from the commit.

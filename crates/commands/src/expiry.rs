@@ -165,7 +165,6 @@ fn show(key: &mut Key<'_>, unit: Unit) -> Replied {
         return Ok(Reply::Integer(if key.item.exists() { -1 } else { -2 }));
     };
     key.item.has_shown_time |= !(unit.is_relative() && key.item.is_expiry_relative);
-    key.context.has_told_time |= key.item.has_shown_time;
     let start = if unit.is_relative() { key.context.time.0 } else { 0 };
     let (count, spare_millis) = unit.count_between(start, expires_at.0);
     key.item.shown_expiry = Some(UnixMillis(start).plus(count.saturating_mul(unit.millis())));

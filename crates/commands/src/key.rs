@@ -24,8 +24,6 @@ pub(crate) struct Context {
     pub meter: Meter,
     /// Whether a command has compared the time with one that was given or stored.
     pub has_compared_time: bool,
-    /// Whether a reply has told something of the time.
-    pub has_told_time: bool,
     /// The commands would have done the same at any time through this, on the same items.
     pub holds_until: UnixMillis,
     /// False for an entry of a format that had no trees.
@@ -51,16 +49,7 @@ pub(crate) enum Deadline {
 impl Context {
     pub fn new(time: UnixMillis, seed: u64) -> Self {
         let (meter, holds_until) = (Meter::default(), UnixMillis::NEVER);
-        let (has_compared_time, has_told_time) = Default::default();
-        Self {
-            time,
-            seed,
-            meter,
-            has_compared_time,
-            has_told_time,
-            holds_until,
-            may_make_trees: true,
-        }
+        Self { time, seed, meter, has_compared_time: false, holds_until, may_make_trees: true }
     }
 
     /// A command might do something else if it ran more than so much later.

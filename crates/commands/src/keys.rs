@@ -36,16 +36,7 @@ pub struct Keys {
     fixed_expiries: BTreeSet<UnixMillis>,
     /// That of the scripts which have ended.
     time_use: TimeUse,
-    own_expiries: BTreeSet<UnixMillis>,
-}
-
-/// The expiries that one command has given as a time of day, to an item that a later one has found alive.
-#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct OwnExpiries {
-    /// Those times.
-    pub times: BTreeSet<UnixMillis>,
-    /// Whether a script may have worked some out from the present, which `TIME` or another expiry has shown it.
-    pub may_follow_time: bool,
+    own_expiry: Option<UnixMillis>,
 }
 
 /// How far some commands depend on the time of day. Each is more than the one before.
@@ -85,7 +76,7 @@ impl Keys {
             has_run_script: false,
             fixed_expiries: BTreeSet::new(),
             time_use: TimeUse::None,
-            own_expiries: BTreeSet::new(),
+            own_expiry: None,
         }
     }
 
@@ -156,7 +147,7 @@ impl Keys {
 
     /// The time of day that commands see. Whoever asks may work out an expiry from it.
     pub fn show_time(&mut self) -> UnixMillis {
-        (self.has_shown_clock, self.context.has_told_time) = (true, true);
+        self.has_shown_clock = true;
         for draft in self.drafts.values_mut() {
             draft.has_shown_time |= draft.expires_at.is_some() && !draft.is_expiry_relative;
         }
@@ -178,12 +169,9 @@ impl Keys {
         self.context.holds_until
     }
 
-    /// Those of the commands so far.
-    pub fn own_expiries(&self) -> OwnExpiries {
-        OwnExpiries {
-            times: self.own_expiries.clone(),
-            may_follow_time: self.context.has_told_time,
-        }
+    /// The first expiry that one command has given as a time of day, to an item that a later one has found alive.
+    pub fn own_expiry(&self) -> Option<UnixMillis> {
+        self.own_expiry
     }
 
     /// For each key, in the order of loading, whether it has been given an expiry as a time from now.
@@ -254,7 +242,7 @@ impl Keys {
     pub(crate) fn key<'a>(&'a mut self, name: &'a [u8]) -> Key<'a> {
         let item = self.drafts.get_mut(name).expect("a command's keys are loaded before it runs");
         if item.is_expiry_new {
-            self.own_expiries.extend(item.expires_at);
+            self.own_expiry = self.own_expiry.into_iter().chain(item.expires_at).min();
         }
         Key { name, item, pages: NO_PAGES, context: &mut self.context }
     }

@@ -75,7 +75,7 @@ pub use command::{Combine, Command};
 pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
 pub use joining::Join;
-pub use keys::{Keys, OwnExpiries, TimeUse};
+pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
 pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignores_other_types};
 pub use reply::Reply;

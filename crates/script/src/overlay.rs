@@ -182,7 +182,7 @@ impl<'a> Overlay<'a> {
 
     pub fn done(self, replies: Vec<Bytes>) -> Ending {
         let (time_use, touched) = (self.keys.time_use(), self.touched.into_iter().collect());
-        let (own_expiries, steps) = (self.keys.own_expiries(), self.keys.into_steps());
-        Ending::Done { replies, steps, touched, ties: self.ties, time_use, own_expiries }
+        let (own_expiry, steps) = (self.keys.own_expiry(), self.keys.into_steps());
+        Ending::Done { replies, steps, touched, ties: self.ties, time_use, own_expiry }
     }
 }

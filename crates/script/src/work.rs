@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_commands::{Access, Command, Error, OwnExpiries, TimeUse, only_reads};
+use huddle_commands::{Access, Command, Error, TimeUse, only_reads};
 use huddle_wire::commit::COMMIT_BYTES_MAX;
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
@@ -103,8 +103,8 @@ pub enum Ending {
         ties: BTreeSet<(usize, usize)>,
         /// How far it depends on the time.
         time_use: TimeUse,
-        /// Those that it has set, and then found still to come.
-        own_expiries: OwnExpiries,
+        /// The first expiry that it has set, and then found still to come.
+        own_expiry: Option<UnixMillis>,
     },
     /// It touched a key that it wasn't given.
     Wants {

@@ -100,7 +100,7 @@ impl Running {
         self.next = self.attempt.ran(Ending::Done {
             ties: Default::default(),
             replies: Vec::new(),
-            own_expiries: keys.own_expiries(),
+            own_expiry: keys.own_expiry(),
             steps: keys.into_steps(),
             touched,
             time_use,

@@ -13,15 +13,16 @@
 //! named after that. In the end the key's cell checks the order, by the [`ShownTime`] of earlier commits.
 //!
 //! **Expiries.** An item that has expired since the run has another version. One whose expiry the run has set itself
-//! has not, so the commit is due before that.
+//! has not, so the commit is due before the first of those that it has then found alive. That holds in every run, even if
+//! the expiry follows the time: a script that can't commit within its own key's life fails.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Seeded, UnixMillis, probe};
+use huddle_base::{Seeded, probe};
 use huddle_commands::dump::stamp_step;
-use huddle_commands::{OwnExpiries, ShownTime, TimeUse};
+use huddle_commands::{ShownTime, TimeUse};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Version};
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::step::{Action, Step};
@@ -57,7 +58,7 @@ impl Attempt {
             {
                 self.ran(Ending::stopped(self.tasks.len() - 1, too_much("read")))
             }
-            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiries } => {
+            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiry } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -79,7 +80,7 @@ impl Attempt {
                 steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
                 if let Next::Commit { commit } = &mut next {
-                    commit.due_before = self.due_before(own_expiries);
+                    commit.due_before = own_expiry;
                     if self.given.watched.is_empty() {
                         commit.units = units_of(commit, &self.given.units, &last_tasks, &ties)
                             .unwrap_or_default();
@@ -88,13 +89,6 @@ impl Attempt {
                 next
             }
         }
-    }
-
-    /// An expiry that moves with the time of its run is no deadline, or a short one could never be met.
-    fn due_before(&mut self, own: OwnExpiries) -> Option<UnixMillis> {
-        let earlier = std::mem::replace(&mut self.own_expiries, own.times);
-        let has_moved = |at| own.may_follow_time && !earlier.is_empty() && !earlier.contains(at);
-        self.own_expiries.iter().find(|&at| !has_moved(at)).copied()
     }
 
     /// What must be done before a run that has used the time can count, if anything.

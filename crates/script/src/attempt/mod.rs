@@ -8,7 +8,6 @@ mod ending;
 mod guessing;
 mod units;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,8 +80,6 @@ pub struct Attempt {
     is_time_pinned: bool,
     new_times: u32,
     awaited_time: Option<UnixMillis>,
-    /// Those that the run before its last commit set and relied on.
-    own_expiries: BTreeSet<UnixMillis>,
     rank: Option<Rank>,
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
@@ -131,7 +128,6 @@ impl Attempt {
             is_time_pinned,
             new_times,
             awaited_time: None,
-            own_expiries: BTreeSet::new(),
             rank,
             locked,
             conflicts,

@@ -163,13 +163,13 @@ fn a_script_that_outlives_an_expiry_which_it_has_set_and_relied_on_runs_again() 
 }
 
 #[test]
-fn an_expiry_that_it_has_only_set_is_no_deadline_nor_one_that_moves_with_the_time() {
+fn an_expiry_that_it_has_only_set_is_no_deadline_but_one_that_moves_with_the_time_is() {
     let moving = "redis.call('PEXPIREAT', 'a', math.floor(redis.call('TIME')[2] / 1000) + 1)
         return redis.call('EXISTS', 'a')";
     let copied = "redis.call('PEXPIRE', 'a', 50) redis.call('PEXPIREAT', 'a', redis.call('PEXPIRETIME', 'a') + 1)
         return redis.call('EXISTS', 'a')";
     let only_set = "return redis.call('PEXPIREAT', 'a', 100)";
-    for (text, commits) in [(only_set, 1), (moving, 2), (copied, 2)] {
+    for (text, commits) in [(only_set, 1), (moving, 3), (copied, 3)] {
         let store = &mut Store::default();
         store.set("a", "1");
         let mut caller = Caller::script(text, &["a"]).pause(store);
@@ -195,9 +195,7 @@ fn a_fixed_expiry_stays_a_deadline_behind_one_that_moves() {
     assert_eq!(caller.finish(store), Reply::Integer(1));
 }
 
-/// What is left of bug 479.
 #[test]
-#[should_panic(expected = "it outlived the round")]
 fn so_does_the_end_of_the_next_round() {
     let text =
         "redis.call('EXPIREAT', 'a', redis.call('TIME')[1] + 1) return redis.call('EXISTS', 'a')";
