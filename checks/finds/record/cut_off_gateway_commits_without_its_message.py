@@ -2,7 +2,7 @@
 """A transaction commits without its PUBLISH, and a subscriber on another gateway stays open.
 
 One gateway's packets to the coordinator's leader are dropped for some seconds. Its transaction gets no turn, and
-commits all the same. Once the link is back, the subscriber gets the next message, with a gap before it.
+must not commit. If it does, then once the link is back, the subscriber gets the next message, with a gap before it.
 With `--dies`, the gateway is killed before that. `--control` drops nothing.
 """
 
@@ -32,21 +32,25 @@ def case(lab):
     subprocess.run(["nft", rules], check=True)
     time.sleep(8)
     second = publish(2)
-    assert second[0] == 2, second
+    is_refused = isinstance(second, str) and second.startswith("UNAVAILABLE") and not CONTROL
+    assert is_refused or second[0] == 2, second
     if "--dies" in sys.argv:
         lab.kill(lab.gateways[0])
         client = lab.client(1)
     subprocess.run(["nft", "delete table inet t"], check=True)
     assert within(30, lambda: client("PUBLISH", "other", 0) == 0)
     time.sleep(2)
-    assert publish(3)[0] == 3
+    assert isinstance(publish(3), list)
+    saved = client("LRANGE", key, 0, -1)
+    if is_refused and b"2" in saved:
+        return f"the second EXEC gave {second}, and took effect"
     heard = []
     try:
         while heard[-1:] != [b"3"]:
             heard.append(subscriber.read()[2])
     except ConnectionError:
         return False, f"the subscriber was closed after {heard}"
-    return b"2" not in heard, f"the second EXEC gave {second}; the subscriber stayed open, and heard {heard}"
+    return heard != saved, f"the second EXEC gave {second}; the subscriber stayed open, and heard {heard} of {saved}"
 
 
 run_in_lab(case)

@@ -14,6 +14,22 @@ use super::{Answer, Channels, Turn, lock};
 /// How long a wasted turn is remembered. Guessed: longer than clients back off.
 const WASTE_MEMORY: Duration = Duration::from_secs(60);
 
+/// Why a transaction that publishes has had no turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoTurn {
+    KeysHeld,
+    NoHub,
+}
+
+impl NoTurn {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::KeysHeld => "other transactions that publish held its keys for too long",
+            Self::NoHub => "it publishes, and the coordinator's leader can't be reached",
+        }
+    }
+}
+
 impl Channels {
     /// Like [`Self::ask`], but a request that has had no effect goes to the next hub, if one is found.
     pub fn insist(
@@ -37,31 +53,34 @@ impl Channels {
         }
     }
 
-    /// None if others hold the keys until `deadline`. A transaction goes on without a hub, since its writes need none.
+    /// No transaction goes on without a turn, even if there is no hub: nobody would know whose subscribers to close.
     pub async fn await_turn(
         self: &Arc<Self>,
         keys: Option<Vec<KeyHash>>,
         audience: Audience,
         deadline: Instant,
-    ) -> Option<Arc<Turn>> {
+    ) -> Result<Arc<Turn>, NoTurn> {
         let turn = Turn::new(self.clone(), TurnId(self.turns_taken.fetch_add(1, Relaxed)));
         loop {
             let (sender, granted) = oneshot::channel();
             lock(&self.state).turns.insert(turn.id, sender);
             let request = ToHub::AwaitTurn(turn.id, keys.clone(), audience.clone());
             match timeout_at(deadline, self.ask(request)).await {
-                Ok(Ok(Some(answer))) if answer.is_full => return None,
+                Ok(Ok(Some(answer))) if answer.is_full => return Err(NoTurn::KeysHeld),
                 Ok(Ok(Some(_))) => match timeout_at(deadline, granted).await {
+                    Ok(Ok(())) => return Ok(turn),
                     Ok(Err(_)) => {}
-                    Err(_) if self.has_heard_within(2 * CHECK_INTERVAL) => {
-                        return None;
-                    }
-                    _ => return Some(turn),
+                    Err(_) => return Err(self.reason_for_delay()),
                 },
                 Ok(_) if !lock(&self.state).has_no_hub => {}
-                _ => return Some(turn),
+                _ => return Err(NoTurn::NoHub),
             }
         }
+    }
+
+    /// Why a turn hasn't come in time.
+    pub fn reason_for_delay(&self) -> NoTurn {
+        if self.has_heard_within(2 * CHECK_INTERVAL) { NoTurn::KeysHeld } else { NoTurn::NoHub }
     }
 
     pub(super) fn has_heard_within(&self, span: Duration) -> bool {
@@ -117,8 +136,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_transaction_is_refused_for_want_of_a_turn_only_while_the_hub_answers() {
-        for (answers, goes_on) in [(1, true), (6, false)] {
+    async fn a_transaction_never_goes_on_without_a_turn() {
+        for (answers, reason) in [(0, NoTurn::NoHub), (1, NoTurn::NoHub), (6, NoTurn::KeysHeld)] {
             let channels = Arc::<Channels>::default();
             let hub = async {
                 for _ in 0..answers {
@@ -128,8 +147,12 @@ mod tests {
             };
             let waiting =
                 channels.await_turn(None, Audience(None), Instant::now() + 6 * CHECK_INTERVAL);
-            assert_eq!(tokio::join!(waiting, hub).0.is_some(), goes_on);
+            assert_eq!(tokio::join!(waiting, hub).0.err(), Some(reason));
         }
+        let (channels, began) = (Arc::<Channels>::default(), Instant::now());
+        channels.start_over(true);
+        let turn = channels.await_turn(None, Audience(None), began + CHECK_INTERVAL).await;
+        assert_eq!((turn.err(), Instant::now()), (Some(NoTurn::NoHub), began));
     }
 
     #[tokio::test]

@@ -22,6 +22,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::records::Record;
+pub use asking::NoTurn;
 pub use link::keep_linked;
 pub use places::{Place, Turn};
 

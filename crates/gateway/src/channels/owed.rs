@@ -1,6 +1,7 @@
 //! The subscribers who must be closed for a transaction's lost messages, until a hub has heard of that.
 //!
-//! A gateway that is cut off from the hub commits all the same, and the hub's other links don't end with its own.
+//! A gateway that is cut off from the hub during a turn commits all the same. The hub closes those subscribers when it
+//! takes the turn back, but they may have subscribed again before the commit.
 
 use std::collections::VecDeque;
 

@@ -21,7 +21,7 @@ use huddle_wire::step::Step;
 use tokio::time::Instant;
 
 use super::{Job, Terms, Writer, Written};
-use crate::channels::Turn;
+use crate::channels::{NoTurn, Turn};
 
 /// So many programs are joined at first, and after a quick commit so many times as many as that had. Guessed.
 const GROWTH_FACTOR: usize = 4;
@@ -44,8 +44,8 @@ impl<W: Writer> Group<W> {
         Self { jobs: vec![job], programs_max: GROWTH_FACTOR }
     }
 
-    pub fn refuse_through(&mut self, due: Instant) {
-        self.jobs.extract_if(.., |job| job.transaction.due <= due).for_each(Job::refuse);
+    pub fn refuse_through(&mut self, due: Instant, why: NoTurn) {
+        self.jobs.extract_if(.., |job| job.transaction.due <= due).for_each(|job| job.refuse(why));
     }
 
     /// Answers them all.

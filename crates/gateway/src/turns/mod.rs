@@ -27,12 +27,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use self::group::Group;
-use crate::channels::{Channels, Place};
+use crate::channels::{Channels, NoTurn, Place};
 
 /// The most keys in a group of several transactions. Guessed: the hub takes about a millisecond for their turn.
 const GROUP_KEYS_MAX: usize = 4096;
-
-const NO_TURN: &str = "other transactions that publish held its keys for too long";
 
 /// What carries out a commit or a program.
 pub trait Writer: Clone + Send + Sync + 'static {
@@ -102,7 +100,7 @@ impl<W: Writer> Turns<W> {
             Ok(ended) => ended,
             Err(_) => {
                 let waiting = self.lines().waiting.get_mut(&line).and_then(|it| it.remove(&number));
-                waiting.into_iter().for_each(Job::refuse);
+                waiting.into_iter().for_each(|it| it.refuse(channels.reason_for_delay()));
                 answered.await
             }
         };
@@ -129,8 +127,8 @@ impl<W: Writer> Turns<W> {
         while let Some(due) = self.fill(line, &mut group, &mut keys) {
             let audience = Audience::of_all(group.jobs.iter().map(|job| &job.transaction.audience));
             match channels.await_turn(keys.iter().copied().collect(), audience, due).await {
-                Some(turn) => group.commit(&turn).await,
-                None => group.refuse_through(due.max(Instant::now())),
+                Ok(turn) => group.commit(&turn).await,
+                Err(why) => group.refuse_through(due.max(Instant::now()), why),
             }
         }
     }
@@ -185,8 +183,8 @@ impl<W> Job<W> {
         drop(self.answer.send((written, place)));
     }
 
-    fn refuse(self) {
-        self.end(failed(Error::Unavailable(NO_TURN.into())), None);
+    fn refuse(self, why: NoTurn) {
+        self.end(failed(Error::Unavailable(why.reason().into())), None);
     }
 }
 

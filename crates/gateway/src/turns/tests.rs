@@ -113,7 +113,8 @@ async fn of_many_that_watch_one_key_and_write_it_only_one_commits() {
 #[tokio::test(start_paused = true)]
 async fn a_transaction_that_drops_its_messages_has_their_audience_closed() {
     let channels = Arc::<Channels>::default();
-    let turn = channels.await_turn(None, Audience(None), Instant::now()).await.unwrap();
+    let waiting = channels.await_turn(None, Audience(None), Instant::now() + SYNC);
+    let turn = tokio::join!(biased; waiting, async { channels.answer_all() }).0.unwrap();
     drop((turn.next_place(Audience(None)), turn));
-    assert!(matches!(channels.answer_all()[1..], [ToHub::Withhold(_), ToHub::EndTurn(_)]));
+    assert!(matches!(channels.answer_all()[..], [ToHub::Withhold(_), ToHub::EndTurn(_)]));
 }
