@@ -412,7 +412,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [407](407-new-certificates-repeat-messages.md) | Once certificates have been replaced, messages arrive many times | fixed |
 | [408](408-import-makes-a-full-redis-evict.md) | An import makes a nearly full Redis evict keys, and succeeds without them | fixed |
 | [409](409-closed-subscriber-repeats-its-writes.md) | A rolling restart makes ioredis 6 apply writes twice, if it has also subscribed | fixed |
-| [410](410-late-commit-drops-its-message.md) | After a fault, a transaction commits without its `PUBLISH`, and its subscribers stay open | **fixed in part** |
+| [410](410-late-commit-drops-its-message.md) | After a fault, a transaction commits without its `PUBLISH`, and its subscribers stay open | fixed |
 | [411](411-reelected-hub-publishes-twice.md) | One `PUBLISH` arrives twice if the hub is elected again while it is delayed | fixed |
 | [412](412-backup-and-bundles-pass-the-capacity.md) | A backup's old values and a server's bundles take the same free capacity | fixed |
 | [413](413-recovery-gives-up-the-old-release.md) | A recovery gives up servers that still run the earlier release | fixed |
@@ -480,16 +480,17 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [476](476-late-order-undoes-a-confirmed-one.md) | An order that ended as `UNKNOWN` undoes a later, confirmed one | fixed |
 | [477](477-late-messages-follow-later-ones.md) | A pipeline's messages reach a subscriber out of order | fixed |
 | [478](478-dropped-eval-is-not-cached.md) | After one oversized `EVAL`, ioredis's transactions commit without their script | fixed |
-| [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | **fixed in part** |
+| [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | fixed |
 | [480](480-watches-empty-the-cache.md) | Watches of absent keys evict the real ones | **fixed in part** |
 | [481](481-one-node-misses-a-resharding.md) | `import --one-node` misses a resharding, and exits with 0 | fixed |
 | [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
 | [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
 | [484](484-no-gateway-hides-a-recovery.md) | A tool misses a recovery if no gateway answers at its end | fixed |
 | [488](488-restore-waits-out-a-recovery.md) | A restore waits out a recovery, and exits with 0 | fixed |
-| [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | **open** |
+| [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | fixed |
 | [490](490-shards-forget-a-recovery.md) | A restore in shards lists none as left, though a recovery has lost an earlier one's keys | fixed |
 | [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | **open** |
 | [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
+| [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | fixed |
 | [493](493-pipelined-reads-go-back.md) | Pipelined reads on one connection go back in time while a cell is busy | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |

@@ -11,6 +11,7 @@ mod dialer;
 mod driver;
 mod dump;
 mod flush;
+mod generation;
 mod heavy;
 mod keyspace;
 mod link;

@@ -303,9 +303,9 @@ fn finish_syncing<'a>(
 fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
-        let Losses { generation, may_miss_losses, .. } = link.status()?;
+        let Losses { may_miss_losses, .. } = link.status()?;
         ensure!(
-            Some(generation) == origin.generation,
+            Some(link.cluster.current_generation()?) == origin.generation,
             anyhow!("the cluster was recovered meanwhile, so some items could be missing or old")
                 .context(Lapsed)
         );

@@ -130,24 +130,25 @@ impl<'a> Cluster<'a> {
         self.check_not_recovered().map(|()| result)
     }
 
-    /// A gateway that served a request after a recovery knows of that. At least one must answer.
-    /// It must be a tool's last question, since any other may wait for a recovery.
+    /// It speaks of one instant during the call, so it must be a tool's last question.
     pub fn check_not_recovered(&self) -> anyhow::Result<()> {
-        let started = Instant::now();
-        let identities = loop {
-            let ask = |first| connect(self.options, first).map(|(_, identity)| identity);
-            let mut all = Vec::from_iter(self.gateways().map(ask));
-            if all.iter().any(Result::is_ok) {
-                break all;
-            } else if let Some(Err(error)) = all.pop() {
-                self.link().pause(started, error)?;
-            }
-        };
         ensure!(
-            identities.iter().flatten().all(|it| it.generation == self.generation),
+            self.current_generation()? == self.generation,
             "the cluster was recovered meanwhile, so some items that it had may be lost"
         );
         Ok(())
+    }
+
+    /// As a cell has just confirmed it. Each try goes to the next gateway, since one may be cut off.
+    pub fn current_generation(&self) -> anyhow::Result<String> {
+        let started = Instant::now();
+        loop {
+            let mut link = self.link();
+            match link.try_once(cmd("HUDDLE.CLUSTER").arg("GENERATION")).map_err(blame_release)? {
+                Tried::Done(generation) => return Ok(generation),
+                Tried::Unavailable(error) | Tried::Unknown(error) => link.pause(started, error)?,
+            }
+        }
     }
 
     /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,
@@ -172,6 +173,14 @@ fn connect(options: &Options, first: usize) -> anyhow::Result<(Connection, Ident
     let mut gateway = options.target.connect_from(first)?;
     let identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
     Ok((gateway.into_connection(), identity))
+}
+
+/// For the error of `HUDDLE.CLUSTER` with a word.
+fn blame_release(error: anyhow::Error) -> anyhow::Error {
+    match ["ERR wrong number", "ERR syntax"].iter().any(|it| error.to_string().starts_with(it)) {
+        true => anyhow!("the gateway is of an earlier release: use that release's program"),
+        false => error,
+    }
 }
 
 pub struct Link<'a> {
@@ -243,12 +252,7 @@ impl Link<'_> {
     }
 
     fn ask_cluster<T: FromRedisValue>(&mut self, what: &str) -> anyhow::Result<T> {
-        self.read(cmd("HUDDLE.CLUSTER").arg(what)).map_err(|error| {
-            match error.to_string().starts_with("ERR wrong number") {
-                true => anyhow!("the gateway is of an earlier release: use that release's program"),
-                false => error,
-            }
-        })
+        self.read(cmd("HUDDLE.CLUSTER").arg(what)).map_err(blame_release)
     }
 
     pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {

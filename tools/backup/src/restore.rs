@@ -62,7 +62,7 @@ struct Report {
     /// None under `--check`.
     #[serde(flatten)]
     totals: Option<Totals>,
-    /// Those that other machines have yet to restore.
+    /// Those of other machines that aren't known to be restored.
     shards_left: Vec<Shard>,
     seconds: f64,
 }
@@ -213,6 +213,6 @@ impl Display for Report {
         write!(output, "the {what} is whole: {items} items of cluster {}", origin.cluster_id)?;
         totals.iter().try_for_each(|totals| write!(output, "\n{totals}, in {seconds:.1} s"))?;
         let left = Vec::from_iter(shards_left.iter().map(Shard::to_string)).join(", ");
-        if left.is_empty() { Ok(()) } else { write!(output, "\nstill to be restored: {left}") }
+        if left.is_empty() { Ok(()) } else { write!(output, "\nnot known to be restored: {left}") }
     }
 }

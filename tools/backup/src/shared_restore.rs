@@ -45,23 +45,21 @@ impl SharedRestore {
         Ok(Self { is_first, ..this })
     }
 
-    /// Notes that its shard is restored, and names those that are not yet.
+    /// Notes that its shard is restored, and names the others that the note doesn't show as restored.
     pub fn finish(self, link: &mut Link, totals: &Totals) -> anyhow::Result<Vec<Shard>> {
         self.claim(link)?;
-        // A shard that was all there already begins no new restore.
+        let others = self.shard.all().filter(|it| *it != self.shard);
+        // A shard that was all there already begins no new restore. But it can't see the others' keys.
         let is_repeat = self.is_first && totals.written == 0 && totals.kept > 0;
         if is_repeat && link.read::<u64>(cmd("HLEN").arg(KEY))? <= 2 {
-            return forget(link).map(|()| Vec::new());
+            return forget(link).map(|()| others.collect());
         }
         // A recovery may have lost items of the shards before it, so those don't count.
         let restored = format!("restored in generation {}", link.cluster.generation);
         link.read::<()>(cmd("HSET").arg(KEY).arg(self.shard.to_string()).arg(&restored))?;
         let noted: HashMap<String, String> = link.read(cmd("HGETALL").arg(KEY))?;
-        // Another machine may just have found them all there, and deleted it.
-        let is_left = |it: &Shard| {
-            !noted.is_empty() && noted.get(&it.to_string()).is_none_or(|it| *it != restored)
-        };
-        let left = Vec::from_iter(self.shard.all().filter(is_left));
+        let left =
+            Vec::from_iter(others.filter(|it| noted.get(&it.to_string()) != Some(&restored)));
         if left.is_empty() {
             forget(link)?;
         }

@@ -7,6 +7,7 @@
 //! | `HUDDLE.BACKUP PAGE id cell from to [after]` | `[entries, last]`: about 450 KiB of the items that the cell owned at that instant, whose cursors are at least `from` and below `to`. Unless `last` is nil, pass it as `after` for more |
 //! | `HUDDLE.BACKUP KEEP id [seconds]`, `END id` | `OK`. It tells the cells that the backup is still wanted, which they must hear every 12 s or so many `seconds`, or that it isn't |
 //! | `HUDDLE.BACKUP SAVED id cell [number count]` | It has the cell note that this shard's file is saved. Without one, it gives `[number, count]` for each that is |
+//! | `HUDDLE.CLUSTER GENERATION` | the generation, which every recovery changes. Unlike the one in `HUDDLE.CLUSTER`'s reply, a cell has confirmed it since the command came |
 //! | `HUDDLE.CLUSTER TIME` | the time by which keys expire, in milliseconds since 1970. Unlike `TIME`, it is the cells' |
 //! | `HUDDLE.CLUSTER ROOM` | if the cluster evicts, `[cell, room_bytes, may_evict, applied, last_eviction]` for each cell, as in [`huddle_wire::backup::Standing`]. No room is more than what `maxmemory` leaves |
 //! | `HUDDLE.LOAD ANNOUNCE id bytes` | what all writes that were announced before the write `id` may add. With 0 bytes, that one has ended |
@@ -67,9 +68,14 @@ pub async fn run(words: &[Bytes], client: &Client) -> Replied {
     Ok(Reply::Status("OK".into()))
 }
 
-/// `HUDDLE.CLUSTER TIME|ROOM`
+/// `HUDDLE.CLUSTER GENERATION|TIME|ROOM`
 pub async fn standing(words: &[Bytes], client: &Client) -> Replied {
     match words {
+        [word] if is(word, "generation") => {
+            let generation =
+                client.current_generation().await.map_err(|it| super::describe(&it))?;
+            Ok(Reply::bulk(generation.to_string()))
+        }
         [word] if is(word, "time") => {
             let time = client.time_of_cells().await;
             Ok(Reply::Integer(time.ok_or("UNAVAILABLE no cell has a leader that answers")?.0))

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_launch::convert;
+use huddle_launch::{convert, error_code};
 use redis::cmd;
 
 use super::layout::Layout;
@@ -58,10 +58,12 @@ impl OtherHuddle {
     }
 }
 
-/// None if the user may not ask.
+/// None if the user may not ask. The first command brings the gateway's map up to date.
 fn generation(source: &Source) -> anyhow::Result<Option<serde_json::Value>> {
-    let reply = source.connection().pipeline([cmd("HUDDLE.CLUSTER")])?.remove(0);
-    let Ok(text) = convert::<String>(reply) else { return Ok(None) };
+    let commands = [cmd("HUDDLE.CLUSTER").arg("GENERATION").clone(), cmd("HUDDLE.CLUSTER")];
+    let mut replies = source.connection().pipeline(commands)?;
+    ensure!(error_code(&replies[0]) != Some("UNAVAILABLE"), "none of its cells answers");
+    let Ok(text) = convert::<String>(replies.remove(1)) else { return Ok(None) };
     let identity: serde_json::Value = serde_json::from_str(&text).context("a bad identity")?;
     Ok(identity.get("generation").cloned())
 }
