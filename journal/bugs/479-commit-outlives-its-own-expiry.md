@@ -38,4 +38,4 @@ We could excuse only an expiry that keeps its distance from the run's time. But 
 An excuse by distance would still be wrong: "now plus 50 ms" is a time that a script may store in another key, for others to rely on.
 `so_does_the_end_of_the_next_round` failed before, and passes now. The test of expiries that move expected two commits, of which the second was late. It now expects a third, in time.
 
-The cost falls on a script that sets an expiry as a time of day, reads that key, and takes longer to commit than the key lives. It gets `UNAVAILABLE` and changes nothing, as `docs/scripts.md` says. `PEXPIRE` and `SET PX` are not affected, since they run from the commit.
+The cost falls on a script that sets an expiry as a time of day, reads that key, and takes longer to commit than the key lives. It gets `UNAVAILABLE` and changes nothing, as `docs/scripts.md` says. A time to live, as of `PEXPIRE`, is still no deadline. That is so even where it runs from the script's reading of `TIME`: such a script, like any that compares `TIME` with a number, may take effect after the time that it has in mind.
