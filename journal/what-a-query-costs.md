@@ -44,6 +44,10 @@ One client reads in turn from 27 servers. The observer parses the frames on the 
 
 In the last row 194 queries were repeated, and 167 held their keys. That is the collapse in small, and fan-out shows none of it.
 
+The drill fails if releases aren't counted (18,192 requests against 19,480), or if a panel isn't (8 servers against 10). In eight runs, four at a time on two busy cores, both counts agreed for every query or sum.
+
+With two servers of one cell of three paused under `huddle bench`, the answered queries' fan-out *fell* to 1.3, since the others failed. The requests for each answer rose from 6 to 39.
+
 ## `tallow` on 48 servers
 
     scripts/many_gateways.py --trace builtin:tallow,scale=0.05,hours=3 --threads 1 --gateways 1 --clients 32 --rate 1500
