@@ -215,6 +215,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [bugs/](bugs/README.md) | What has been broken since 0.4, how was each bug fixed, and what did that cost? |
 | [bugs](bugs.md) | What did the checks find before 0.4? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
+| [large-run](large-run.md) | How can a collapse of 399 servers be seen on one machine? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [simulated-recoveries](simulated-recoveries.md) | Does a recovery lose only what its plan printed? |
 | [audit](audit.md) | Do the promises hold on real processes, and why is there only one audit? |

@@ -21,4 +21,4 @@ mod workload;
 
 pub use input::{Capture, Format, Input, InputOptions, LineError, TraceError};
 pub use trace::{Catalogue, Item, Operation, Trace};
-pub use workload::{Mix, Workload};
+pub use workload::{Mix, Workload, parse_scale};

@@ -125,7 +125,8 @@ pub struct Workload {
     pub hours: Option<usize>,
 }
 
-fn parse_scale(text: &str) -> Result<f64, String> {
+/// Reads a [`Workload::scale`].
+pub fn parse_scale(text: &str) -> Result<f64, String> {
     let scale = text.parse().ok().filter(|scale| (0.001..=100.0).contains(scale));
     scale.ok_or_else(|| format!("scale `{text}` is not a number from 0.001 to 100"))
 }
@@ -183,19 +184,32 @@ impl Workload {
     /// mixes have shares. During the share's queries numbered `loud`, one set takes a third of the
     /// traffic.
     pub fn share(&self, index: usize, count: usize, loud: Range<usize>) -> Option<Trace> {
-        use Mix::{Drift, Popular, Random, Steady, Tallow};
-        matches!(self.mix, Steady | Drift | Popular | Tallow | Random).then(|| {
+        self.can_be_loud().then(|| {
             let mut trace = Trace::new(Catalogue::numbered(self.item_count()));
             shop::generate_share(self, index, count, loud, &mut trace);
             trace
         })
     }
 
+    /// Whether it is one of the first five mixes, in which a set can be made loud.
+    pub fn can_be_loud(&self) -> bool {
+        matches!(self.mix, Mix::Steady | Mix::Drift | Mix::Popular | Mix::Tallow | Mix::Random)
+    }
+
     /// Hands each operation to `sink`, stopping at its first error.
     pub fn generate<E>(&self, sink: impl FnMut(Operation<'_>) -> Result<(), E>) -> Result<(), E> {
+        self.generate_with_loud(0..0, sink)
+    }
+
+    /// The same. If it [can be](Self::can_be_loud), one set takes a third of the queries numbered `loud`.
+    pub fn generate_with_loud<E>(
+        &self,
+        loud: Range<usize>,
+        sink: impl FnMut(Operation<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
         use Mix::{Drift, Popular, Random, Steady, Tallow};
         match self.mix {
-            Steady | Drift | Popular | Tallow | Random => shop::generate(self, sink),
+            Steady | Drift | Popular | Tallow | Random => shop::generate(self, loud, sink),
             Mix::Bazaar => bazaar::generate(self, sink),
             Mix::Drawn => drawn::generate(self, sink),
             Mix::Storefront | Mix::Feed | Mix::Tiles | Mix::Dashboards | Mix::Features => {

@@ -18,11 +18,12 @@ use super::job::{Job, Lane};
 use crate::shell;
 
 /// The crates whose tests have no real timeouts. Any other crate's are taken to have some.
-const IN_VIRTUAL_TIME: [&str; 11] = [
+const IN_VIRTUAL_TIME: [&str; 12] = [
     "cell",
     "coordinator",
     "fault-sim",
     "history",
+    "large-run",
     "node",
     "placement",
     "placement-sim",

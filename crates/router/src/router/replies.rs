@@ -79,6 +79,12 @@ impl Router {
         true
     }
 
+    /// The operation that an unanswered request was sent for, so that a shell can trace its waits.
+    pub fn ticket_of(&self, id: RequestId) -> Option<Ticket> {
+        let sent = self.shared.in_flight.get(id)?;
+        (!matches!(sent.purpose, Purpose::Ping)).then_some(sent.ticket)
+    }
+
     /// The data connection to `server` has lost one packet several times over.
     pub fn handle_lost_packets(&mut self, now: Time, server: ServerId) {
         self.shared.cluster.silences.blame_network(now, server);
