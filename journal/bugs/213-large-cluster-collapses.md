@@ -14,7 +14,7 @@ What is left has `a_slow_spell_leaves_no_convoy_of_queries`, which is expected t
 
 **Cost.** Once more than 16 holders have fallen silent within 10 s, a write to their keys waits about a second, and longer at a leader that is short of CPU. An item that is very often written has fewer copies.
 
-**What is left.** The run on separate machines, which `scripts/machines.py` repeats, hasn't been made again. Its hot read group failed most reads with hardly any fences, so that may have a second cause.
+**What is left.** [0.7 collapsed too](../runs/0.7-scale.md), by repeated rounds, and [`checks/large-run`](../large-run.md) shows that on one machine. In 0.6's run, the hot read group failed most reads with hardly any fences, so that may have a second cause.
 
 In virtual time, a cell whose requests wait for 150 ms costs only the queries that need it. At 400 ms it also cuts the router's limit on bytes, which all queries share, and reads of other cells are refused.
 That may be the second cause. `so_does_one_that_is_jammed`, in the router's `windows.rs`, is expected to fail. The limit counts such waits on purpose, since [windows alone didn't hold a crowd back](../measured-waits.md#what-failed).
