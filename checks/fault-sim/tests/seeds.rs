@@ -421,6 +421,8 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetAnswerersReach
             | Bug::OverlookLastChanges
             | Bug::CountEarlierWitness => continue,
+            // No run steps clocks by so little. `commits::last_moment::` in the node's tests catches these.
+            Bug::TrustUnheardCells | Bug::ReadPastUnheardLead => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
             // Only `commits::panics::` in the node's tests has that key.

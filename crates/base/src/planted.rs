@@ -141,6 +141,10 @@ pub enum Bug {
     SwapOvertakenItem,
     /// A watch on an absent key doesn't notice that the key has come and gone.
     WatchMissesAbsentKey,
+    /// A transaction takes no cell to be ahead that it hasn't heard to be.
+    TrustUnheardCells,
+    /// So does a read, which then misses a transaction that is still in the log.
+    ReadPastUnheardLead,
     /// A seat's new holder answers as if its former holder had saved nothing.
     ForgetFormerHolder,
     /// An emptied server is invited by anybody, and takes its seat without a confirmation.
@@ -231,7 +235,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 109] = [
+    pub const ALL: [Self; 111] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -312,6 +316,8 @@ impl Bug {
         Self::SwapChangedItem,
         Self::SwapOvertakenItem,
         Self::WatchMissesAbsentKey,
+        Self::TrustUnheardCells,
+        Self::ReadPastUnheardLead,
         Self::ForgetFormerHolder,
         Self::TrustEmptiedServer,
         Self::IgnoreLaterLife,

@@ -74,6 +74,8 @@ pub(crate) struct ShareWrite {
     pub share: Share,
     /// The work that an earlier entry has found it to be at least.
     pub metered_bytes: usize,
+    /// As in its request.
+    pub spans_keys: bool,
 }
 
 /// What is to be done with a share.

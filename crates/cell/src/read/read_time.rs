@@ -1,10 +1,11 @@
 //! The time of day by which a read sees its items, and the times for which its reply holds.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{CellClock, TimeSpan, UnixMillis};
 use huddle_state::{CellTime, NOTICE_MILLIS};
 use huddle_wire::commit::Times;
 use huddle_wire::data::Read;
-use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX, UNHEARD_LEAD_MILLIS};
 
 #[derive(Clone, Copy)]
 pub(super) struct ReadTime {
@@ -52,10 +53,11 @@ impl ReadTime {
 
     /// Another cell may have passed any earlier expiry. Its clock may be a little further ahead than is known.
     pub fn overdue_before(self, clock: CellClock) -> UnixMillis {
-        self.span
-            .latest
-            .max(self.span.earliest.plus(clock.lead_millis))
-            .plus(CLOCK_TOLERANCE_MILLIS)
+        let TimeSpan { earliest, latest } = self.span;
+        let heard = latest.max(earliest.plus(clock.lead_millis)).plus(CLOCK_TOLERANCE_MILLIS);
+        let unheard =
+            if planted::is_on(Bug::ReadPastUnheardLead) { 0 } else { UNHEARD_LEAD_MILLIS };
+        heard.max(earliest.plus(unheard))
     }
 
     /// The table has every entry with a date up to this.

@@ -15,6 +15,7 @@ use huddle_wire::commit::shares::{
     CommitRequest, Outcome, Reservation, SHARE_KEYS_MAX, Share, ShareMessage,
 };
 use huddle_wire::data::Refusal;
+use huddle_wire::snapshot::UNHEARD_LEAD_MILLIS;
 use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
@@ -60,7 +61,7 @@ impl Writing<'_> {
         };
         match (known, request) {
             (Some(outcome), _) => reply(now, context, requester, outcome),
-            (_, CommitRequest::Decide { id, share, prepared, expiry_seen })
+            (_, CommitRequest::Decide { id, share, prepared, expiry_seen, spans_keys })
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
                 self.admit_share(
@@ -70,17 +71,22 @@ impl Writing<'_> {
                         role: Role::Decide { id, prepared, expiry_seen },
                         share,
                         metered_bytes: 0,
+                        spans_keys,
                     },
                 )?;
             }
-            (_, CommitRequest::Prepare { id, share, patience, is_pooled }) => {
+            (_, CommitRequest::Prepare { id, share, patience, is_pooled, spans_keys }) => {
                 let mut sharing = sharing(id.commit.decider, &share);
                 if is_pooled {
                     sharing =
                         pooled(&context.state, context.replica.table(), &share.commit, sharing);
                 }
                 let role = Role::Prepare { id, sharing, patience };
-                self.admit_share(now, requester, ShareWrite { role, share, metered_bytes: 0 })?;
+                self.admit_share(
+                    now,
+                    requester,
+                    ShareWrite { role, share, metered_bytes: 0, spans_keys },
+                )?;
             }
             (_, CommitRequest::Settle { id, verdict, others })
                 if others.len() <= COMMIT_KEYS_MAX =>
@@ -177,11 +183,12 @@ impl Writing<'_> {
     /// The share has nothing left to wait for but the gate.
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
+        let lead_millis_min = if write.spans_keys { UNHEARD_LEAD_MILLIS } else { 0 };
         let mut setting = Setting {
             allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
             wall_time: self.context.clock.at(now).earliest,
-            lead_millis: self.context.clock.lead_millis,
+            lead_millis: self.context.clock.lead_millis.max(lead_millis_min),
             notice: Notice::Given,
             ..Setting::default()
         };
@@ -315,20 +322,24 @@ impl Writing<'_> {
         metered_bytes: usize,
     ) {
         probe::hit("cell: a share was weighed again");
-        let (requester, role, share) = match (asker, command) {
-            (Asker::Router(requester), CommitCommand::Decide { id, share, prepared, setting }) => {
-                (requester, Role::Decide { id, prepared, expiry_seen: setting.expiry_seen }, share)
-            }
+        let (requester, role, share, setting) = match (asker, command) {
+            (Asker::Router(requester), CommitCommand::Decide { id, share, prepared, setting }) => (
+                requester,
+                Role::Decide { id, prepared, expiry_seen: setting.expiry_seen },
+                share,
+                setting,
+            ),
             (
                 Asker::Preparer(requester, id, patience),
-                CommitCommand::Prepare { share, sharing, .. },
+                CommitCommand::Prepare { share, sharing, setting, .. },
             ) => {
                 self.committing.iter_mut().for_each(|it| it.holders.remove_failed(id, index));
-                (requester, Role::Prepare { id, sharing, patience }, share)
+                (requester, Role::Prepare { id, sharing, patience }, share, setting)
             }
             _ => unreachable!("only a router's share is weighed"),
         };
-        let write = ShareWrite { role, share, metered_bytes };
+        let spans_keys = setting.lead_millis >= UNHEARD_LEAD_MILLIS;
+        let write = ShareWrite { role, share, metered_bytes, spans_keys };
         if let Err(refusal) = self.admit(now).and_then(|()| self.admit_share(now, requester, write))
         {
             self.context.refuse(requester, refusal);

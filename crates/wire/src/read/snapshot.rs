@@ -35,6 +35,9 @@ pub const STEP_BACK_MAX: Duration = Duration::from_secs(5);
 
 /// A cell's clocks agree if they differ by no more than this. Guessed: well above what NTP leaves on one site.
 pub const CLOCK_TOLERANCE_MILLIS: i64 = 20;
+/// Another cell's time may be so far ahead without any news of that. Derived: each of two cells may be a tolerance
+/// from its right clocks, and those 5 ms from the true time.
+pub const UNHEARD_LEAD_MILLIS: i64 = 2 * (CLOCK_TOLERANCE_MILLIS + 5);
 
 /// An entry of a cell's log that has been applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

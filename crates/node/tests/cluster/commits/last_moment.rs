@@ -1,6 +1,7 @@
 //! A commit finds a key alive just as its twin expires in another cell. Nobody sees the expiry, and misses the commit.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_commands::Reply;
 use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
 use huddle_wire::CellId;
@@ -9,6 +10,7 @@ use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
+use huddle_wire::snapshot::UNHEARD_LEAD_MILLIS;
 
 use super::expiry::{set_ahead, set_far_ahead};
 use super::{on_all, replies, step};
@@ -49,11 +51,15 @@ pub fn is_raft(packet: &Packet, of: CellId, is_meant: fn(&RaftMessage) -> bool) 
 
 /// The buyer's cell loses some of Raft's messages for a moment, so that its entry takes long.
 fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
-    for (lead_millis, has_notice) in (1..16).flat_map(|it| [(it, false), (it, true)]) {
+    // From then on it would wait for the expiry.
+    let last_millis = UNHEARD_LEAD_MILLIS as u64;
+    let leads = (1..16).flat_map(|it| [(it, 0), (it, last_millis)]);
+    for ((lead_millis, early_millis), has_notice) in leads.flat_map(|it| [(it, false), (it, true)])
+    {
         let mut shop = Shop::open(6, 6);
         let (offer, [hold, paid]) =
             (shop.keys_of(0, 1).remove(0), <[_; 2]>::try_from(shop.keys_of(1, 2)).unwrap());
-        let end = (shop.now.micros / 1000 + 100).to_string();
+        let end = (shop.now.micros / 1000 + 100 + early_millis).to_string();
         let buys_at = shop.now + seconds(100 - lead_millis) / 1000;
         shop.commit(on_all("set", &[offer.clone(), hold.clone()], &["1", "pxat", &end])).unwrap();
         if has_notice {
@@ -62,7 +68,7 @@ fn buy_just_before_an_expiry(is_lost: fn(&RaftMessage) -> bool) {
         shop.wait_until("it is time to buy", |it| it.now >= buys_at);
         let buying = shop.begin(buy(&hold, &paid));
         shop.loses = Box::new(move |packet| is_raft(packet, CellId(1), is_lost));
-        shop.run(seconds(1) / 50);
+        shop.run(seconds(20 + early_millis) / 1000);
         let (now, request) = (shop.now, QueryRequest::new(vec![offer, paid], Want::Values));
         let reading = shop.router().query(now, request).unwrap();
         shop.run(seconds(1) / 10);
@@ -285,7 +291,7 @@ fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
     let mut shop = Shop::open(6, 6);
     let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
     for paid in &keys[1..] {
-        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "60"])).unwrap();
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "110"])).unwrap();
         if has_notice {
             give_notice(&mut shop, &keys[0], paid);
         }
@@ -388,17 +394,81 @@ fn so_it_does_just_after_the_other_cells_clocks_have_stepped_ahead() {
     }
 }
 
-/// What is left of bug 426.
+/// Outside the promises, which assume that clocks are nearly right. It is bug 426 beyond that bound.
 #[test]
 #[should_panic(expected = "it paid after the offer had expired unpaid")]
 fn and_even_if_only_clients_reach_both_cells() {
+    pay_after_both_reads(&mut step_ahead(300, true), 1, 1);
+}
+
+/// The first cell's clocks have just stepped ahead. If it `is_cut_off`, no other cell hears from it.
+fn step_ahead(millis: i64, is_cut_off: bool) -> Shop {
     let mut shop = Shop::open(9, 9);
     let fast = shop.map().cell(CellId(0)).unwrap().seats.servers;
     shop.loses = Box::new(
-        move |packet| matches!(packet, Packet::Peer { from, to, .. } if fast.contains(from) && !fast.contains(to)),
+        move |packet| matches!(packet, Packet::Peer { from, to, .. } if is_cut_off && fast.contains(from) && !fast.contains(to)),
     );
-    set_clocks(&mut shop, fast.map(|it| it.0), 300);
-    pay_after_both_reads(&mut shop, 1, 1);
+    set_clocks(&mut shop, fast.map(|it| it.0), millis);
+    shop
+}
+
+/// Bug 426.
+#[test]
+fn a_cell_that_is_only_a_little_ahead_needs_to_tell_nobody() {
+    for (ahead_millis, is_cut_off) in [(15, false), (19, false), (15, true), (30, true), (50, true)]
+    {
+        for (held, paid) in [(1, 1), (1, 2), (2, 1)] {
+            let mut shop = step_ahead(ahead_millis, is_cut_off);
+            let (offer, hold) = (shop.keys_of(0, 1), shop.keys_of(held, 1));
+            let paid = shop.keys_of(paid, 2).split_off(1);
+            shop.commit(on_all("set", &[&offer[..], &hold].concat(), &["1", "px", "200"])).unwrap();
+            give_notice(&mut shop, &hold[0], &paid[0]);
+            while shop.values(&offer) != ["-"] {}
+            assert_eq!(shop.values(&paid), ["-"]);
+            let found = replies(shop.commit(buy(&hold[0], &paid[0]))).remove(0);
+            assert_eq!(found, Reply::Integer(0), "it paid after the offer had expired unpaid");
+        }
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it paid after the offer had expired unpaid")]
+fn a_transaction_that_trusts_unheard_cells_is_caught() {
+    planted::plant(Some(Bug::TrustUnheardCells));
+    a_cell_that_is_only_a_little_ahead_needs_to_tell_nobody();
+}
+
+#[test]
+fn nor_does_a_read_miss_a_commit_that_is_slow_beside_such_a_cell() {
+    let mut shop = step_ahead(48, true);
+    let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
+    for paid in &keys[1..] {
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "200"])).unwrap();
+        give_notice(&mut shop, &keys[0], paid);
+        let is_lost = |it: &RaftMessage| !is_append(it);
+        assert!(buy_and_read(&mut shop, [&offer[0], &keys[0], paid], is_lost));
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it missed the payment")]
+fn a_read_that_trusts_unheard_cells_is_caught() {
+    planted::plant(Some(Bug::ReadPastUnheardLead));
+    nor_does_a_read_miss_a_commit_that_is_slow_beside_such_a_cell();
+}
+
+/// A rate limiter's keys are always about to expire.
+#[test]
+fn commands_that_only_travel_together_use_their_keys_to_the_end() {
+    for cells in [[0, 0], [0, 1]] {
+        let mut shop = Shop::open(6, 6);
+        let keys = [shop.keys_of(cells[0], 1).remove(0), shop.keys_of(cells[1], 2).remove(1)];
+        shop.commit(on_all("set", &keys, &["1", "px", "45"])).unwrap();
+        let counted = shop.commit(Commit { units: [0, 1].into(), ..on_all("incr", &keys, &[]) });
+        assert_eq!(replies(counted), [Reply::Integer(2), Reply::Integer(2)]);
+    }
 }
 
 fn pay_after_both_reads(shop: &mut Shop, held: u16, paid: u16) {

@@ -88,6 +88,8 @@ pub(super) struct Attempt {
     pub should_yield: bool,
     /// Whether it would have to keep its keys locked for too long, until a cell's clock reaches that.
     pub is_far_ahead: bool,
+    /// As in its requests. With one cell, no other can be ahead.
+    pub spans_keys: bool,
     /// Whether its recorded outcome is large.
     pub is_large: bool,
     /// Once its commit is given up, [which shares](Cutter::ties) must still wait for its outcome.
@@ -109,6 +111,7 @@ impl Attempt {
             yields: false,
             should_yield: false,
             is_far_ahead: false,
+            spans_keys: cutter.spans_keys() && shared.cluster.map().live_cells().nth(1).is_some(),
             is_large: false,
             ties: Vec::new(),
         }
@@ -244,6 +247,7 @@ impl Attempt {
                 share,
                 patience: self.patience,
                 is_pooled: cutter.is_pooled,
+                spans_keys: self.spans_keys,
             };
         }
         CommitRequest::Decide {
@@ -251,6 +255,7 @@ impl Attempt {
             share: share(cutter.commit.reply_bytes_max.saturating_sub(self.reply_bytes())),
             prepared: self.prepared(),
             expiry_seen: self.runs().map(|run| run.expiry_seen).max().unwrap_or_default(),
+            spans_keys: self.spans_keys,
         }
     }
 

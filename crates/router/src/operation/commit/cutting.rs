@@ -2,6 +2,8 @@
 //!
 //! Invariant: all that a commit does to one key is in one share, in its order.
 
+use huddle_base::planted::{self, Bug};
+use huddle_commands::{is_blind, only_reads};
 use huddle_wire::CellId;
 use huddle_wire::commit::shares::{SHARE_BYTES_MAX, SHARE_KEYS_MAX, Share};
 use huddle_wire::commit::{
@@ -77,6 +79,26 @@ impl Cutter {
     /// The first position of the key at `position`.
     pub fn first(&self, position: u32) -> usize {
         self.loads[position as usize].first as usize
+    }
+
+    /// Whether it has a unit of several keys that both relies on a key and writes one. Other commands do what they
+    /// would have done alone, and so needn't mind the expiries of other keys.
+    pub fn spans_keys(&self) -> bool {
+        if self.key_count <= 1 || planted::is_on(Bug::TrustUnheardCells) {
+            return false;
+        }
+        let Commit { steps, units, .. } = &self.commit;
+        let relies = |at: usize| !steps.get(at).is_some_and(is_blind);
+        let writes = |at: usize| steps.get(at).is_some_and(|it| !only_reads(it));
+        if units.is_empty() {
+            return (0..self.loads.len()).any(relies) && (0..steps.len()).any(writes);
+        }
+        let mut found = vec![(false, false); units.len()];
+        self.in_split_units(|at| self.first(at)).map(|at| at as usize).any(|at| {
+            let own = &mut found[units[at] as usize];
+            *own = (own.0 || relies(at), own.1 || writes(at));
+            *own == (true, true)
+        })
     }
 
     /// The first position of each key.

@@ -35,7 +35,7 @@ use huddle_wire::commit::shares::{
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::keyspace::unmarked;
-use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX, UNHEARD_LEAD_MILLIS};
 use huddle_wire::step::Limit;
 use huddle_wire::{CellId, RequestId};
 
@@ -409,9 +409,12 @@ impl Committing {
                 }
                 let TimeSpan { earliest, latest } = reply.time;
                 let passed = reply.time_reached.max(reply.time_committed).max(times.from);
+                let foremost = reply
+                    .foremost
+                    .max(attempt.spans_keys.then(|| earliest.plus(UNHEARD_LEAD_MILLIS)));
                 // As for any expiry, a faster cell matters only to a commit on several keys.
-                let foremost = reply.foremost.filter(|_| self.cutter.key_count > 1);
-                let time_at_most = Some(passed.max(latest)).max(foremost).max(self.awaited_time);
+                let elsewhere = foremost.filter(|_| self.cutter.key_count > 1);
+                let time_at_most = Some(passed.max(latest)).max(elsewhere).max(self.awaited_time);
                 if self.cutter.commit.due_before.is_some_and(|it| Some(it) <= time_at_most) {
                     probe::hit("router: a commit was overdue");
                     self.result = Some(Err(Uncommitted::Conflict));
@@ -419,7 +422,7 @@ impl Committing {
                 }
                 // In doubt it takes the latest time, but only if that makes a difference.
                 let locked_by = if times.until < latest { latest } else { earliest };
-                attempt.note_prepared(now, number, locked_by.max(passed), reply.foremost);
+                attempt.note_prepared(now, number, locked_by.max(passed), foremost);
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }
             Outcome::Conflict => Some(Uncommitted::Conflict),

@@ -98,10 +98,17 @@ pub enum CommitRequest {
     Mark,
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
     /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
-    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool },
+    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool, spans_keys: bool },
     /// Runs the last share, and records the outcome. The others are `prepared`, and have seen no expiry after
-    /// `expiry_seen`.
-    Decide { id: CommitId, share: Share, prepared: Vec<Prepared>, expiry_seen: UnixMillis },
+    /// `expiry_seen`. A commit `spans_keys` if what it writes to one key may rest on another key. No share of it
+    /// relies on an item that a cell [may have deleted](crate::snapshot::UNHEARD_LEAD_MILLIS) unheard.
+    Decide {
+        id: CommitId,
+        share: Share,
+        prepared: Vec<Prepared>,
+        expiry_seen: UnixMillis,
+        spans_keys: bool,
+    },
     /// Ends a prepared share. If its commit has taken effect, the `others` may not have heard so yet.
     Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared> },
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
