@@ -423,6 +423,11 @@ fn every_planted_bug_is_caught() {
             | Bug::CountEarlierWitness => continue,
             // No run steps clocks by so little. `commits::last_moment::` in the node's tests catches these.
             Bug::TrustUnheardCells | Bug::ReadPastUnheardLead => continue,
+            // No run flushes. `flushes::` in the node's tests catches these.
+            Bug::CommitAcrossFlush
+            | Bug::HoldBesideShares
+            | Bug::IgnoreDecidingMark
+            | Bug::WriteUnderOldHold => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
             // Only `commits::panics::` in the node's tests has that key.

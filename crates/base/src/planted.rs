@@ -141,6 +141,14 @@ pub enum Bug {
     SwapOvertakenItem,
     /// A watch on an absent key doesn't notice that the key has come and gone.
     WatchMissesAbsentKey,
+    /// A cell that holds a flush takes shares of commits on several cells.
+    CommitAcrossFlush,
+    /// It says that it holds while it has such shares prepared.
+    HoldBesideShares,
+    /// It gives its hold up though the deciding cell has marked.
+    IgnoreDecidingMark,
+    /// It takes writes under a hold that it has had no news of.
+    WriteUnderOldHold,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.
     TrustUnheardCells,
     /// So does a read, which then misses a transaction that is still in the log.
@@ -235,7 +243,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 111] = [
+    pub const ALL: [Self; 115] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -316,6 +324,10 @@ impl Bug {
         Self::SwapChangedItem,
         Self::SwapOvertakenItem,
         Self::WatchMissesAbsentKey,
+        Self::CommitAcrossFlush,
+        Self::HoldBesideShares,
+        Self::IgnoreDecidingMark,
+        Self::WriteUnderOldHold,
         Self::TrustUnheardCells,
         Self::ReadPastUnheardLead,
         Self::ForgetFormerHolder,

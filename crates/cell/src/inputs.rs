@@ -38,6 +38,9 @@ impl Cell {
                         (MoveMessage::Share(message), Some(committing)) => {
                             committing.handle_message(context, cell, message)
                         }
+                        (MoveMessage::Flush(id, message), _) => {
+                            self.flushing.handle_message(now, context, cell, (id, message))
+                        }
                         (MoveMessage::Fence(message), _) => {
                             let (grantor, fences) =
                                 (&mut self.copies.grantor, &context.state.roster.fences);

@@ -1,38 +1,49 @@
 //! Having all cells delete the keys of a database. `huddle_wire::flush` explains the protocol.
 //!
-//! Invariant: the marks are sent soon after the flush began, or never. So a flush whose caller has given up unnoticed
+//! Invariant: the first mark is sent soon after the flush began, or never. So a flush whose caller has given up unnoticed
 //! deletes nothing that is written much later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::CellId;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::{Client, Error};
 
-/// No mark is sent for a hold that is older. Derived: by default, it then has a deadline to arrive in.
-const HOLD_AGE_MAX: Duration = HOLD_SPAN.checked_div(2).unwrap();
-/// Holds that took so long to get are asked for again. Derived: that leaves the caller a second.
-const HOLDING_MAX: Duration = HOLD_AGE_MAX.saturating_sub(Duration::from_secs(1));
+/// The deciding cell hears from a caller that waits for others this often. Derived: two may be late.
+const REMINDER_INTERVAL: Duration = CALLER_SILENCE_MAX.checked_div(3).unwrap();
+/// Holds stop commits on several cells. So they are released after one part in this many of a deadline, and asked
+/// for anew. Derived: those commits then keep the rest of theirs.
+const HOLDING_DIVISOR: u32 = 2;
+/// The pause before that. Derived: over twice the longest between two attempts at a commit.
+const HOLD_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The pause before a cell that isn't ready is asked again. Guessed.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// A hasty flush waits for its holds for one part in this many of a deadline. Guessed: several syncs.
 const HASTE_DIVISOR: u32 = 10;
 
-/// A flush for which every cell is ready. If it is dropped before [`Self::mark`], nothing is deleted.
+/// A flush for which every cell is ready. Commits on several cells wait for [`Self::mark`], so call that at once. If
+/// this is dropped before then, nothing is deleted.
 pub struct Flush {
     client: Client,
     id: FlushId,
-    /// The entry since which each cell has held.
+    decider: CellId,
+    /// Those that have been asked to hold.
+    cells: BTreeSet<CellId>,
+    /// The entry since which each has held.
     holds: BTreeMap<CellId, u64>,
     held_at: Instant,
+    may_be_marked: AtomicBool,
 }
 
 impl Flush {
@@ -40,38 +51,88 @@ impl Flush {
         client: &Client,
         database: Option<Database>,
     ) -> Result<Self, Error> {
-        let (id, held_at) = (FlushId(RandomState::new().hash_one(())), Instant::now());
         let divisor = if client.patience.is_hasty { HASTE_DIVISOR } else { 1 };
-        let end = held_at + client.inner.deadline / divisor;
-        let mut flush = Self { client: client.clone(), id, holds: BTreeMap::new(), held_at };
+        let end = Instant::now() + client.inner.deadline / divisor;
         client.pass_guard().await?;
-        let mut cells = BTreeSet::from_iter(client.stocked_cells());
         loop {
-            (flush.held_at, flush.holds) = (Instant::now(), BTreeMap::new());
-            let requests = cells.iter().map(|&cell| (cell, FlushRequest::Hold(database)));
-            let replies = flush.ask_all(requests.collect(), Some(end)).await;
-            for (cell, reply) in replies.map_err(Error::Unavailable)? {
-                if let FlushReply::Held { held_at, targets } = reply {
-                    flush.holds.insert(cell, held_at);
-                    // This client's map may be older than a cell that has been added.
-                    cells.extend(targets);
+            let mut flush = Self::new(client)?;
+            let released_at = end.min(Instant::now() + client.inner.deadline / HOLDING_DIVISOR);
+            let (id, decider) = (flush.id, flush.decider);
+            let request = FlushRequest::Hold { database, decider };
+            let reminding = async {
+                loop {
+                    sleep(REMINDER_INTERVAL).await;
+                    ask(client, id, decider, request).await;
+                }
+            };
+            let held = tokio::select! {
+                held = flush.hold(request, released_at) => held,
+                never = reminding => never,
+            };
+            match held {
+                Ok(()) => return Ok(flush),
+                Err(reason) if end <= Instant::now() + HOLD_AGAIN_AFTER => {
+                    return Err(Error::Unavailable(reason));
+                }
+                Err(_) => drop(flush),
+            }
+            sleep(HOLD_AGAIN_AFTER).await;
+        }
+    }
+
+    fn new(client: &Client) -> Result<Self, Error> {
+        let cells = BTreeSet::from_iter(client.stocked_cells());
+        Ok(Self {
+            client: client.clone(),
+            id: FlushId(RandomState::new().hash_one(())),
+            decider: *cells
+                .first()
+                .ok_or_else(|| Error::Unavailable("there is no cell yet".into()))?,
+            cells,
+            holds: BTreeMap::new(),
+            held_at: Instant::now(),
+            may_be_marked: AtomicBool::new(false),
+        })
+    }
+
+    async fn hold(&mut self, request: FlushRequest, end: Instant) -> Result<(), String> {
+        while !self.cells.iter().eq(self.holds.keys()) {
+            let missing = self.cells.iter().filter(|cell| !self.holds.contains_key(cell));
+            let requests = missing.map(|&cell| (cell, request)).collect();
+            for (cell, reply) in self.ask_all(requests, Some(end)).await? {
+                match reply {
+                    FlushReply::Held { held_at, targets } => {
+                        self.holds.insert(cell, held_at);
+                        // This client's map may be older than a cell that has been added.
+                        self.cells.extend(targets);
+                    }
+                    _ if cell != self.decider && self.client.is_removed(cell) => {}
+                    _ => return Err(given_up_by(cell)),
                 }
             }
-            cells.extend(client.stocked_cells());
-            cells.retain(|&cell| !client.is_removed(cell));
-            if cells.iter().eq(flush.holds.keys()) && flush.held_at.elapsed() <= HOLDING_MAX {
-                return Ok(flush);
-            }
+            self.cells.extend(self.client.stocked_cells());
+            self.cells
+                .retain(|cell| self.holds.contains_key(cell) || !self.client.is_removed(*cell));
         }
+        self.held_at = Instant::now();
+        Ok(())
     }
 
     /// Dooms every key that exists. The cells then delete those, whatever the caller does, and no later write.
     pub async fn mark(&self) -> Result<(), Error> {
-        if self.held_at.elapsed() > HOLD_AGE_MAX {
-            return Err(Error::Unavailable("the flush was held up for too long".into()));
+        let too_late = || Error::Unavailable("the flush was held up for too long".into());
+        if self.held_at.elapsed() > CALLER_SILENCE_MAX && !self.may_be_marked.load(Relaxed) {
+            return Err(too_late());
         }
-        let end = Instant::now() + self.client.inner.deadline;
-        self.confirm(|held_at| FlushRequest::Mark { held_at }, Some(end)).await
+        self.may_be_marked.store(true, Relaxed);
+        let end = Some(Instant::now() + self.client.inner.deadline);
+        let mark = |held_at| FlushRequest::Mark { held_at };
+        let first = vec![(self.decider, mark(self.holds[&self.decider]))];
+        if self.ask_all(first, end).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
+            self.may_be_marked.store(false, Relaxed);
+            return Err(too_late());
+        }
+        self.confirm(mark, end).await
     }
 
     /// After [`Self::mark`], waits until the keys are gone, for as long as every cell answers.
@@ -101,7 +162,7 @@ impl Flush {
         let requests = self.holds.iter().map(|(&cell, &held_at)| (cell, request(held_at)));
         let replies = self.ask_all(requests.collect(), end).await.map_err(some_are_left)?;
         match replies.iter().find(|(_, reply)| *reply == FlushReply::Lapsed) {
-            Some((cell, _)) => Err(some_are_left(format!("cell {cell} has given the flush up"))),
+            Some((cell, _)) => Err(some_are_left(given_up_by(*cell))),
             None => Ok(()),
         }
     }
@@ -133,6 +194,20 @@ impl Flush {
     }
 }
 
+impl Drop for Flush {
+    /// Without a runtime the cells wait until its silence is too long.
+    fn drop(&mut self) {
+        let runtime = Handle::try_current().ok().filter(|_| !*self.may_be_marked.get_mut());
+        let Some(runtime) = runtime else { return };
+        for &cell in &self.cells {
+            let (client, id) = (self.client.clone(), self.id);
+            runtime.spawn(async move {
+                timeout(client.inner.deadline, ask(&client, id, cell, FlushRequest::Release)).await
+            });
+        }
+    }
+}
+
 /// Asks until the cell is ready. None if it has been silent for a deadline.
 async fn ask(
     client: &Client,
@@ -159,6 +234,10 @@ async fn ask_leader(client: &Client, cell: CellId, control: &Control) -> Option<
     tokio::select! {
         notice = client.ask_needed_leader(cell, control, ANSWER_TIMEOUT) => notice.ok(),
     }
+}
+
+fn given_up_by(cell: CellId) -> String {
+    format!("cell {cell} has given the flush up")
 }
 
 fn some_are_left(reason: impl std::fmt::Display) -> Error {

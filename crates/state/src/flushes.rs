@@ -5,6 +5,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_store::Table;
+use huddle_wire::CellId;
+use huddle_wire::commit::Commit;
 use huddle_wire::flush::FlushId;
 use huddle_wire::keyspace::Database;
 use serde::{Deserialize, Serialize};
@@ -22,6 +26,17 @@ pub struct Flushes {
     pub open: BTreeMap<FlushId, Flush>,
     /// The oldest comes first.
     pub swept: VecDeque<FlushId>,
+    #[serde(skip)]
+    decisions: Decisions,
+}
+
+/// It is stored apart, since format 9 lacks it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Decisions {
+    /// The deciding cell of each hold that isn't marked. One of format 9 has none, and stops no commit.
+    deciders: BTreeMap<FlushId, CellId>,
+    /// The latest that were given up. The oldest comes first.
+    lapsed: VecDeque<FlushId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -35,18 +50,26 @@ pub struct Flush {
 /// A log entry of a flush. One that comes out of turn does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FlushCommand {
-    Hold(FlushId, Option<Database>),
+    /// Only logs of format 9 hold this, and `OldGiveUpHold`.
+    OldHold(FlushId, Option<Database>),
     Mark {
         id: FlushId,
         held_at: u64,
     },
-    GiveUpHold(FlushId),
+    OldGiveUpHold(FlushId),
     /// Deletes those of these items that are doomed.
     Delete(Vec<Bytes>),
     /// No item is left that was doomed by a mark up to this entry.
     Swept {
         through: u64,
     },
+    Hold {
+        id: FlushId,
+        database: Option<Database>,
+        decider: CellId,
+    },
+    /// Gives it up for good, unless it is marked. Its hold may be yet to come.
+    Lapse(FlushId),
 }
 
 impl Flush {
@@ -56,6 +79,38 @@ impl Flush {
 }
 
 impl Flushes {
+    pub(super) fn load(table: &dyn Table) -> Self {
+        let decisions = layout::load(table, Section::FlushDecisions, ()).unwrap_or_default();
+        Self { decisions, ..layout::load(table, Section::Flushes, ()).unwrap_or_default() }
+    }
+
+    /// The holds that await their marks, each with its deciding cell.
+    pub fn deciders(&self) -> &BTreeMap<FlushId, CellId> {
+        &self.decisions.deciders
+    }
+
+    pub fn is_marked(&self, id: FlushId) -> bool {
+        self.open.get(&id).map_or_else(|| self.swept.contains(&id), |it| it.marked_at.is_some())
+    }
+
+    pub fn has_lapsed(&self, id: FlushId) -> bool {
+        !self.open.contains_key(&id) && self.decisions.lapsed.contains(&id)
+    }
+
+    /// Whether this is no time for a share of a commit that has others. One of those might fall on the other side of
+    /// its own cell's mark.
+    pub(super) fn stop_share(&self, commit: &Commit) -> bool {
+        let mut holds = self.deciders().keys().map(|id| self.open[id]);
+        holds.any(|hold| commit.keys().any(|key| hold.covers(Database::of(key))))
+            && !planted::is_on(Bug::CommitAcrossFlush)
+    }
+
+    fn begin_hold(&mut self, id: FlushId, database: Option<Database>, held_at: u64) {
+        if self.has_room() && !self.swept.contains(&id) {
+            self.open.entry(id).or_insert(Flush { database, held_at, marked_at: None });
+        }
+    }
+
     fn of(&self, key: &[u8]) -> impl Iterator<Item = &Flush> {
         self.open.values().filter(move |flush| flush.covers(Database::of(key)))
     }
@@ -85,18 +140,28 @@ impl Applier<'_> {
     pub(super) fn flush(&mut self, command: FlushCommand) {
         let flushes = &mut self.state.flushes;
         match command {
-            FlushCommand::Hold(id, database) => {
-                if flushes.has_room() && !flushes.swept.contains(&id) {
-                    let flush = Flush { database, held_at: self.index, marked_at: None };
-                    flushes.open.entry(id).or_insert(flush);
-                }
+            FlushCommand::Hold { id, .. } | FlushCommand::Lapse(id)
+                if flushes.has_lapsed(id) || flushes.is_marked(id) =>
+            {
+                return;
             }
+            FlushCommand::Hold { id, database, decider } => {
+                flushes.begin_hold(id, database, self.index);
+                flushes.decisions.deciders.entry(id).or_insert(decider);
+            }
+            FlushCommand::Lapse(id) => {
+                flushes.open.remove(&id);
+                let lapsed = &mut flushes.decisions.lapsed;
+                lapsed.push_back(id);
+                lapsed.drain(..lapsed.len().saturating_sub(SWEPT_MAX));
+            }
+            FlushCommand::OldHold(id, database) => flushes.begin_hold(id, database, self.index),
             FlushCommand::Mark { id, held_at } => {
                 if let Some(flush) = flushes.open.get_mut(&id).filter(|it| it.held_at == held_at) {
                     flush.marked_at.get_or_insert(self.index);
                 }
             }
-            FlushCommand::GiveUpHold(id) => {
+            FlushCommand::OldGiveUpHold(id) => {
                 flushes.open.retain(|&own, flush| own != id || flush.marked_at.is_some());
             }
             FlushCommand::Delete(keys) => {
@@ -107,13 +172,16 @@ impl Applier<'_> {
                 return;
             }
             FlushCommand::Swept { through } => {
-                let Flushes { open, swept } = flushes;
+                let Flushes { open, swept, .. } = flushes;
                 let ended =
                     open.extract_if(.., |_, it| it.marked_at.is_some_and(|at| at <= through));
                 swept.extend(ended.map(|(id, _)| id));
                 swept.drain(..swept.len().saturating_sub(SWEPT_MAX));
             }
         }
+        let Flushes { open, decisions, .. } = &mut self.state.flushes;
+        decisions.deciders.retain(|id, _| open.get(id).is_some_and(|it| it.marked_at.is_none()));
+        layout::save(self.table, Section::FlushDecisions, (), decisions);
         layout::save(self.table, Section::Flushes, (), &self.state.flushes);
     }
 

@@ -78,6 +78,8 @@ pub enum Section {
     PaidForCopies = 50,
     /// The flushes that are under way, and the latest that have ended.
     Flushes = 56,
+    /// The cells that decide the former, and the latest that were given up.
+    FlushDecisions = 57,
     /// The rules for eviction and events.
     Rules = 64,
     /// What each prepared share of a pool adds or frees.

@@ -197,7 +197,7 @@ impl State {
             time: layout::load(table, Section::Time, ()),
             paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),
-            flushes: layout::load(table, Section::Flushes, ()).unwrap_or_default(),
+            flushes: flushes::Flushes::load(table),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
             sweeps: layout::load(table, Section::Sweeps, ()).unwrap_or_default(),

@@ -161,7 +161,10 @@ impl Leader {
             MoveMessage::Staged { request, contents } if request.id.target == from => {
                 self.decide(context, request, contents)
             }
-            MoveMessage::Staged { .. } | MoveMessage::Share(_) | MoveMessage::Fence(_) => {}
+            MoveMessage::Staged { .. }
+            | MoveMessage::Share(_)
+            | MoveMessage::Fence(_)
+            | MoveMessage::Flush(..) => {}
             MoveMessage::Settle { number, decision, used } => {
                 self.arrivals.settle(now, context, from, number, decision, used)
             }

@@ -29,6 +29,7 @@ pub(crate) struct Writing<'a> {
     pub copies: &'a mut Copies,
     pub backlog: &'a mut Backlog,
     pub eviction: &'a mut crate::upkeep::eviction::Eviction,
+    pub flushing: &'a crate::upkeep::flushing::Flushing,
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
     pub committing: Option<&'a mut Committing>,
@@ -114,6 +115,9 @@ impl Writing<'_> {
         let requester = request.requester;
         // It may have been admitted before its item was frozen.
         if self.leader.as_ref().is_some_and(|it| it.in_flight.is_any_frozen(now, &request.items)) {
+            return self.context.refuse(requester, Refusal::Blocked);
+        }
+        if self.flushing.stops(now, &self.context.state, &request.write.share.commit) {
             return self.context.refuse(requester, Refusal::Blocked);
         }
         // Its results may be large, and could no longer be refused.

@@ -202,6 +202,9 @@ impl Applier<'_> {
         has_other_shares: bool,
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
+        if has_other_shares && self.state.flushes.stop_share(&share.commit) {
+            return Err(Outcome::Busy);
+        }
         let mut run = self.run_share(id, share, Sharing::Nobody, setting)?;
         self.postpone(&mut run, !has_other_shares, setting);
         let Some(times) = self.times_to_decide(share, &run, setting) else {

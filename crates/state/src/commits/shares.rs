@@ -273,6 +273,9 @@ impl Applier<'_> {
         setting: Setting,
         is_first: bool,
     ) -> Result<(PreparedShare, Option<Growth>), Outcome> {
+        if is_first && self.state.flushes.stop_share(&share.commit) {
+            return Err(Outcome::Busy);
+        }
         let holders = sharing.of_keys();
         let mut run = self.run_share(id.commit, share, holders, setting)?;
         if is_first {

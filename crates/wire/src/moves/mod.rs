@@ -69,6 +69,8 @@ pub enum MoveMessage {
     Share(ShareMessage),
     /// Nor is this: it is about a holder of copies.
     Fence(FenceMessage),
+    /// Nor this: it is about a flush.
+    Flush(crate::flush::FlushId, crate::flush::FlushMessage),
 }
 
 impl MoveMessage {

@@ -1,12 +1,17 @@
 //! How a database is flushed: what is asked of each cell's leader, and what it says.
 //!
-//! 1. *Hold.* Each cell lets none of the database's items come or go, and waits for those on their way to it.
+//! 1. *Hold.* Each cell lets none of the database's items come or go, and takes no share of a commit that has several.
+//!    It waits for the items that are on their way to it, and for the shares that it has prepared.
 //! 2. *Mark.* Once all hold, each logs the *mark*. Every item that is older than that entry is *doomed*. It never
 //!    moves, a commit deletes it before using its key, and the leader deletes the others unasked.
 //! 3. *End.* Each cell says when no doomed item is left.
 //!
 //! So each key is deleted at one instant, and nothing that is written after the marks is touched, however long the
-//! rest takes. Timers only decide when a cell gives a hold up. Every request may be repeated, or come late.
+//! rest takes. A commit on several cells comes before all marks or after them, so none is left in part.
+//!
+//! One cell *decides*. It marks first, or gives its hold up once the caller is silent. The others ask it what it has
+//! done, and do the same, so they need no caller. Only if it is silent too do they give up unasked, since it may be
+//! down for good. No cell holds one flush twice. Every request may be repeated, or come late.
 
 use std::time::Duration;
 
@@ -15,8 +20,11 @@ use serde::{Deserialize, Serialize};
 use crate::CellId;
 use crate::keyspace::Database;
 
-/// A leader gives up a hold that it hasn't been asked for in this long. Derived: over two default deadlines.
+/// A cell gives up a hold once it has asked the deciding cell in vain for this long. Derived: four elections.
 pub const HOLD_SPAN: Duration = Duration::from_secs(8);
+/// The deciding cell gives up a hold that it hasn't been asked for in this long. Derived: commits wait for it as for
+/// a lock.
+pub const CALLER_SILENCE_MAX: Duration = crate::commit::shares::SILENCE_MAX;
 
 /// Names one flush. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,14 +32,16 @@ pub struct FlushId(pub u64);
 
 /// What is asked of a leader. `held_at` is what its cell answered to `Hold`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the type explains the field")]
+#[allow(missing_docs, reason = "the module explains the fields")]
 pub enum FlushRequest {
     /// For this database, or for all.
-    Hold(Option<Database>),
-    /// Is refused unless the cell has held without a break.
+    Hold { database: Option<Database>, decider: CellId },
+    /// Is refused if the hold has been given up. The others get it only once the deciding cell has marked.
     Mark { held_at: u64 },
-    /// Gives the hold up, unless the mark has been made.
+    /// Waits until the flush will delete nothing more.
     End { held_at: u64 },
+    /// Gives the hold up, for a caller that will never send a mark.
+    Release,
 }
 
 /// A leader's answer.
@@ -47,5 +57,18 @@ pub enum FlushReply {
     /// They are all gone.
     Swept,
     /// The cell doesn't have this flush, and will delete nothing more for it.
+    Lapsed,
+}
+
+/// What a cell that holds and the deciding cell say to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FlushMessage {
+    /// What has become of the flush?
+    Ask,
+    /// Nothing yet.
+    Undecided,
+    /// It has been marked.
+    Marked,
+    /// It never will be.
     Lapsed,
 }

@@ -1,18 +1,23 @@
-//! A leader's part in flushes: it answers requests, proposes their entries, and gives old holds up.
+//! A leader's part in flushes: it answers requests, proposes their entries, and ends holds.
 //!
 //! Nothing here is trusted, and a new leader starts from the state (`state::flushes`).
 
+mod holds;
 mod sweep;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_state::{Command, FlushCommand};
+use huddle_base::planted::{self, Bug};
+use huddle_state::{Command, FlushCommand, State};
+use huddle_wire::CellId;
+use huddle_wire::commit::Commit;
 use huddle_wire::control::Notice;
-use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
 
+use self::holds::Holds;
 use self::sweep::Sweep;
 use crate::copies::Copies;
 use crate::log::context::Context;
@@ -28,8 +33,7 @@ const INTERVAL: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct Flushing {
     waiting: Vec<Waiting>,
-    /// When each hold was last asked for.
-    heard_at: BTreeMap<FlushId, Time>,
+    holds: Holds,
     /// Each flush's entry that is yet to be applied.
     proposed: BTreeMap<FlushId, u64>,
     sweep: Option<Sweep>,
@@ -61,10 +65,28 @@ impl Flushing {
         if self.waiting.len() == WAITING_MAX {
             return reply(context, requester, FlushReply::NotYet);
         }
-        if let FlushRequest::Hold(_) = request {
-            self.heard_at.insert(id, now);
+        if let FlushRequest::Hold { .. } = request {
+            self.holds.hear(now, id);
         }
         self.waiting.push(Waiting { requester, id, request, until: now + WAIT_MAX });
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        from: CellId,
+        (id, message): (FlushId, FlushMessage),
+    ) {
+        if let Some(command) = self.holds.handle(now, context, from, (id, message)) {
+            self.propose(context, id, command);
+        }
+        self.due = Some(now);
+    }
+
+    /// Whether the commit must wait for news of a flush.
+    pub fn stops(&self, now: Time, state: &State, commit: &Commit) -> bool {
+        self.holds.may_be_overdue(now, state, commit)
     }
 
     /// Only a leader may call it.
@@ -73,7 +95,9 @@ impl Flushing {
             return;
         }
         self.proposed.retain(|_, index| *index > context.replica.applied());
-        self.give_up_old_holds(now, context);
+        for id in self.holds.advance(now, context) {
+            self.propose(context, id, FlushCommand::Lapse(id));
+        }
         for waiting @ Waiting { requester, id, request, until } in std::mem::take(&mut self.waiting)
         {
             match self.answer(now, context, id, request) {
@@ -88,22 +112,14 @@ impl Flushing {
         self.sweep.take_if(|sweep| sweep.has_ended(&context.state));
         self.sweep = self.sweep.take().or_else(|| Sweep::begin(&context.state));
         let hurries = self.sweep.as_mut().is_some_and(|it| it.advance(now, context, copies));
-        let is_busy = !self.waiting.is_empty() || !context.state.flushes.open.is_empty();
+        let is_busy = !self.waiting.is_empty()
+            || !self.holds.is_empty()
+            || !context.state.flushes.open.is_empty();
         self.due = is_busy.then_some(if hurries { now } else { now + INTERVAL });
     }
 
     pub fn poll_timeout(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
-    }
-
-    fn give_up_old_holds(&mut self, now: Time, context: &mut Context) {
-        let holds = context.state.flushes.open.iter().filter(|(_, it)| it.marked_at.is_none());
-        let heard_at = |id| self.heard_at.get(&id).copied().unwrap_or(now);
-        let holds = BTreeMap::from_iter(holds.map(|(&id, _)| (id, heard_at(id))));
-        for (&id, _) in holds.iter().filter(|&(_, &heard_at)| now - heard_at >= HOLD_SPAN) {
-            self.propose(context, id, FlushCommand::GiveUpHold(id));
-        }
-        self.heard_at = holds;
     }
 
     /// None if the request must wait. What has been applied is true for good, whoever leads.
@@ -114,29 +130,39 @@ impl Flushing {
         id: FlushId,
         request: FlushRequest,
     ) -> Option<FlushReply> {
-        use FlushRequest::{End, Hold, Mark};
+        use FlushRequest::{End, Hold, Mark, Release};
         let state = &context.state;
         // A leader that lacks a hold's entry has been deposed, unless a salvage has lost that entry.
         let may_have_forgotten = state.totals.recovery.serial > 0 && context.replica.may_read(now);
         let command = match (request, state.flushes.open.get(&id)) {
-            (Hold(_), _) if state.totals.recovery.is_under_way() || context.is_reconciling() => {
+            (Hold { .. }, _)
+                if state.totals.recovery.is_under_way() || context.is_reconciling() =>
+            {
                 return None;
             }
             (_, None) if state.flushes.swept.contains(&id) => return Some(FlushReply::Swept),
-            (Hold(database), None) => {
-                state.flushes.has_room().then_some(FlushCommand::Hold(id, database))?
+            (_, None) if state.flushes.has_lapsed(id) => return Some(FlushReply::Lapsed),
+            (Hold { database, decider }, None) => {
+                state.flushes.has_room().then_some(FlushCommand::Hold { id, database, decider })?
             }
-            (Hold(_), Some(flush)) => {
-                let mut staged = state.incoming.values().flat_map(|it| it.offered_items());
+            (Hold { .. }, Some(flush)) => {
+                let staged =
+                    state.incoming.values().flat_map(|it| it.offered_items()).map(|it| &it.key);
+                let prepared = state
+                    .shares
+                    .prepared()
+                    .values()
+                    .filter(|_| !planted::is_on(Bug::HoldBesideShares));
+                let mut awaited = staged.chain(prepared.flat_map(|it| it.keys()));
                 let held = || FlushReply::Held { held_at: flush.held_at, targets: state.targets() };
-                return (!staged.any(|it| flush.covers(Database::of(&it.key)))).then(held);
+                return (!awaited.any(|key| flush.covers(Database::of(key)))).then(held);
             }
             (Mark { held_at } | End { held_at }, _)
                 if context.replica.applied() < held_at && !may_have_forgotten =>
             {
                 return None;
             }
-            (Mark { .. }, Some(flush)) if flush.marked_at.is_some() => {
+            (Mark { .. } | Release, Some(flush)) if flush.marked_at.is_some() => {
                 return Some(FlushReply::Marked);
             }
             (End { .. }, Some(flush)) if flush.marked_at.is_some() => {
@@ -146,7 +172,9 @@ impl Flushing {
             (Mark { held_at }, Some(flush)) if flush.held_at == held_at => {
                 FlushCommand::Mark { id, held_at }
             }
-            (End { .. }, Some(_)) => FlushCommand::GiveUpHold(id),
+            // The deciding cell may have marked it.
+            (End { .. }, Some(_)) => return None,
+            (Release, _) => FlushCommand::Lapse(id),
             _ => return Some(FlushReply::Lapsed),
         };
         self.propose(context, id, command);

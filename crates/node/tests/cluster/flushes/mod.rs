@@ -1,5 +1,7 @@
 //! A flush deletes every key that is older than its marks, and no other, whatever happens meanwhile.
 
+mod whole_writes;
+
 use bytes::Bytes;
 use huddle_commands::Reply;
 use huddle_wire::control::{Control, Notice};
@@ -39,16 +41,33 @@ fn insist(shop: &mut Shop, cell: CellId, request: FlushRequest) -> FlushReply {
     (0..50).map(|_| ask(shop, cell, request)).find(|it| *it != FlushReply::NotYet).unwrap()
 }
 
+fn holding(database: Option<Database>) -> FlushRequest {
+    FlushRequest::Hold { database, decider: CELLS[0] }
+}
+
 fn hold(shop: &mut Shop) -> [(CellId, u64); 3] {
-    CELLS.map(|cell| match insist(shop, cell, FlushRequest::Hold(Some(Database::default()))) {
-        FlushReply::Held { held_at, .. } => (cell, held_at),
-        other => panic!("{other:?}"),
-    })
+    hold_for(shop, Some(Database::default()))
+}
+
+/// Asks all cells again and again, so that the deciding one keeps hearing from it.
+fn hold_for(shop: &mut Shop, database: Option<Database>) -> [(CellId, u64); 3] {
+    let held = |_| {
+        let replies =
+            CELLS.into_iter().filter_map(|cell| match ask(shop, cell, holding(database)) {
+                FlushReply::Held { held_at, .. } => Some((cell, held_at)),
+                FlushReply::NotYet => None,
+                other => panic!("{other:?}"),
+            });
+        Vec::from_iter(replies).try_into().ok()
+    };
+    (0..50).find_map(held).unwrap()
 }
 
 fn mark(shop: &mut Shop, holds: &[(CellId, u64)]) {
     for &(cell, held_at) in holds {
-        assert_eq!(ask(shop, cell, FlushRequest::Mark { held_at }), FlushReply::Marked);
+        // It may have heard of the deciding cell's mark.
+        let reply = insist(shop, cell, FlushRequest::Mark { held_at });
+        assert!(matches!(reply, FlushReply::Marked | FlushReply::Swept), "{reply:?}");
     }
 }
 
@@ -145,9 +164,10 @@ fn a_cell_does_not_hold_until_the_items_on_their_way_have_arrived() {
     let leader = shop.leader_of(CELLS[0]).unwrap();
     shop.tell(leader, Control::Move { id: RequestId(1), target: CELLS[1], keys: keys.clone() });
     shop.run(seconds(1));
-    assert_eq!(ask(&mut shop, CELLS[1], FlushRequest::Hold(None)), FlushReply::NotYet);
+    assert_eq!(ask(&mut shop, CELLS[1], holding(None)), FlushReply::NotYet);
     shop.loses = Box::new(|_| false);
-    shop.run(seconds(3));
+    shop.notices.clear();
+    shop.wait_until("it has moved", |cluster| !cluster.notices.is_empty());
     let holds = hold(&mut shop);
     mark(&mut shop, &holds);
     end(&mut shop, &holds);
@@ -173,13 +193,15 @@ fn a_mark_that_comes_after_its_hold_has_ended_deletes_nothing() {
     shop.commit(on_all("set", &keys, &["kept"])).unwrap();
     let holds = hold(&mut shop);
     let (cell, held_at) = holds[0];
-    for request in [FlushRequest::End { held_at }, FlushRequest::Mark { held_at }] {
+    for request in
+        [FlushRequest::Release, FlushRequest::End { held_at }, FlushRequest::Mark { held_at }]
+    {
         assert_eq!(ask(&mut shop, cell, request), FlushReply::Lapsed);
     }
     shop.run(HOLD_SPAN + seconds(1));
     assert!(moves(&mut shop, &keys[1], CELLS[1], CELLS[2]));
-    hold(&mut shop);
     for (cell, held_at) in holds {
+        assert_eq!(ask(&mut shop, cell, holding(None)), FlushReply::Lapsed);
         assert_eq!(ask(&mut shop, cell, FlushRequest::Mark { held_at }), FlushReply::Lapsed);
     }
     assert_eq!(count_left(&mut shop, &keys), 3);

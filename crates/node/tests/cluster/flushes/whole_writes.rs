@@ -1,0 +1,233 @@
+//! Bug 492: a flush leaves all of a commit, or none of it.
+
+use bytes::Bytes;
+use huddle_wire::commit::Commit;
+use huddle_wire::flush::{FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::keyspace::Database;
+use huddle_wire::step::Step;
+
+use super::{CELLS, ask, count_left, end, hold, hold_for, holding, insist, mark, moves};
+use crate::commits::{is_decide, on_all, step};
+use crate::seconds;
+use crate::shop::{Shop, hashed};
+
+#[track_caller]
+fn assert_whole(shop: &mut Shop, keys: &[Bytes]) {
+    assert!([0, keys.len()].contains(&count_left(shop, keys)), "a write was left in part");
+}
+
+fn kill_leader(shop: &mut Shop, cell: usize) {
+    let leader = shop.leader_of(CELLS[cell]).unwrap();
+    shop.kill(leader);
+}
+
+#[test]
+fn no_write_is_left_in_part_whenever_it_comes() {
+    for phase in 0..12 {
+        let mut shop = Shop::open(9, 9);
+        let by_cell = [0, 1, 2].map(|cell| shop.keys_of(cell, 18));
+        let mut sent = Vec::new();
+        // Some only overwrite, and so may hold their keys together.
+        let mut send = |shop: &mut Shop| {
+            for (command, word) in [("set", "1"), ("incrby", "1"), ("set", "2")] {
+                let keys = Vec::from_iter(by_cell.iter().map(|it| it[sent.len()].clone()));
+                sent.push((shop.begin(on_all(command, &keys, &[word])), keys));
+                shop.run(seconds(phase) / 1000);
+            }
+        };
+        let (mut order, database) = (CELLS, (phase % 2 == 0).then(Database::default));
+        order.rotate_left(phase as usize % 3);
+        for cell in order {
+            send(&mut shop);
+            insist(&mut shop, cell, holding(database));
+        }
+        let holds = hold_for(&mut shop, database);
+        for hold in holds {
+            send(&mut shop);
+            mark(&mut shop, &[hold]);
+        }
+        end(&mut shop, &holds);
+        for (ticket, keys) in sent {
+            shop.end(ticket).unwrap();
+            assert_whole(&mut shop, &keys);
+        }
+    }
+}
+
+#[test]
+fn nor_is_one_that_is_decided_long_after_it_was_prepared() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    shop.loses = Box::new(is_decide);
+    let ticket = shop.begin(on_all("set", &keys, &["1"]));
+    let decide = shop.intercept(is_decide);
+    let holds = hold(&mut shop);
+    mark(&mut shop, &holds);
+    shop.loses = Box::new(|_| false);
+    shop.deliver_late(decide);
+    let _it_may_have_been_cancelled = shop.end(ticket);
+    end(&mut shop, &holds);
+    assert_whole(&mut shop, &keys);
+}
+
+#[test]
+fn nor_one_that_has_keys_of_another_database_too() {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let (keys, mut others) = (shop.spread_keys(), shop.keys_of(0, 12));
+    let mut commit = on_all("set", &keys, &["1"]);
+    for key in &mut others {
+        let step = step("set", key, &["1"]);
+        Database::new(9).unwrap().qualify(key);
+        commit.steps.push(Step { key: key.clone(), ..step });
+    }
+    let holds = hold(&mut shop);
+    shop.commit(Commit::of(commit.steps[keys.len()..].to_vec()))
+        .expect("their database isn't held");
+    mark(&mut shop, &holds[..1]);
+    shop.commit(commit).unwrap();
+    mark(&mut shop, &holds[1..]);
+    end(&mut shop, &holds);
+    assert_eq!([&keys, &others].map(|it| count_left(&mut shop, it)), [3, 12]);
+}
+
+#[test]
+fn a_new_leader_keeps_writes_on_several_cells_waiting() {
+    for cell in [0, 1, 2] {
+        let mut shop = Shop::open(9, 9);
+        let keys = shop.spread_keys();
+        let holds = hold(&mut shop);
+        kill_leader(&mut shop, cell);
+        let ticket = shop.begin(on_all("set", &keys, &["1"]));
+        while shop.leader_of(CELLS[cell]).is_none() {
+            shop.run(seconds(1) / 10);
+            if cell > 0 {
+                ask(&mut shop, CELLS[0], holding(Some(Database::default())));
+            }
+        }
+        for hold in holds {
+            mark(&mut shop, &[hold]);
+            shop.run(seconds(1) / 25);
+        }
+        shop.end(ticket).unwrap();
+        end(&mut shop, &holds);
+        assert_eq!(count_left(&mut shop, &keys), 3);
+    }
+}
+
+#[test]
+fn the_cells_finish_a_flush_whose_caller_died_after_the_first_mark() {
+    let faults: [fn(&mut Shop); 4] = [
+        |_| {},
+        |shop| kill_leader(shop, 0),
+        |shop| kill_leader(shop, 1),
+        |shop| {
+            (0..9).for_each(|server| shop.kill(server));
+            (0..9).for_each(|server| shop.start(server));
+        },
+    ];
+    for fault in faults {
+        let mut shop = Shop::open(9, 9);
+        let keys = shop.spread_keys();
+        shop.commit(on_all("set", &keys, &["1"])).unwrap();
+        let holds = hold(&mut shop);
+        mark(&mut shop, &holds[..1]);
+        fault(&mut shop);
+        shop.run(HOLD_SPAN + seconds(5));
+        assert_eq!(count_left(&mut shop, &keys), 0, "a write was left in part");
+    }
+}
+
+#[test]
+fn a_caller_that_dies_before_it_deletes_nothing_and_stops_writes_for_under_two_seconds() {
+    for asked in [&CELLS[..], &CELLS[1..]] {
+        let mut shop = Shop::open(9, 9);
+        let keys = shop.spread_keys();
+        shop.commit(on_all("set", &keys, &["1"])).unwrap();
+        asked.iter().for_each(|&cell| _ = insist(&mut shop, cell, holding(None)));
+        let start = shop.now;
+        shop.commit(on_all("incr", &keys, &[])).unwrap();
+        assert!((seconds(1)..seconds(2)).contains(&(shop.now - start)), "{:?}", shop.now - start);
+        assert_eq!(shop.values(&keys), ["2"; 3]);
+        assert_eq!(ask(&mut shop, CELLS[0], holding(None)), FlushReply::Lapsed);
+    }
+}
+
+#[test]
+fn a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one() {
+    let mut shop = Shop::open(9, 9);
+    let (keys, new) = (shop.spread_keys(), shop.keys_of(1, 100).split_off(1));
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    let holds = hold(&mut shop);
+    (3..6).for_each(|server| shop.kill(server));
+    mark(&mut shop, &[holds[0], holds[2]]);
+    shop.run(2 * HOLD_SPAN);
+    (3..6).for_each(|server| shop.start(server));
+    let tickets = Vec::from_iter(new.chunks(1).map(|key| {
+        shop.run(seconds(1) / 25);
+        (shop.begin(on_all("set", key, &["1"])), key[0].clone())
+    }));
+    let confirmed =
+        Vec::from_iter(tickets.into_iter().filter_map(|(it, key)| shop.end(it).ok().map(|_| key)));
+    end(&mut shop, &holds);
+    assert_eq!(count_left(&mut shop, &keys), 0);
+    assert!(!confirmed.is_empty());
+    assert_eq!(count_left(&mut shop, &confirmed), confirmed.len(), "it deleted a new key");
+}
+
+#[test]
+fn a_deciding_cell_that_stays_down_stops_the_others_only_for_a_while() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys().split_off(1);
+    hold(&mut shop);
+    (0..2).for_each(|server| shop.kill(server));
+    shop.run(HOLD_SPAN + seconds(2));
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+}
+
+#[test]
+fn an_item_that_tries_to_move_between_the_marks_stays_with_the_rest_of_its_write() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.keys_of(0, 2);
+    let holds = hold(&mut shop);
+    mark(&mut shop, &holds[..1]);
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    moves(&mut shop, &keys[0], CELLS[0], CELLS[1]);
+    mark(&mut shop, &holds[1..]);
+    end(&mut shop, &holds);
+    assert_eq!(count_left(&mut shop, &keys), 2);
+}
+
+#[cfg(debug_assertions)]
+mod planted_bugs {
+    use huddle_base::planted::{self, Bug};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a write was left in part")]
+    fn a_commit_between_two_marks_is_caught() {
+        planted::plant(Some(Bug::CommitAcrossFlush));
+        no_write_is_left_in_part_whenever_it_comes();
+    }
+
+    #[test]
+    #[should_panic(expected = "a write was left in part")]
+    fn a_hold_beside_a_prepared_share_is_caught() {
+        planted::plant(Some(Bug::HoldBesideShares));
+        nor_is_one_that_is_decided_long_after_it_was_prepared();
+    }
+
+    #[test]
+    #[should_panic(expected = "a write was left in part")]
+    fn a_cell_that_ignores_the_first_mark_is_caught() {
+        planted::plant(Some(Bug::IgnoreDecidingMark));
+        the_cells_finish_a_flush_whose_caller_died_after_the_first_mark();
+    }
+
+    #[test]
+    #[should_panic(expected = "it deleted a new key")]
+    fn a_write_under_an_old_hold_is_caught() {
+        planted::plant(Some(Bug::WriteUnderOldHold));
+        a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one();
+    }
+}
