@@ -438,9 +438,11 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
-                &[Promise::Latest]
-            }
+            Bug::SwapChangedItem
+            | Bug::SwapOvertakenItem
+            | Bug::WatchMissesAbsentKey
+            | Bug::ForgetPassingKey
+            | Bug::JudgeWatchEarly => &[Promise::Latest],
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::BundleBeyondCapacity => &[Promise::Capacity],
@@ -472,9 +474,11 @@ fn every_planted_bug_is_caught() {
             | Bug::ScanSkipsPointers
             | Bug::ScanPastLock
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
-                Workload::Scripts
-            }
+            Bug::SwapChangedItem
+            | Bug::SwapOvertakenItem
+            | Bug::WatchMissesAbsentKey
+            | Bug::ForgetPassingKey
+            | Bug::JudgeWatchEarly => Workload::Scripts,
             _ => Workload::Strings,
         };
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);

@@ -141,6 +141,10 @@ pub enum Bug {
     SwapOvertakenItem,
     /// A watch on an absent key doesn't notice that the key has come and gone.
     WatchMissesAbsentKey,
+    /// A commit that makes a key and deletes it leaves no date for watches.
+    ForgetPassingKey,
+    /// A leader judges a watch without the entries that it has yet to apply.
+    JudgeWatchEarly,
     /// A cell that holds a flush takes shares of commits on several cells.
     CommitAcrossFlush,
     /// It says that it holds while it has such shares prepared.
@@ -243,7 +247,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 115] = [
+    pub const ALL: [Self; 117] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -324,6 +328,8 @@ impl Bug {
         Self::SwapChangedItem,
         Self::SwapOvertakenItem,
         Self::WatchMissesAbsentKey,
+        Self::ForgetPassingKey,
+        Self::JudgeWatchEarly,
         Self::CommitAcrossFlush,
         Self::HoldBesideShares,
         Self::IgnoreDecidingMark,

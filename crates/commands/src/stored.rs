@@ -36,7 +36,7 @@ pub fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
     [&[IS_PLACEHOLDER | HAS_EXPIRY][..], &expires_at.0.to_le_bytes()].concat()
 }
 
-/// A placeholder whose version a watch relies on.
+/// A placeholder that no expiry or read has left. It keeps a locked key in its cell, or is that of a watch of format 9.
 pub fn watched_placeholder(expires_at: UnixMillis) -> Vec<u8> {
     let mut bytes = placeholder(expires_at);
     bytes[0] |= IS_WATCHED;
@@ -55,7 +55,7 @@ pub fn is_sought_placeholder(bytes: &[u8]) -> bool {
     is_placeholder(bytes) && bytes[0] & IS_SOUGHT != 0
 }
 
-/// Whether `bytes` are a placeholder that a watch relies on.
+/// Whether `bytes` are such a [placeholder](watched_placeholder).
 pub fn is_watched_placeholder(bytes: &[u8]) -> bool {
     is_placeholder(bytes) && bytes[0] & IS_WATCHED != 0
 }

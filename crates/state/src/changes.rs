@@ -1,10 +1,10 @@
-//! Dates the kinds of change that a record's version doesn't show, for queries' snapshots.
+//! Dates the kinds of change that a record's version doesn't show, for queries' snapshots and for watches.
 //!
 //! It is kept in memory only, so replicas may differ. It remembers the latest of each kind, and one
 //! *floor* stands for all the rest.
 //!
 //! Invariant: the date that it gives for a key is never before that key's last such change. A later
-//! one only makes a query ask again.
+//! one only makes a query ask again, or a watched transaction fail.
 
 use std::hash::Hash;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -55,9 +55,11 @@ pub struct Remembered<K = KeyHash> {
 }
 
 impl Changes {
-    /// For a table that has reached this time.
-    pub(super) fn after(time: CellTime) -> Self {
+    /// For a table that has reached this time. It may know its last change that has left no record, so that watches
+    /// outlast a restart.
+    pub(super) fn after(time: CellTime, last_unrecorded: Option<u64>) -> Self {
         let changes = Self::default();
+        changes.write().unrecorded.floor = last_unrecorded;
         changes.write().forget_notes(time);
         changes
     }
@@ -75,6 +77,12 @@ impl Changes {
         if self.read().unrecorded.floor.is_none() {
             self.note_all(index.saturating_sub(1));
         }
+    }
+
+    /// Whether the entry at `index`, which was applied last, has made a change that has left no record.
+    pub(super) fn has_unrecorded_at(&self, index: u64) -> bool {
+        let unrecorded = &self.read().unrecorded;
+        unrecorded.through == index || unrecorded.floor == Some(index)
     }
 
     pub(super) fn note_deleted(&self, index: u64, item: KeyHash) {

@@ -126,7 +126,6 @@ impl Applier<'_> {
     /// Takes note that the record under `key` has been replaced.
     pub(super) fn recount(&mut self, key: ItemKey<'_>, old: Option<Header>, new: Option<Header>) {
         self.state.totals.fill.replace(key, old, new);
-        self.state.count_watched(key, old, new);
         let (old, new) = (Counted::of(key, old), Counted::of(key, new));
         if old == new {
             return;

@@ -10,7 +10,6 @@ use huddle_base::UnixMillis;
 use huddle_commands::trees::{has_pages, has_short_pages, whole_bytes};
 use huddle_commands::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_sought_placeholder,
-    is_watched_placeholder,
 };
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::KeyHash;
@@ -38,6 +37,8 @@ pub enum Section {
     Expiries = 10,
     /// The pages of large collections, by name and then by number.
     Pages = 11,
+    /// The last entry that made a change which has left no record.
+    LastUnrecorded = 12,
     /// During a recovery, what other cells have said that they own.
     Announced = 16,
     /// In a cell that was ever salvaged.
@@ -235,8 +236,6 @@ pub struct ItemHeader {
     pub exists: bool,
     /// Whether it is the placeholder of a key that keeps being read.
     pub is_sought: bool,
-    /// Whether it is a placeholder that a watch relies on.
-    pub is_watched: bool,
     pub expires_at: Option<UnixMillis>,
 }
 
@@ -260,7 +259,6 @@ impl From<Record<'_>> for Header {
                     has_short_pages: value.is_some_and(has_short_pages),
                     exists,
                     is_sought: value.is_some_and(is_sought_placeholder),
-                    is_watched: value.is_some_and(is_watched_placeholder),
                     expires_at,
                 })
             }

@@ -83,6 +83,7 @@ pub use source::{Outgoing, settled_pointer};
 use target::Incoming;
 pub use target::{Staged, offered_bytes};
 pub use time::{CellTime, TimeCommand};
+pub use watches::Absences;
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -208,6 +209,7 @@ impl State {
             arrivals: Default::default(),
             changes: Arc::new(Changes::after(
                 layout::load(table, Section::Time, ()).unwrap_or_default(),
+                layout::load(table, Section::LastUnrecorded, ()),
             )),
         }
     }
@@ -230,6 +232,9 @@ impl State {
         self.totals.excuse(&before, is_commit, &self.logged.rules);
         if self.totals != before {
             self.totals.save(table);
+        }
+        if self.changes.has_unrecorded_at(index) {
+            layout::save(table, Section::LastUnrecorded, (), &index);
         }
         assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
         applied
@@ -350,6 +355,7 @@ impl Applier<'_> {
         if self.state.totals.phase != Phase::Unfounded {
             return;
         }
+        self.state.changes.note_all(self.index);
         let totals = &mut self.state.totals;
         totals.phase = Phase::Founded;
         (totals.capacity_serial, totals.capacity_bytes) = (capacity.serial, capacity.bytes);

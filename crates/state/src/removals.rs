@@ -58,8 +58,6 @@ pub struct Removals {
     pub lack: Option<Lack>,
     /// Since this was last reset.
     pub evicted_bytes: u64,
-    /// What watches' placeholders count toward capacity. It leaves out those that the table had when it was loaded.
-    pub watched_bytes: u64,
 }
 
 impl State {

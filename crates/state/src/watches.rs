@@ -1,64 +1,42 @@
-//! Keeps the placeholders of watches from pushing a cache's keys out.
+//! Whether a watched key that was absent has stayed so. Nothing is stored for the watch.
 //!
-//! They can't be evicted, and last a minute whether or not anybody still watches. So beyond a share of the capacity
-//! they get only room that is free anyway. Nothing here is stored, and only a leader acts on it.
+//! Such a key's version is an entry at which it was absent. Every later change has a later date: in its record if it
+//! has one, and otherwise among the [`Changes`](crate::Changes). Replicas may differ on those, so the leader judges,
+//! and puts its verdict in the entry.
 //!
-//! Invariant: a watch that fits is held back only by placeholders that are there, and so for at most their lives.
+//! Invariant: a key is taken to have stayed absent only if it has.
 
-use huddle_base::UnixMillis;
-use huddle_commands::watched_placeholder;
 use huddle_store::Table;
-use huddle_wire::commit::Commit;
+use huddle_wire::commit::Version;
+use serde::{Deserialize, Serialize};
 
-use super::layout::{Header, ItemKey, charge_bytes};
-use super::{State, distinct_keys};
+use super::State;
+use super::layout::ItemKey;
 
-/// Derived: most of the tenth that a full cache keeps free, so that watches wait only when they are about to evict.
-const SHARE_DIVISOR: u64 = 12;
-/// The share in even the smallest cell. Guessed: some hundreds of watches.
-const SHARE_BYTES_MIN: u64 = 64 << 10;
-/// Beyond their share they fill a cell only so far. Derived: less than eviction leaves, or they would take the room
-/// that it makes for each write.
-const FILL_PERCENT_MAX: u64 = 85;
+/// What a leader has found of the keys that a share expects to have stayed absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Absences {
+    /// The entry is of format 9 or earlier. It goes by the versions of placeholders, and stores one for each watch.
+    #[default]
+    OldPlaceholders,
+    /// None has changed before this entry.
+    Unbroken,
+    /// One may have.
+    Broken,
+}
 
 impl State {
-    #[inline]
-    pub(super) fn count_watched(
-        &mut self,
-        key: ItemKey<'_>,
-        old: Option<Header>,
-        new: Option<Header>,
-    ) {
-        let bytes = |header: Option<Header>| {
-            let watched = header.filter(|it| it.owned().is_some_and(|item| item.is_watched));
-            watched.map_or(0, |it| it.charge_bytes(key.bytes))
+    /// Whether the key has surely been absent from the version `since` up to the last entry that was applied.
+    pub fn is_absent_since(&self, table: &dyn Table, name: &[u8], since: Version) -> bool {
+        let key = ItemKey::new(name);
+        let changed_at = match Self::header(table, key) {
+            Some(header) => header.owned().filter(|it| !it.exists).map(|it| it.version),
+            None if self.slots.is_home_of(key) => {
+                Some(self.changes.read().unrecorded.date_of(key.hash, u64::MAX))
+            }
+            None => None,
         };
-        let total = &mut self.removals.watched_bytes;
-        *total = total.saturating_sub(bytes(old)) + bytes(new);
-    }
-
-    /// Whether watches would have more than their share, with so many bytes more.
-    pub fn is_beyond_watches_share(&self, more_bytes: u64) -> bool {
-        let share_bytes = SHARE_BYTES_MIN.max(self.totals.capacity_bytes / SHARE_DIVISOR);
-        self.logged.rules.policy.is_some() && self.removals.watched_bytes + more_bytes > share_bytes
-    }
-
-    /// What the new placeholders of a share take, if it only watches and the cell evicts.
-    pub fn weigh_watch(&self, table: &dyn Table, commit: &Commit) -> u64 {
-        if commit.len() > commit.watched.len() || self.logged.rules.policy.is_none() {
-            return 0;
-        }
-        let value = watched_placeholder(UnixMillis(0));
-        let keys = distinct_keys(commit);
-        let keys = keys.iter().map(|key| ItemKey::new(key));
-        let new = keys.filter(|&it| self.slots.is_home_of(it) && Self::header(table, it).is_none());
-        new.map(|key| charge_bytes(key.bytes, Some(&value))).sum()
-    }
-
-    /// Whether a share of that weight must wait until earlier placeholders have gone.
-    pub fn holds_watch_back(&self, bytes: u64) -> bool {
-        bytes > 0
-            && self.is_beyond_watches_share(0)
-            && self.totals.bytes + bytes > self.totals.capacity_bytes / 100 * FILL_PERCENT_MAX
+        since == self.versions().of(since.entry(), false)
+            && changed_at.is_some_and(|it| it <= since.entry())
     }
 }

@@ -153,12 +153,6 @@ impl Eviction {
                     >= bytes.min(state.totals.capacity_bytes / 100)
     }
 
-    /// Whether a watch of one share would ask for room that watches may not have. Any unapplied entry may be a watch.
-    pub fn denies_watch(&self, state: &State, bytes: u64) -> bool {
-        self.would_overflow(state, bytes)
-            && state.is_beyond_watches_share(self.unapplied_bytes + bytes)
-    }
-
     /// Whether a share is unlikely to fit, or would reserve room for which others wait. Reservations get only half of
     /// the free room, since they may be waiting for the keys of a pool.
     pub fn is_tight(&self, state: &State, bytes: u64, wanted_bytes: u64) -> bool {

@@ -197,22 +197,21 @@ impl Writing<'_> {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
         let wish = (requester, Wish::Share(write));
-        let Some(Wish::Share(ShareWrite { role, share, .. })) =
+        let Some(Wish::Share(write)) =
             committing.gate.enter(now, self.context, &committing.holders, wish)
         else {
             return;
         };
+        let Some((ShareWrite { role, share, .. }, absences)) =
+            committing.judge_absences(now, self.context, self.pending, (requester, write))
+        else {
+            return;
+        };
+        setting.absences = absences;
         let (state, bytes) = (&self.context.state, self.eviction.weigh(&share.commit));
-        let is_rerun = matches!(role, Role::Prepare { id, .. } if committing.holders.has(id));
-        let watch_bytes = state.weigh_watch(self.context.replica.table(), &share.commit);
-        if !is_rerun && state.holds_watch_back(watch_bytes) {
-            return self.context.refuse(requester, Refusal::Blocked);
-        }
         match role {
             Role::Decide { ref prepared, .. }
-                if prepared.is_empty()
-                    && (self.eviction.holds_back(state, &share.commit, bytes)
-                        || self.eviction.denies_watch(state, watch_bytes)) =>
+                if prepared.is_empty() && self.eviction.holds_back(state, &share.commit, bytes) =>
             {
                 return self.context.refuse(requester, Refusal::Blocked);
             }
@@ -275,6 +274,11 @@ impl Writing<'_> {
                 Ok(position) => position.index,
                 Err(error) => return self.context.refuse(requester, refusal_of(error)),
             };
+        if let Command::Commit(command) = &command
+            && let Some(share) = command.share()
+        {
+            committing.watches.note_proposed(self.pending, index, &share.commit);
+        }
         if let Some((id, terms, patience)) = holding {
             if ends_turn {
                 committing.holders.shorten_turn(rank, &terms.0);
@@ -285,12 +289,17 @@ impl Writing<'_> {
         }
         self.context.keys_since_sweep += items.len();
         self.backlog.note_proposed(index, work);
-        self.eviction.note_proposed(index, bytes + watch_bytes);
+        self.eviction.note_proposed(index, bytes);
         self.track_new_entries();
     }
 
     /// Sends on whatever waited for keys that have come free, and does the leader's chores.
     pub fn advance_commits(&mut self, now: Time) {
+        let applied = self.context.replica.applied();
+        let ready = self.committing.as_deref_mut().map(|it| it.watches.take_ready(applied));
+        for (requester, write) in ready.into_iter().flatten() {
+            self.change_after_revoking(now, write.items(), Change::Writes(requester, write));
+        }
         let Some(committing) = self.committing.as_deref_mut() else { return };
         let mut may_go_on = committing.gate.review(now, self.context, &mut committing.holders);
         let mut after = None;

@@ -138,63 +138,27 @@ fn absent(lot: usize) -> impl Iterator<Item = Bytes> {
 }
 
 #[test]
-fn watches_of_absent_keys_evict_nothing_and_wait_only_for_each_other() {
-    for (servers, sessions) in [(3, 50), (3, 85), (6, 100)] {
+fn watches_of_absent_keys_take_no_room_however_they_come() {
+    for (servers, sessions) in [(3, 50), (3, 88), (6, 100)] {
         let shop = &mut cache(small_cells(servers), 0, sessions);
-        let lots = (0..200).take_while(|&lot| watch(shop, absent(lot))).count();
-        assert_eq!(left(shop), sessions as usize);
-        assert!((4..200).contains(&lots), "{lots}");
-        assert!(watch(shop, absent(0).chain([key(0, 0)])), "these need no more room");
-        shop.run(seconds(70));
-        assert!(watch(shop, absent(lots)));
+        shop.run(seconds(1));
+        let bytes = shop.status_of(CellId(0)).bytes;
+        assert!((0..200).all(|lot| watch(shop, absent(lot))), "a watch was refused");
+        assert!(watch(shop, (200..280).flat_map(absent)), "a large watch was refused");
+        for size in [1, 8, 30] {
+            let begin = |lots: &[usize]| {
+                let watched = lots.iter().copied().flat_map(absent).collect();
+                shop.begin(Commit { watched, ..Commit::default() })
+            };
+            let tickets = Vec::from_iter(Vec::from_iter(300..420).chunks(size).map(begin));
+            assert!(tickets.into_iter().all(|it| shop.end(it).is_ok()), "{size} lots each");
+        }
+        assert_eq!((left(shop), shop.status_of(CellId(0)).bytes), (sessions as usize, bytes));
     }
 }
 
+/// Bug 480.
 #[test]
-fn a_full_cache_holds_no_watch_back_while_it_has_room() {
-    let shop = &mut cache(small_cells(3), 0, 88);
-    assert!((0..5).all(|lot| watch(shop, absent(lot))));
-    assert_eq!(left(shop), 88);
-}
-
-#[test]
-fn one_large_watch_evicts_nothing() {
-    for (servers, sessions, lots) in [(3, 50, 40), (3, 85, 20), (6, 100, 80)] {
-        let shop = &mut cache(small_cells(servers), 0, sessions);
-        let has_watched = watch(shop, (0..lots).flat_map(absent));
-        assert_eq!(left(shop), sessions as usize, "one watch evicted");
-        assert!(!has_watched);
-        assert!(watch(shop, absent(lots)), "it has left nothing behind");
-    }
-}
-
-#[test]
-fn a_large_watch_gets_the_room_that_is_free() {
-    for (sessions, lots) in [(50, 27), (80, 9)] {
-        let shop = &mut cache(small_cells(3), 0, sessions);
-        assert!(watch(shop, (0..lots).flat_map(absent)));
-        assert_eq!(left(shop), sessions as usize);
-    }
-}
-
-#[test]
-fn watches_that_come_together_evict_nothing() {
-    for (servers, sessions, size) in [(3, 50, 1), (3, 30, 30), (6, 100, 1), (6, 100, 8)] {
-        let shop = &mut cache(small_cells(servers), 0, sessions);
-        let begin = |lots: &[usize]| {
-            let watched = lots.iter().copied().flat_map(absent).collect();
-            shop.begin(Commit { watched, ..Commit::default() })
-        };
-        let tickets = Vec::from_iter(Vec::from_iter(0..120).chunks(size).map(begin));
-        let watches = tickets.into_iter().filter_map(|it| shop.end(it).ok()).count();
-        assert_eq!(left(shop), sessions as usize, "{servers} servers, {size} lots each");
-        assert!(watches > 0, "{servers} servers, {size} lots each");
-    }
-}
-
-// Expected to fail: bug 480.
-#[test]
-#[should_panic(expected = "watches evicted")]
 fn watches_evict_nothing_after_a_restart() {
     let shop = &mut cache(small_cells(3), 0, 50);
     assert!(watch(shop, (0..27).flat_map(absent)));
@@ -202,19 +166,18 @@ fn watches_evict_nothing_after_a_restart() {
     (0..3).for_each(|server| shop.kill(server));
     (0..3).for_each(|server| shop.start(server));
     shop.wait_until_ready();
-    assert!((27..200).any(|lot| !watch(shop, absent(lot))));
-    assert_eq!(left(shop), 50, "watches evicted");
+    let watches = (27..200).filter(|&lot| watch(shop, absent(lot))).count();
+    assert_eq!((left(shop), watches), (50, 173), "watches evicted, or were refused");
 }
 
 #[test]
-fn a_write_among_them_evicts_only_for_itself() {
+fn a_write_among_them_evicts_nothing_either() {
     let shop = &mut cache(small_cells(3), 0, 50);
-    let mut lots = 0..200;
     for session in 50..60 {
-        assert!(lots.any(|lot| !watch(shop, absent(lot))));
+        assert!((0..20).all(|lot| watch(shop, absent(20 * session as usize + lot))));
         add(shop, session..session + 1);
     }
-    assert!(left(shop) >= 53);
+    assert_eq!(left(shop), 60);
 }
 
 #[test]

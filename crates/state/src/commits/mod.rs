@@ -39,7 +39,7 @@ pub use self::outcomes::Outcomes;
 pub use self::pools::Pool;
 pub use self::running::{SOUGHT_MILLIS, distinct_keys, expiry_behind};
 pub use self::shares::Shares;
-use super::{Applied, Applier};
+use super::{Absences, Applied, Applier};
 
 /// One log entry on behalf of commits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,17 +81,18 @@ pub enum CommitCommand {
         room_bytes: u64,
         wall_time: UnixMillis,
     },
-    Decide {
+    /// Only logs of format 9 hold this and the next.
+    DecideOfFormat9 {
         id: CommitId,
         share: Share,
         prepared: Vec<Prepared>,
-        setting: Setting,
+        setting: SettingOfFormat9,
     },
-    Prepare {
+    PrepareOfFormat9 {
         id: ShareId,
         share: Share,
         sharing: Sharing,
-        setting: Setting,
+        setting: SettingOfFormat9,
     },
     /// Reserves what these shares of a pool add together, if that fits.
     Reserve {
@@ -110,7 +111,22 @@ pub enum CommitCommand {
         decider: CellId,
         through: u64,
     },
+    Decide {
+        id: CommitId,
+        share: Share,
+        prepared: Vec<Prepared>,
+        setting: Setting,
+    },
+    Prepare {
+        id: ShareId,
+        share: Share,
+        sharing: Sharing,
+        setting: Setting,
+    },
 }
+
+/// The fields of a [`Setting`] that format 9 has, in their order.
+type SettingOfFormat9 = (u64, UnixMillis, Option<usize>, UnixMillis, i64, Notice);
 
 /// What the leader knew as it proposed a share, so that every replica runs it alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,10 +139,11 @@ pub struct Setting {
     pub allowance_bytes: Option<usize>,
     /// The latest expiry that the commit's prepared shares have seen.
     pub expiry_seen: UnixMillis,
-    /// How far ahead of the date another server took keys for expired.
+    /// How far ahead of the date another server may have taken keys for expired.
     pub lead_millis: i64,
     /// Whether followers had notice of each key that it may write.
     pub notice: Notice,
+    pub absences: Absences,
 }
 
 impl Setting {
@@ -144,7 +161,26 @@ impl CommitCommand {
     /// What an entry of any format means.
     pub fn upgraded(self) -> Self {
         let old = |(room_bytes, wall_time)| Setting { room_bytes, wall_time, ..Setting::default() };
+        let of_format_9 =
+            |(room_bytes, wall_time, allowance_bytes, expiry_seen, lead_millis, notice)| {
+                let absences = Absences::OldPlaceholders;
+                Setting {
+                    room_bytes,
+                    wall_time,
+                    allowance_bytes,
+                    expiry_seen,
+                    lead_millis,
+                    notice,
+                    absences,
+                }
+            };
         match self {
+            Self::DecideOfFormat9 { id, share, prepared, setting } => {
+                Self::Decide { id, share, prepared, setting: of_format_9(setting) }
+            }
+            Self::PrepareOfFormat9 { id, share, sharing, setting } => {
+                Self::Prepare { id, share, sharing, setting: of_format_9(setting) }
+            }
             Self::OldDecide { id, share, prepared, setting } => {
                 Self::Decide { id, share, prepared, setting: old(setting) }
             }
@@ -227,7 +263,10 @@ impl Applier<'_> {
                 self.keep_places(&keys, room_bytes, wall_time);
                 None
             }
-            CommitCommand::OldDecide { .. } | CommitCommand::OldPrepare { .. } => {
+            CommitCommand::OldDecide { .. }
+            | CommitCommand::OldPrepare { .. }
+            | CommitCommand::DecideOfFormat9 { .. }
+            | CommitCommand::PrepareOfFormat9 { .. } => {
                 unreachable!("decoding has upgraded it")
             }
             CommitCommand::Expire { keys, wall_time } => {

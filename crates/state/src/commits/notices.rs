@@ -109,11 +109,19 @@ mod tests {
             state.apply(table, 1, Command::Found { slots, capacity }, &mut Vec::new());
             state.apply(table, 2, Command::Time(TimeCommand::Doubt { millis: 0 }), &mut Vec::new());
 
-            let mut entry = appending(["own", "other"].map(Bytes::from), b"1");
-            let Command::Commit(CommitCommand::Decide { share, .. }) = &mut entry else { panic!() };
+            let entry = appending(["own", "other"].map(Bytes::from), b"1");
+            let Command::Commit(CommitCommand::Decide { id, mut share, prepared, setting }) = entry
+            else {
+                panic!()
+            };
             let words = ["1", "pxat", "1000"].map(Bytes::from).into();
             let set = Action::Call(Call { command: CommandNumber(3), words });
             share.commit.steps.insert(0, Step { key: "own".into(), action: set });
+            let Setting { room_bytes, wall_time, allowance_bytes, expiry_seen, notice, .. } =
+                setting;
+            let setting = (room_bytes, wall_time, allowance_bytes, expiry_seen, 0, notice);
+            let entry =
+                Command::Commit(CommitCommand::DecideOfFormat9 { id, share, prepared, setting });
             let mut bytes = entry.encode().to_vec();
             *bytes.last_mut().unwrap() = last_byte;
             let entry = Command::decode(&bytes.into()).unwrap();

@@ -228,6 +228,9 @@ impl Applier<'_> {
             if key.new.is_some() {
                 self.make_note(key.key.hash, run.expiry_seen);
             }
+            if key.has_passed {
+                self.store(key.key, key.old, None, None);
+            }
             if key.is_expiry_relative {
                 key.new =
                     key.new.map(|it| delayed(it, times.from.0.saturating_sub(run.times.from.0)));

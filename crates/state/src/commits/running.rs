@@ -25,13 +25,13 @@ use crate::items::Location;
 use crate::lacks::Need;
 use crate::layout::{Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all};
 use crate::pages::{DROP_WORK_BYTES_MAX, drop_work_bytes};
-use crate::{Applier, PageReader, State};
+use crate::{Absences, Applier, PageReader, State};
 
 /// A share of several keys is heavy if it has handled this much, and has steps left. Derived: replies
 /// count as work, so this keeps them within a frame.
 const WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
 /// How long a placeholder is kept. Guessed: an item that isn't asked for again within a minute is read
-/// too seldom for its place to be worth much. Nor does a watch last longer.
+/// too seldom for its place to be worth much.
 const PLACEHOLDER_MILLIS: i64 = 60_000;
 /// How long one is kept for a key that keeps being read. Guessed: renewing it costs far less than its reads.
 pub const SOUGHT_MILLIS: i64 = 600_000;
@@ -66,6 +66,8 @@ pub(super) struct RunKey<'s> {
     pub version: Option<u64>,
     /// Whether its new expiry was given as a time from now.
     pub is_expiry_relative: bool,
+    /// Whether it has come and gone, and so is to be deleted though it holds nothing. That gives watches a date.
+    pub has_passed: bool,
     needs_value: bool,
 }
 
@@ -164,7 +166,7 @@ impl Applier<'_> {
         id: CommitId,
         share: &'s Share,
         sharing: Sharing,
-        Setting { wall_time, allowance_bytes, expiry_seen, notice, .. }: Setting,
+        Setting { wall_time, allowance_bytes, expiry_seen, notice, absences, .. }: Setting,
     ) -> Result<Run<'s>, Outcome> {
         self.spoil_unconfirmed_cut();
         let commit = &share.commit;
@@ -177,7 +179,7 @@ impl Applier<'_> {
         let (step_places, other_places) = places.split_at(commit.steps.len());
         let (expected_places, watched_places) = other_places.split_at(commit.expected.len());
         for (&(_, expected), &place) in commit.expected.iter().zip(expected_places) {
-            if !self.has_version(&keys[place as usize], expected) {
+            if !self.has_version(&keys[place as usize], expected, absences) {
                 return Err(Outcome::Conflict);
             }
         }
@@ -192,7 +194,10 @@ impl Applier<'_> {
         let new_expiry = if notice.is_old() { old_expiry } else { own_expiry(&commit.steps, from) };
         let first_expiry = old_expiry.min(new_expiry);
         let times = Times { from, until: holds_until.min(first_expiry) };
-        let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
+        if absences == Absences::OldPlaceholders {
+            keys.iter_mut().for_each(|key| key.has_passed = false);
+        }
+        let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time, absences);
         let versions = watched_places.iter().map(watch).collect();
         let expiry_seen = self.see_expiries(commit, &keys, expiry_seen);
         let mut run = Run {
@@ -230,7 +235,8 @@ impl Applier<'_> {
             }
             match found {
                 Ok(old) => {
-                    let (new, version, is_expiry_relative, needs_value) = Default::default();
+                    let (new, version, is_expiry_relative, has_passed, needs_value) =
+                        Default::default();
                     keys.push(RunKey {
                         name,
                         key,
@@ -239,6 +245,7 @@ impl Applier<'_> {
                         new,
                         version,
                         is_expiry_relative,
+                        has_passed,
                         needs_value,
                     });
                 }
@@ -300,6 +307,7 @@ impl Applier<'_> {
             // another holder may yet write a key that is absent now.
             let may_hold_value = key.has_value() || sharing != Sharing::Nobody;
             key.new = (value.is_some() || may_hold_value).then(|| value.map(Bytes::from));
+            key.has_passed = key.new.is_none() && !planted::is_on(Bug::ForgetPassingKey);
         }
         Ok((replies, holds_until))
     }
@@ -321,18 +329,21 @@ impl Applier<'_> {
         Some(self.state.versions().of(item.version, item.exists))
     }
 
-    fn has_version(&self, key: &RunKey<'_>, expected: Version) -> bool {
-        let is_blind_to_history = planted::is_on(Bug::WatchMissesAbsentKey) && !expected.exists;
-        match expected == Version::ABSENT || is_blind_to_history {
-            true => !key.exists(),
-            false => self.version_of(key) == Some(expected) || planted::is_on(Bug::SwapChangedItem),
+    fn has_version(&self, key: &RunKey<'_>, expected: Version, absences: Absences) -> bool {
+        match absences {
+            _ if expected == Version::ABSENT => !key.exists(),
+            Absences::Unbroken if !expected.exists => !key.exists(),
+            Absences::Broken if !expected.exists => {
+                planted::is_on(Bug::WatchMissesAbsentKey) && !key.exists()
+            }
+            _ => self.version_of(key) == Some(expected) || planted::is_on(Bug::SwapChangedItem),
         }
     }
 
-    /// An absent key gets a placeholder, whose version shows later whether the key has come and gone.
-    fn watch(&self, key: &mut RunKey<'_>, wall_time: UnixMillis) -> Version {
+    /// Gives the key's version. `crate::watches` explains that of an absent one.
+    fn watch(&self, key: &mut RunKey<'_>, wall_time: UnixMillis, absences: Absences) -> Version {
         let version = self.version_of(key).unwrap_or(self.state.versions().of(self.index, false));
-        if !version.exists && key.new.is_none() {
+        if absences == Absences::OldPlaceholders && !version.exists && key.new.is_none() {
             let kept = key.old.filter(|_| key.has_value());
             let value = watched_placeholder(wall_time.plus(PLACEHOLDER_MILLIS));
             (key.new, key.version) =

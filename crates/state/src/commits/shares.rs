@@ -13,8 +13,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, UnixMillis, probe};
+use huddle_commands::Stored;
 use huddle_commands::trees::has_pages;
-use huddle_commands::{Stored, is_watched_placeholder};
 use huddle_store::Table;
 use huddle_wire::CellId;
 use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
@@ -127,15 +127,6 @@ impl PreparedShare {
             )
         };
         self.keys.iter().filter_map(freed).sum()
-    }
-
-    /// What it writes, if that is only watches' placeholders.
-    pub fn watch_bytes(&self) -> Option<u64> {
-        let bytes = |key, Change { value, record_bytes, .. }: &Change| {
-            let value = value.as_deref().filter(|it| is_watched_placeholder(it))?;
-            Some(charge_bytes(key, Some(value)).saturating_sub(*record_bytes))
-        };
-        self.keys.iter().filter_map(|(key, change)| Some(bytes(key, change.as_ref()?))).sum()
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -304,10 +295,10 @@ impl Applier<'_> {
         }
         let change = |key: RunKey<'_>| {
             let (replaces, record_bytes) = (replaces(&key), key.old_bytes());
-            let RunKey { name, new, version, is_expiry_relative, .. } = key;
+            let RunKey { name, new, version, is_expiry_relative, has_passed, .. } = key;
             let change =
                 |value| Change { value, version, replaces, is_expiry_relative, record_bytes };
-            (name.clone(), new.map(change))
+            (name.clone(), new.or(has_passed.then_some(None)).map(change))
         };
         let share = PreparedShare {
             rank: share.commit.rank.unwrap_or_default(),

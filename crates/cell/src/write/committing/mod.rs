@@ -7,14 +7,16 @@
 //! | `reserving` | finds room for the commits whose shares didn't find their own |
 //! | `snapshots` | answers the locks of scripts |
 //! | `verdicts` | settles shares whose router is silent, and forgets old outcomes |
+//! | `watches` | judges whether watched keys have stayed absent |
 //!
-//! Nothing here is trusted: each entry is judged when it is applied (`state::commits`).
+//! Nothing else here is trusted: each entry is judged when it is applied (`state::commits`).
 
 mod gate;
 mod holders;
 mod reserving;
 mod snapshots;
 mod verdicts;
+mod watches;
 
 use huddle_base::Time;
 use huddle_wire::commit::Rank;
@@ -27,6 +29,7 @@ use self::reserving::Wanted;
 pub(crate) use self::reserving::pooled;
 pub(crate) use self::snapshots::{LockRequest, Snapshots};
 use self::verdicts::Verdicts;
+use self::watches::Watches;
 use crate::log::context::Context;
 use crate::log::proposal::{Asker, Requester};
 use crate::write::backlog::Settles;
@@ -38,6 +41,7 @@ pub(crate) struct Committing {
     pub snapshots: Snapshots,
     pub settles: Settles,
     pub wanted: Wanted,
+    pub watches: Watches,
     verdicts: Verdicts,
 }
 
@@ -50,13 +54,18 @@ impl Committing {
             snapshots: Snapshots::default(),
             settles: Settles::default(),
             wanted: Wanted::default(),
+            watches: Watches::default(),
             verdicts: Verdicts::default(),
         }
     }
 
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(self, context: &mut Context) {
-        let requesters = self.gate.into_requesters().chain(self.snapshots.into_requesters());
+        let requesters = self
+            .gate
+            .into_requesters()
+            .chain(self.snapshots.into_requesters())
+            .chain(self.watches.into_requesters());
         for requester in requesters.chain(self.settles.into_askers().filter_map(Asker::requester)) {
             context.refuse(requester, Refusal::NotLeader);
         }

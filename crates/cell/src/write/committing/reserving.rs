@@ -1,7 +1,7 @@
 //! Finds room for pools (`state::commits::pools`). Their routers keep asking until they have it, the oldest first.
 //!
 //! Invariant: nothing is evicted for a pool until all its cells have said that it can fit, nor while it can't fit
-//! beside the pools that were here first, nor for watches beyond their share (`state::watches`).
+//! beside the pools that were here first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -97,28 +97,18 @@ impl Committing {
         let prepared = state.shares.prepared();
         let share = |number| &prepared[&ShareId { commit: id, number }];
         let rank = share(first.number).rank;
-        let is_watch = shares.iter().all(|it| share(it.number).watch_bytes().is_some());
-        let may_evict = !is_watch || !state.is_beyond_watches_share(pool.needed_bytes());
         let since = self.wanted.pools.remove(&id).map_or(now, |it| it.1);
         if pool.is_reserved {
             return Some(Room::Reserved);
         } else if pool.needed_bytes() == 0 {
             return None;
-        } else if lacking_bytes(state, [pool].into_iter(), room_bytes)
-            .is_none_or(|it| it > 0 && !may_evict)
-        {
+        } else if lacking_bytes(state, [pool].into_iter(), room_bytes).is_none() {
             return Some(Room::Never { number: pool.largest.1, position: pool.largest.2 });
         } else if !is_firm {
             return Some(Room::Possible);
         }
 
         self.wanted.forget_ended(state);
-        let watches = prepared.values().filter_map(|it| it.watch_bytes());
-        if is_watch && state.is_beyond_watches_share(watches.sum()) {
-            // It isn't listed as wanted, so it gets only room that is free.
-            let bytes = self.wanted.needed_bytes(state, ..) + pool.needed_bytes();
-            return (state.totals.bytes + bytes > room_bytes).then_some(Room::Lost);
-        }
         let (ranks, others): (Vec<_>, Vec<_>) = self.wanted.and_reserved(state).unzip();
         let Some(lacking_bytes) =
             lacking_bytes(state, others.into_iter().chain([pool]), room_bytes)

@@ -146,7 +146,8 @@ fn a_watch_notices_any_change_and_absent_asks_only_for_the_present() {
     };
     for changed in &keys {
         let versions = shop.commit(watch.clone()).unwrap().versions;
-        assert_eq!(shop.commit(watch.clone()).unwrap().versions, versions);
+        let later = shop.commit(watch.clone()).unwrap().versions;
+        shop.commit(expecting(later)).unwrap();
         shop.commit(expecting(versions.clone())).unwrap();
         shop.commit(Commit::of(vec![step("set", changed, &["a"]), step("del", changed, &[])]))
             .unwrap();

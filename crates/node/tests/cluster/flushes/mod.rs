@@ -11,6 +11,7 @@ use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, KeyHash, RequestId};
 
+use crate::commits::watches::watching;
 use crate::commits::{is_settle, on_all, replies};
 use crate::harness::Packet;
 use crate::seconds;
@@ -205,4 +206,20 @@ fn a_mark_that_comes_after_its_hold_has_ended_deletes_nothing() {
         assert_eq!(ask(&mut shop, cell, FlushRequest::Mark { held_at }), FlushReply::Lapsed);
     }
     assert_eq!(count_left(&mut shop, &keys), 3);
+}
+
+#[test]
+fn it_breaks_the_watch_of_a_key_that_was_there_meanwhile_and_no_other() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.keys_of(0, 3);
+    shop.commit(on_all("set", &keys[..1], &["old"])).unwrap();
+    let each = Vec::from_iter(keys.chunks(1).map(|key| watching(&mut shop, key)));
+    shop.commit(on_all("set", &keys[1..2], &["new"])).unwrap();
+    let holds = hold(&mut shop);
+    mark(&mut shop, &holds);
+    end(&mut shop, &holds);
+    assert_eq!(
+        Vec::from_iter(each.into_iter().map(|it| shop.commit(it).is_ok())),
+        [false, false, true]
+    );
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_wire::commit::Commit;
-use huddle_wire::flush::{FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::{FlushReply, HOLD_SPAN};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
 

@@ -41,8 +41,8 @@ pub struct Commit {
     pub steps: Vec<Step>,
     /// Nothing is done unless each of these keys has this version.
     pub expected: Vec<(Bytes, Version)>,
-    /// The keys whose versions are wanted, as they are before the steps. An absent one gets a
-    /// placeholder for a minute, so that its version shows whether it has come and gone.
+    /// The keys whose versions are wanted, as they are before the steps. Nothing is stored for an absent
+    /// one. It may get another version each time, and each holds until the key changes, or its cell can't tell.
     pub watched: Vec<Bytes>,
     /// Nothing is done if the replies would take more than this together.
     pub reply_bytes_max: usize,
@@ -99,7 +99,12 @@ impl Commit {
         (0..self.len()).map(|position| self.key(position))
     }
 
-    /// The same, to be changed.
+    /// The keys that it expects to have stayed absent since a watch, each with that one's version.
+    pub fn watched_absences(&self) -> impl Iterator<Item = &(Bytes, Version)> {
+        self.expected.iter().filter(|(_, it)| !it.exists && *it != Version::ABSENT)
+    }
+
+    /// The key at each position, to be changed.
     pub fn keys_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
         let steps = self.steps.iter_mut().map(|step| &mut step.key);
         steps.chain(self.expected.iter_mut().map(|(key, _)| key)).chain(&mut self.watched)
