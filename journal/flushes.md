@@ -27,6 +27,8 @@ We had rejected an atomic flush for the second row's reason. But the promise is 
 - **A rule for prepared shares.** One that ran before the mark may have built on old data, so its Settle deletes its keys. Waiting for such shares would have needed a pause of all commits.
 - **A short life for holds.** A mark names its hold, which ends after 8 s. So a mark that the network has delayed can't erase much later writes.
 
+[Bug 492](bugs/492-flush-tears-a-write.md) has since replaced the last two: commits on several cells do pause, and one cell decides when a hold ends.
+
 ## What it costs
 
 Each cell logs three more entries for a flush, even of an empty database. A failed flush stops that database's moves for 8 s. Every written key costs one test of an empty map.

@@ -1,12 +1,12 @@
 # 480. Watches of absent keys evict the real ones
 
-**Partly fixed.** A model testing the clients found it. Release 0.6 has it too.
+**Fixed** in 0.8, as [the last section](#a-watch-stores-nothing) says. The rest describes 0.7. A model testing the clients found it. Release 0.6 has it too.
 
 **How it showed.** With no fault and no write, a client watched 30,000 absent keys and sent `UNWATCH`. A half-empty cell of 4 MB evicted 1,780 of its 2,000 keys.
 
 **Cause.** A watched key that is absent gets a placeholder for a minute, which can't be evicted. So does one that a script relies on, if that reads the time. Once those had filled the cell, each new watch asked for room as a write does. It is [bug 243](243-misses-empty-the-cache.md) for another kind of placeholder.
 
-**Fix.** Each server counts what watches' placeholders take. Beyond a twelfth of the capacity, the leader of a cell that evicts holds new ones back if they would take it past 85% (`crates/cell/src/state/watches.rs`). That leaves the rest to writes, which then evict only as much as they add. The first draft said 90%, but eviction frees a little more than it must, and watches would have taken that after each write.
+**Fix.** Each server counts what watches' placeholders take. Beyond a twelfth of the capacity, the leader of a cell that evicts holds new ones back if they would take it past 85%. That leaves the rest to writes, which then evict only as much as they add. The first draft said 90%, but eviction frees a little more than it must, and watches would have taken that after each write.
 
 That counted only placeholders that had been applied. A model testing it lost 1,787 of 2,000 keys to one `WATCH` of 30,000, and 48 to 200 clients at once. So the leader now also looks at the two places where a commit asks for eviction, and both cases lose none:
 
@@ -32,4 +32,27 @@ All these checks come before the log, so nothing that is stored changes.
 A `WATCH` or such a script that is too large for both the share and the free room is refused. Each change of a record tests one more flag, and the leader of a cell that evicts looks up each watched key once more.
 Placeholders still count toward the capacity, so without a policy they can make a cell full for a minute.
 
-**What is left.** Within their share, watches still ask for room as writes do, so they can evict about a twelfth of a cell that something else has filled to the brim. A server that has just started doesn't count the placeholders that it found, so a flood gets that share anew. Counting them takes a scan at the start, or a stored total, and neither was tried. `watches_evict_nothing_after_a_restart` is expected to fail.
+**What was left.** Within their share, watches still ask for room as writes do, so they can evict about a twelfth of a cell that something else has filled to the brim. A server that has just started doesn't count the placeholders that it found, so a flood gets that share anew. Counting them takes a scan at the start, or a stored total, and neither was tried.
+
+## A watch stores nothing
+
+The last option above lost only because it had one date for a whole cell. Each replica already dates each absent key's last delete, for snapshots. So an absent key's version is now an entry at which it was absent, and the leader
+looks for a later date (`crates/state/src/watches.rs`). Replicas remember different things, so its verdict goes into the entry. Entries of format 9 have none, and still store their placeholders. All the limits above are deleted.
+
+A first trial had the leader replace the version by "must be absent now", and refuse a share while any unapplied entry named its key. By reading, that had five faults.
+
+| fault | what was built instead |
+|---|---|
+| A share that is weighed again, or lacks notice, is proposed again from its entry. It would have lost its version, and missed a change. | The entry keeps the version, beside the verdict. |
+| Transactions that all watch one absent flag would refuse each other. | An entry that only looks at a key doesn't count. |
+| A stream of commands on the key that change nothing would keep the transaction out. | It waits with a turn on that key. |
+| A commit that makes and deletes a key would need room for a tombstone. | It only leaves a date, once it has taken effect. |
+| After a restart every watch would fail. A restore whose write is in doubt would then fail too, just when a cell comes back. | The table stores the last entry that left such a date, which costs one small write in each entry that deletes. |
+
+We also weighed a stored table of dates by hash, which every replica could judge alike. It would have cost a write to a random page for each delete, and given false conflicts. Keeping placeholders only for the tools would have kept the bug for `import --follow`.
+
+Two watches of an absent key now give different versions. So a restore or an import whose write is in doubt sends it again with the old version, and gives up only after a conflict (`tools/backup/src/loader/doubt.rs`).
+
+**Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`.
+
+**Cost.** `EXEC` may give nil though an absent key hasn't changed: if its cell has since deleted or staged over 32,768 items, has taken slots, or has deleted any and restarted, or if the key has got or lost a placeholder. A minute's wait no longer causes that.

@@ -428,7 +428,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **fixed in part** |
 | [424](424-script-fails-for-anothers-dead-key.md) | Beside a dead cell, scripts on sound keys fail for other clients' scripts | fixed |
 | [425](425-burst-of-messages-closes-others.md) | A burst of large messages gets `UNKNOWN`, and closes the subscribers of other channels | fixed |
-| [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | **fixed in part** |
+| [426](426-reads-in-turn-miss-a-commit.md) | A read that follows one of an expiry lacks a transaction from before it | fixed within the bound on clocks; the rest is outside the promises |
 | [427](427-slow-monotonic-clock-ends-lives-early.md) | A monotonic clock that runs slow ends lives up to 40 ms early | fixed |
 | [428](428-three-small-differences-from-redis.md) | `BITFIELD`, `LPOS` and `RESTORE` differ from Redis | fixed |
 | [429](429-large-runner-has-no-cap.md) | A large runner has no cap on its memory outside Lua | fixed |
@@ -481,7 +481,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [477](477-late-messages-follow-later-ones.md) | A pipeline's messages reach a subscriber out of order | fixed |
 | [478](478-dropped-eval-is-not-cached.md) | After one oversized `EVAL`, ioredis's transactions commit without their script | fixed |
 | [479](479-commit-outlives-its-own-expiry.md) | A commit that sets an expiry and finds the key alive is missed after that time | fixed |
-| [480](480-watches-empty-the-cache.md) | Watches of absent keys evict the real ones | **fixed in part** |
+| [480](480-watches-empty-the-cache.md) | Watches of absent keys evict the real ones | fixed |
 | [481](481-one-node-misses-a-resharding.md) | `import --one-node` misses a resharding, and exits with 0 | fixed |
 | [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
 | [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
@@ -489,8 +489,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [488](488-restore-waits-out-a-recovery.md) | A restore waits out a recovery, and exits with 0 | fixed |
 | [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | fixed |
 | [490](490-shards-forget-a-recovery.md) | A restore in shards lists none as left, though a recovery has lost an earlier one's keys | fixed |
-| [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | **open** |
-| [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
 | [491](491-repeated-shard-vouches-for-the-others.md) | A shard that is restored again lists none as left, though others are missing | fixed |
+| [492](492-flush-tears-a-write.md) | A flush leaves half of a confirmed `MSET` | fixed |
+| [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
 | [493](493-pipelined-reads-go-back.md) | Pipelined reads on one connection go back in time while a cell is busy | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |
