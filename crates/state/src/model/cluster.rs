@@ -58,6 +58,8 @@ impl Cluster {
         let applied = self.state(cell).0.apply(&mut self.tables[at], index, command, &mut vec![]);
         // Each write is a new commit, so its outcome needn't be kept.
         self.tables[at].delete(&table_key(Section::Outcomes, commit_id(cell, 0).lane));
+        // Nor need the date for watches, since there are none.
+        self.tables[at].delete(&table_key(Section::LastUnrecorded, ()));
         // Only an index that ends up stored can matter, and counting others would never end.
         if keeps_index && self.tables[at] != before {
             self.indexes[at] = index;
