@@ -18,7 +18,14 @@ WRITES = [
     lambda keys: [("MSET", *(word for key in keys for word in (key, 1)))],
     lambda keys: [("MULTI",), *(("INCR", key) for key in keys), ("EXEC",)],
     lambda keys: [("EVAL", SCRIPT, len(keys), *keys)],
-    lambda keys: [("MULTI",), ("SELECT", 1), ("SET", keys[0], 1), ("SELECT", 0), *(("SET", key, 1) for key in keys), ("EXEC",)],
+    lambda keys: [
+        ("MULTI",),
+        ("SELECT", 1),
+        ("SET", keys[0], 1),
+        ("SELECT", 0),
+        *(("SET", key, 1) for key in keys),
+        ("EXEC",),
+    ],
 ]
 names = itertools.count()
 
