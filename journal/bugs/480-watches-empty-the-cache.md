@@ -53,6 +53,6 @@ We also weighed a stored table of dates by hash, which every replica could judge
 
 Two watches of an absent key now give different versions. So a restore or an import whose write is in doubt sends it again with the old version, and gives up only after a conflict (`tools/backup/src/loader/doubt.rs`).
 
-**Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation still catches `WatchMissesAbsentKey`, but not those two, since its clients judge a watch only by what they have read.
+**Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation catches `WatchMissesAbsentKey` in 3 of 60 seeds, and `ForgetPassingKey` in 18 of 500. It caught `JudgeWatchEarly` in none of 560.
 
 **Cost.** `EXEC` may give nil though an absent key hasn't changed: if its cell has since deleted or staged over 32,768 items, has taken slots, or has deleted any and restarted, or if the key has got or lost a placeholder. A minute's wait no longer causes that.

@@ -12,22 +12,23 @@ There was a second way. If the gateway died between two marks, or a cell was dow
 - Between its hold and its mark, a cell answers `Busy` to any share of a commit that has several. It says that it holds only once it has no prepared share with a key of that database. So each such commit is decided before the first mark, or has all its shares after their marks.
 - One cell decides. It marks first, or gives up after 1.5 s without a word from the gateway. The others ask it every 100 ms, and follow. No cell holds one flush twice, so a late request or answer can't revive a hold.
 - A cell that was down follows a mark that may be hours old. So it takes no write to that database while it has had no news of its hold for 1.5 s, or none under its present leader.
-- A cell that holds hands no slots over. The flush might not know of their new home. This rule is only argued, and has no test.
+- Once all cells hold, the gateway asks them again, since one may have given slots to a cell that it doesn't know. This rule is only argued, and has no test.
 - The gateway releases the holds after half of its deadline, pauses for 100 ms, and begins anew. Otherwise a flush beside a dead cell would fail the other cells' commits.
 
 | option | why it lost |
 |---|---|
 | Only the first rule | It was tried: 70 of 216 writes were left in part without it, and none with it. But a dead gateway still tore older writes, and stopped commits on several cells for 8 s. |
 | That, with holds of 1.5 s | A gateway that stalls for about as long has some marks taken and others refused. |
+| A cell that holds hands no slots over | It was built, in place of asking again. Three clients that kept flushing then kept a drain from ending (`flush_fails_as_a_drain_ends.py`). |
 | Cells that have marked tell the others | Each must store every cell's hold, and the same race is left. |
 | Never give up without the deciding cell's word | One dead cell would stop the whole cluster's writes to that database for good. |
 | A commit carries the last flush that its shares have seen | Commits wouldn't wait, but every commit's messages and entries would grow, and the second way would be left. |
 
-Only the first and the chosen design were built.
+The others were only argued.
 
 **Tests.** `crates/node/tests/cluster/flushes/whole_writes.rs`, with four planted bugs. The seeded simulation has no flushes. On real processes, `checks/finds/transactions/flush_tears_a_write.py`.
 
-**Cost.** A flush takes one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
+**Cost.** A flush takes one more round trip, and one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
 A flush now fails while a key of its database is locked for a cell that is down.
 
 **What is left.** If the deciding cell is out of reach for 8 s between the holds and the other marks, the others give up, and take no writes to that database for most of that time. If it had marked, only its keys go.

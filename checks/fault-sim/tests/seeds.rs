@@ -423,8 +423,8 @@ fn every_planted_bug_is_caught() {
             | Bug::CountEarlierWitness => continue,
             // No run steps clocks by so little. `commits::last_moment::` in the node's tests catches these.
             Bug::TrustUnheardCells | Bug::ReadPastUnheardLead => continue,
-            // No client of a run can tell that a key has come and gone unread. `commits::watches::` there catches these.
-            Bug::ForgetPassingKey | Bug::JudgeWatchEarly => continue,
+            // No run's client can tell that a key has come and gone in the log. `commits::watches::` there catches it.
+            Bug::JudgeWatchEarly => continue,
             // No run flushes. `flushes::` in the node's tests catches these.
             Bug::CommitAcrossFlush
             | Bug::HoldBesideShares
@@ -440,9 +440,10 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
-                &[Promise::Latest]
-            }
+            Bug::SwapChangedItem
+            | Bug::SwapOvertakenItem
+            | Bug::WatchMissesAbsentKey
+            | Bug::ForgetPassingKey => &[Promise::Latest],
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::BundleBeyondCapacity => &[Promise::Capacity],
@@ -474,9 +475,10 @@ fn every_planted_bug_is_caught() {
             | Bug::ScanSkipsPointers
             | Bug::ScanPastLock
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
-                Workload::Scripts
-            }
+            Bug::SwapChangedItem
+            | Bug::SwapOvertakenItem
+            | Bug::WatchMissesAbsentKey
+            | Bug::ForgetPassingKey => Workload::Scripts,
             _ => Workload::Strings,
         };
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);

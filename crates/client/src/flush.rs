@@ -95,10 +95,13 @@ impl Flush {
         })
     }
 
+    /// It asks all cells once more after the last has held. One that answered early may have given slots to a new
+    /// cell since, and a commit have written both there and in a cell that answered late.
     async fn hold(&mut self, request: FlushRequest, end: Instant) -> Result<(), String> {
-        while !self.cells.iter().eq(self.holds.keys()) {
-            let missing = self.cells.iter().filter(|cell| !self.holds.contains_key(cell));
-            let requests = missing.map(|&cell| (cell, request)).collect();
+        let mut held_before = 0;
+        while held_before < self.cells.len() {
+            held_before = self.holds.len();
+            let requests = self.cells.iter().map(|&cell| (cell, request)).collect();
             for (cell, reply) in self.ask_all(requests, Some(end)).await? {
                 match reply {
                     FlushReply::Held { held_at, targets } => {

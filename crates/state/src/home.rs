@@ -157,16 +157,13 @@ impl Applier<'_> {
         let Handover { slots, reserve_bytes } = handover;
         let is_in_parts = reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {
-            // The flush may not know of the target, which could then take one share of a commit that it deletes.
-            let is_held = !applier.state.flushes.deciders().is_empty();
-            let pointers =
-                if is_held || !applier.pin_locked_keys(|key| slots.contains(key.hash.slot())) {
-                    None
-                } else if is_in_parts {
-                    Some(Vec::new())
-                } else {
-                    applier.directory(slots, reserve_bytes)
-                };
+            let pointers = if !applier.pin_locked_keys(|key| slots.contains(key.hash.slot())) {
+                None
+            } else if is_in_parts {
+                Some(Vec::new())
+            } else {
+                applier.directory(slots, reserve_bytes)
+            };
             let Some((handover_count, pointers)) =
                 applier.state.slots.handover_count(slots).zip(pointers)
             else {
