@@ -414,6 +414,8 @@ fn every_planted_bug_is_caught() {
             | Bug::UseUnconfirmedBundle
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
+            // Any key of a cache may go. `copies_in_caches::` in the node's tests catches these.
+            Bug::KeepUnreadCopies | Bug::HideUseOfCopies | Bug::EvictBetweenReports => continue,
             // No answer rests on a lease. `random::` in the replica's tests catches this.
             Bug::ReadOnExpiredLease => continue,
             // `siblings.rs` catches these.

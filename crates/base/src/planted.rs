@@ -121,6 +121,12 @@ pub enum Bug {
     BundleKeepsRevoked,
     /// A server keeps its bundles when its own items need the room.
     BundleBeyondCapacity,
+    /// LRU keeps every key that has a copy, whether or not that is read.
+    KeepUnreadCopies,
+    /// A holder doesn't tell owners which copies are read.
+    HideUseOfCopies,
+    /// LRU takes a key for unread since its holder's last report.
+    EvictBetweenReports,
     /// A leader doesn't record a copy that it has pushed.
     ForgetPush,
     /// A server takes a pushed copy that a revocation has overtaken.
@@ -247,7 +253,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 117] = [
+    pub const ALL: [Self; 120] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -318,6 +324,9 @@ impl Bug {
         Self::CountExcludedReplica,
         Self::BundleKeepsRevoked,
         Self::BundleBeyondCapacity,
+        Self::KeepUnreadCopies,
+        Self::HideUseOfCopies,
+        Self::EvictBetweenReports,
         Self::ForgetPush,
         Self::TakeLatePush,
         Self::TakePushOfEndedSession,

@@ -307,7 +307,12 @@ impl Cell {
     fn evict(&mut self, now: Time) {
         let (context, term) = (&mut self.context, self.leader.as_ref().map(|leader| leader.term));
         self.announcing.advance(now, &mut context.state, term);
-        self.eviction.follow(now, context, &mut self.traffic.evidence.reads, term);
+        self.eviction.follow(
+            now,
+            context,
+            (&mut self.traffic.evidence.reads, &mut self.copies),
+            term,
+        );
         let evicted_bytes = std::mem::take(&mut context.state.removals.evicted_bytes);
         if let Some(leader) = &mut self.leader {
             leader.follow_census(now, &context.state, evicted_bytes);

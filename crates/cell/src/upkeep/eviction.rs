@@ -3,6 +3,9 @@
 //! As with expiry, only a delete in the log evicts an item, and only once its copies are revoked. The leader samples its
 //! records in the order of their hashes, and proposes the coldest few of each sample.
 //!
+//! Under LRU, followers and the holders of copies report what they have served. Holders do so only once a second, so an
+//! item whose copies were in use at their last report goes after all others.
+//!
 //! Three things call for eviction: writes have filled the cell beyond its limit (`state::fill`), a write has found
 //! no room (`state::lacks`, `committing::reserving`), or the cluster has passed its `maxmemory` (`leader::census`).
 
@@ -11,6 +14,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_copies::IN_USE_FOR;
 use huddle_placement::room_bytes;
 use huddle_replica::Position;
 use huddle_state::{Command, CommitCommand, Header, ItemKey, Section, State, scan_keys_after};
@@ -57,6 +62,8 @@ pub(crate) struct Reads {
 #[derive(Debug, Default)]
 pub(crate) struct Eviction {
     last_reads: Vec<u64>,
+    /// Since when the policy has been LRU. Holders report nothing before that.
+    lru_since: Option<Time>,
     /// The key after which the next sample begins.
     cursor: Option<Bytes>,
     /// Those chosen items whose copies were still to be revoked.
@@ -75,6 +82,7 @@ pub(crate) struct Eviction {
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
+    has_copies_in_use: bool,
     warmth: u64,
     key: Bytes,
     version: u64,
@@ -97,9 +105,10 @@ impl Eviction {
         &mut self,
         now: Time,
         context: &mut Context,
-        reads: &mut Reads,
+        (reads, copies): (&mut Reads, &mut Copies),
         term: Option<u64>,
     ) {
+        let used_copies = copies.grantor.as_mut().map(|it| it.take_used()).unwrap_or_default();
         let (policy, applied) = (context.state.logged.rules.policy, context.replica.applied());
         reads.are_wanted = policy.is_some_and(|policy| policy.first == Victim::LeastRecent);
         let term = term.filter(|_| policy.is_some());
@@ -109,6 +118,8 @@ impl Eviction {
         }
         if term.is_some() {
             self.note_reads(applied, &std::mem::take(&mut reads.items));
+            self.note_reads(applied, &used_copies);
+            self.lru_since = reads.are_wanted.then(|| self.lru_since.unwrap_or(now));
             self.proposed.take_if(|entry| entry.index <= applied);
             while let Some((_, bytes)) = self.unapplied.pop_front_if(|it| it.0 <= applied) {
                 self.unapplied_bytes -= bytes;
@@ -208,7 +219,7 @@ impl Eviction {
         earlier.retain(|it| rules.may_evict(Database::of(&it.key), it.has_expiry));
         let is_second_try = !earlier.is_empty();
         let mut chosen =
-            if is_second_try { earlier } else { self.sample(context, copies, policy.first) };
+            if is_second_try { earlier } else { self.sample(now, context, copies, policy.first) };
         let (may_pass, has_any) =
             (for_capacity > 0 || leader.census.rounds_up(), !chosen.is_empty());
         let mut chosen_bytes = 0;
@@ -234,7 +245,13 @@ impl Eviction {
     }
 
     /// The coldest few of the next sample, in order.
-    fn sample(&mut self, context: &Context, copies: &Copies, first: Victim) -> Vec<Candidate> {
+    fn sample(
+        &mut self,
+        now: Time,
+        context: &Context,
+        copies: &Copies,
+        first: Victim,
+    ) -> Vec<Candidate> {
         let (table, state, rules) = (context.replica.table(), &context.state, rules(context));
         let candidate = |key: ItemKey<'_>, header: Header| {
             let item = header
@@ -242,9 +259,8 @@ impl Eviction {
                 .filter(|item| item.exists && !state.shares.locks().has(key.bytes))?;
             let has_expiry = item.expires_at.is_some();
             rules.may_evict(Database::of(key.bytes), has_expiry).then(|| Candidate {
+                has_copies_in_use: self.has_copies_in_use(now, copies, key.hash),
                 warmth: match first {
-                    // Its readers may never come to this cell.
-                    Victim::LeastRecent if copies.is_held(key.hash) => u64::MAX,
                     Victim::LeastRecent => item.version.max(self.last_read(key.hash)),
                     Victim::Soonest => item.expires_at.map_or(u64::MAX, |at| at.0.max(0) as u64),
                     Victim::Random => key.hash.0.wrapping_mul(2 * context.replica.applied() + 1),
@@ -278,6 +294,15 @@ impl Eviction {
         all.dedup();
         all.truncate(all.len().div_ceil(CANDIDATES_PER_VICTIM));
         all
+    }
+
+    /// Only LRU asks. Until holders have had the time to report, any copy may be in use.
+    fn has_copies_in_use(&self, now: Time, copies: &Copies, item: KeyHash) -> bool {
+        let (Some(since), Some(grantor)) = (self.lru_since, &copies.grantor) else { return false };
+        match now - since <= IN_USE_FOR || planted::is_on(Bug::KeepUnreadCopies) {
+            true => grantor.is_held(item),
+            false => grantor.is_in_use(now, item) && !planted::is_on(Bug::EvictBetweenReports),
+        }
     }
 
     fn last_read(&self, item: KeyHash) -> u64 {

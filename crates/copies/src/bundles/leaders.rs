@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::copies::ToGrantor;
+use huddle_wire::copies::{HolderSays, ToGrantor};
 use huddle_wire::{CellId, Map, ServerId};
 
 /// After this long without an answer, another replica is asked. Guessed.
@@ -31,7 +31,9 @@ impl Leaders {
         if search.unanswered.take_if(|(since, _)| now - *since >= SILENCE_MAX).is_some() {
             (search.leader, search.seat) = (None, (search.seat + 1) % 3);
         }
-        search.unanswered.get_or_insert_with(|| (now, request.clone()));
+        if !matches!(request.body, HolderSays::Used(_)) {
+            search.unanswered.get_or_insert_with(|| (now, request.clone()));
+        }
         search.leader.or(Some(map.cell(request.cell)?.seats.servers[search.seat]))
     }
 

@@ -150,6 +150,7 @@ impl Bundles {
             self.counts.visits += u64::from(!lent.is_empty());
             self.counts.hits += lent.len() as u64;
             self.copies.keeper.shelf.read(now, summary, owned, lent);
+            self.copies.note_used(now, lent);
         }
     }
 

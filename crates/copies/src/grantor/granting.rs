@@ -73,7 +73,7 @@ impl Grantor {
                 };
                 probe::hit(event);
                 if !planted::is_on(bug) {
-                    self.records.add(item, link.tag_for_grant(), expires_at);
+                    self.records.add(now, item, link.tag_for_grant(), expires_at);
                 }
                 let is_unchanged = occasion == Occasion::Asked(Some(age.changed));
                 Granted { value: (!is_unchanged).then_some(value), age, expires_at }

@@ -156,7 +156,9 @@ impl Link {
         let Some(listing) = self.listing.take_if(|it| it.question.place == asked) else {
             return false;
         };
-        page.copies.into_iter().for_each(|(item, expiry)| records.add(item, self.tag, expiry));
+        for copy in page.copies {
+            records.add_listed(now, copy, (self.tag, listing.earlier));
+        }
         if let Some(next) = page.next.filter(|_| !planted::is_on(Bug::TakePageForList)) {
             probe::hit("cell: a list had another page");
             self.ask_for_page(now, (next, listing.earlier), outbox);

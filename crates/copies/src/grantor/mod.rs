@@ -48,6 +48,7 @@ use self::reports::Reports;
 pub use self::wishes::Wish;
 use self::wishes::{Occasion, Wishes};
 use crate::Fences;
+use crate::holder::USE_REPORT_INTERVAL;
 
 /// While anything is unanswered, it is looked at this often. Guessed.
 const TICK: Duration = Duration::from_millis(25);
@@ -58,6 +59,8 @@ const EXPIRES_SOON_MILLIS: i64 = 1000;
 const EXPIRY_BATCH_MILLIS: i64 = 100;
 /// The most that are so revoked in one turn. Guessed.
 const EXPIRY_BATCH_ITEMS_MAX: usize = 4096;
+/// A copy counts as in use for this long after it was granted or reported. Derived: it outlasts one lost report.
+pub const IN_USE_FOR: Duration = USE_REPORT_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
 
 /// One leader's grants. Hand it inputs, call [`Grantor::advance`] and [`Grantor::propose`], and drain
 /// [`Grantor::poll_action`].
@@ -74,6 +77,8 @@ pub struct Grantor {
     servers: BTreeMap<ServerId, RouterId>,
     invitations: BTreeMap<ServerId, Invitation>,
     records: Records,
+    /// The items that holders have reported as read, until the cell takes them.
+    used: Vec<KeyHash>,
     /// How many unanswered revocations name each item.
     revoking: Counts,
     wishes: Wishes,
@@ -113,6 +118,7 @@ impl Grantor {
             servers,
             invitations,
             records,
+            used: Vec::new(),
             revoking,
             wishes,
             saving,
@@ -188,6 +194,10 @@ impl Grantor {
                 link.server().into_iter().for_each(|server| self.accept(now, server, session))
             }
             HolderSays::Closed => self.close(now, session),
+            HolderSays::Used(items) => {
+                items.iter().for_each(|&item| self.records.note_used(now, item, link.tags()));
+                self.used.extend(items);
+            }
         }
         self.tick_soon(now);
     }
@@ -253,6 +263,16 @@ impl Grantor {
     /// Whether there are any.
     pub fn is_held(&self, item: KeyHash) -> bool {
         !self.unlisted.is_empty() || self.records.holders(item).next().is_some()
+    }
+
+    /// Whether a copy of the item may be being read now, which its holder would report only later.
+    pub fn is_in_use(&self, now: Time, item: KeyHash) -> bool {
+        !self.unlisted.is_empty() || self.records.was_used_within(now, item, IN_USE_FOR)
+    }
+
+    /// The items whose copies holders have reported as read, since the last call. Call it in each turn.
+    pub fn take_used(&mut self) -> Vec<KeyHash> {
+        std::mem::take(&mut self.used)
     }
 
     /// Whether some session can be fenced only with the help of other cells.

@@ -1,4 +1,4 @@
-//! Which sessions may hold which items: one record of ten bytes for each copy, in the order of the items.
+//! Which sessions may hold which items: one record of twelve bytes for each copy, in the order of the items.
 //!
 //! So a write finds its holders by one look-up, however many sessions there are. A record names a session by a
 //! *tag*. When a session ends, or a list replaces what was known of it, its tag is only *retired*. Such records
@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use huddle_base::UnixMillis;
+use huddle_base::{Time, UnixMillis};
 use huddle_wire::{KeyHash, RouterId};
 
 /// One step of a sweep looks at this many records. Guessed: about a millisecond's work.
@@ -23,9 +24,26 @@ struct Record {
     tag: Tag,
 }
 
+/// When a copy was last granted or said to be read, in quarters of a second. It wraps after four and a half hours,
+/// so an unread copy then passes for a read one for a moment.
+#[derive(Clone, Copy, Debug)]
+struct UsedAt(u16);
+
+impl UsedAt {
+    const UNIT_MICROS: u64 = 250_000;
+
+    fn of(now: Time) -> Self {
+        Self((now.micros / Self::UNIT_MICROS) as u16)
+    }
+
+    fn age(self, now: Time) -> Duration {
+        Duration::from_micros(u64::from(Self::of(now).0.wrapping_sub(self.0)) * Self::UNIT_MICROS)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Records {
-    all: BTreeSet<Record>,
+    all: BTreeMap<Record, UsedAt>,
     tags: Tags,
     swept_to: Record,
     /// Of the recorded items that have one.
@@ -89,8 +107,26 @@ impl Records {
         self.tags.uses[usize::from(tag.0)].1
     }
 
-    pub fn add(&mut self, item: KeyHash, tag: Tag, expires_at: UnixMillis) {
-        self.tags.uses[usize::from(tag.0)].1 += usize::from(self.all.insert(Record { item, tag }));
+    /// Records a grant.
+    pub fn add(&mut self, now: Time, item: KeyHash, tag: Tag, expires_at: UnixMillis) {
+        self.insert(Record { item, tag }, UsedAt::of(now), expires_at);
+    }
+
+    /// Records a copy in a list that replaces the one with the tag `earlier`. Being listed again is no use.
+    pub fn add_listed(
+        &mut self,
+        now: Time,
+        (item, expires_at): (KeyHash, UnixMillis),
+        (tag, earlier): (Tag, Tag),
+    ) {
+        let known = [tag, earlier].into_iter().find_map(|tag| self.all.get(&Record { item, tag }));
+        self.insert(Record { item, tag }, known.copied().unwrap_or(UsedAt::of(now)), expires_at);
+    }
+
+    fn insert(&mut self, record: Record, used_at: UsedAt, expires_at: UnixMillis) {
+        let Record { item, tag } = record;
+        let is_new = self.all.insert(record, used_at).is_none();
+        self.tags.uses[usize::from(tag.0)].1 += usize::from(is_new);
         if expires_at < self.expiries.get(&item).copied().unwrap_or(UnixMillis::NEVER) {
             self.forget_expiry(item);
             self.expiries.insert(item, expires_at);
@@ -100,11 +136,25 @@ impl Records {
 
     /// One that is being listed may come twice.
     pub fn holders(&self, item: KeyHash) -> impl Iterator<Item = RouterId> {
-        self.all.range(records_of(item)).filter_map(|record| self.tags.holder(record.tag))
+        self.all.range(records_of(item)).filter_map(|(record, _)| self.tags.holder(record.tag))
+    }
+
+    /// The holder with these tags has read its copy.
+    pub fn note_used(&mut self, now: Time, item: KeyHash, tags: impl Iterator<Item = Tag>) {
+        for tag in tags {
+            if let Some(used_at) = self.all.get_mut(&Record { item, tag }) {
+                *used_at = UsedAt::of(now);
+            }
+        }
+    }
+
+    /// Whether some copy of the item was granted or read so lately.
+    pub fn was_used_within(&self, now: Time, item: KeyHash, span: Duration) -> bool {
+        self.all.range(records_of(item)).any(|(_, used_at)| used_at.age(now) <= span)
     }
 
     pub fn remove(&mut self, item: KeyHash) {
-        for record in self.all.extract_if(records_of(item), |_| true) {
+        for (record, _) in self.all.extract_if(records_of(item), |_, _| true) {
             self.tags.count_removal(record.tag);
         }
         self.forget_expiry(item);
@@ -125,10 +175,10 @@ impl Records {
     }
 
     pub fn sweep_some(&mut self) {
-        let next = self.all.range(self.swept_to..).nth(SWEPT_AT_ONCE).copied();
+        let next = self.all.range(self.swept_to..).nth(SWEPT_AT_ONCE).map(|it| *it.0);
         let last = next.unwrap_or(*records_of(KeyHash(u64::MAX)).end());
-        let is_retired = |record: &Record| self.tags.holder(record.tag).is_none();
-        for Record { item, tag } in
+        let is_retired = |record: &Record, _: &mut UsedAt| self.tags.holder(record.tag).is_none();
+        for (Record { item, tag }, _) in
             Vec::from_iter(self.all.extract_if(self.swept_to..=last, is_retired))
         {
             self.tags.count_removal(tag);
@@ -149,11 +199,11 @@ mod tests {
         assert_eq!(size_of::<Record>(), 10);
         let mut records = Records::default();
         let lasting = records.new_tag(RouterId(0));
-        records.add(KeyHash(7), lasting, UnixMillis::NEVER);
+        records.add(Time::ZERO, KeyHash(7), lasting, UnixMillis::NEVER);
         for holder in 1..200_000 {
             let tag = records.new_tag(RouterId(holder));
             assert_eq!(records.count(tag), 0);
-            records.add(KeyHash(holder), tag, UnixMillis::default());
+            records.add(Time::ZERO, KeyHash(holder), tag, UnixMillis::default());
             records.retire(tag);
         }
         while records.needs_sweep() {
@@ -163,5 +213,21 @@ mod tests {
         assert_eq!(records.all.len(), 1);
         records.remove(KeyHash(7));
         assert_eq!((records.count(lasting), records.expiring().count()), (0, 0));
+    }
+
+    #[test]
+    fn a_new_list_does_not_make_an_unread_copy_a_used_one() {
+        let (mut records, span) = (Records::default(), Duration::from_secs(1));
+        let [earlier, tag] = [(); 2].map(|()| records.new_tag(RouterId(0)));
+        let (now, [unread, read, unknown]) = (Time::ZERO + 5 * span, [1, 2, 3].map(KeyHash));
+        for item in [unread, read] {
+            records.add(Time::ZERO, item, earlier, UnixMillis::NEVER);
+        }
+        records.note_used(now, read, [tag, earlier].into_iter());
+        let are_used = [unread, read, unknown].map(|item| {
+            records.add_listed(now, (item, UnixMillis::NEVER), (tag, earlier));
+            records.was_used_within(now, item, span)
+        });
+        assert_eq!(are_used, [false, true, true]);
     }
 }

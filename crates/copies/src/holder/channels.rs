@@ -163,6 +163,7 @@ impl<K: Keeper> Copies<K> {
 
     /// Follows the map's panels, and drops the copies of cells and histories that have ended.
     pub fn follow_map(&mut self, now: Time, map: &Map) {
+        self.uses.follow_map(map);
         let has_ended = |(&cell, channel): (&CellId, &Channel)| {
             let is_removed = map.cell(cell).is_some_and(|it| it.stage == CellStage::Removed);
             (is_removed || map.losses.has_left_behind(cell, channel.term)).then_some(cell)
@@ -216,7 +217,8 @@ impl<K: Keeper> Copies<K> {
             };
             messages.push(ToGrantor { cell, session: self.session, body });
         }
-        self.due = due;
+        messages.extend(self.take_use_reports(now));
+        self.due = due.min(self.uses.due());
         messages
     }
 

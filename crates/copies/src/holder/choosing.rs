@@ -51,6 +51,7 @@ impl Copies {
     /// A copy from `cell` has answered a read. The chooser may make that its last.
     #[inline]
     pub fn count_hit(&mut self, now: Time, cell: CellId, hash: KeyHash) {
+        self.note_used(now, &[hash]);
         match (self.keeper.hit(hash), self.channels.get_mut(&cell)) {
             (Some(_), Some(channel)) => channel.useful_at = channel.useful_at.map(|at| at.max(now)),
             _ => drop(self.forget(hash)),

@@ -7,6 +7,7 @@
 //!
 //! Which items are worth copying is decided by its [`Keeper`]. `channels` speaks with the
 //! cells, and `fills` fetches values. Queries read `held`, and note what they read in `uncounted`.
+//! `uses` tells the owners of that.
 
 mod channels;
 mod choosing;
@@ -15,6 +16,7 @@ mod held;
 #[cfg(test)]
 mod tests;
 mod uncounted;
+mod uses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +33,8 @@ use channels::Channel;
 pub use channels::LIST_PAGE_COPIES_DEFAULT;
 pub use held::{Copy, Held};
 pub use uncounted::Uncounted;
+pub(crate) use uses::USE_REPORT_INTERVAL;
+use uses::Uses;
 
 /// Decides which copies a holder keeps. No answer depends on it.
 pub trait Keeper {
@@ -70,6 +74,7 @@ pub struct Copies<K = CopyChooser> {
     revoked: u64,
     fences: u64,
     channels: BTreeMap<CellId, Channel>,
+    uses: Uses,
     /// The siblings with a query that waits for a refill.
     waiting_routers: Vec<Arc<Signal>>,
     due: Time,
@@ -91,6 +96,7 @@ impl<K: Keeper> Copies<K> {
             revoked: 0,
             fences: 0,
             channels: BTreeMap::new(),
+            uses: Uses::default(),
             waiting_routers: Vec::new(),
             due: Time::NEVER,
             list_page_copies: LIST_PAGE_COPIES_DEFAULT,

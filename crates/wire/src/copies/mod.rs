@@ -105,6 +105,8 @@ pub enum HolderSays {
     Accept,
     /// It has dropped all copies of the session, and will take no more.
     Closed,
+    /// These copies have answered reads since its last such report. It gets no answer.
+    Used(Vec<KeyHash>),
 }
 
 /// Some of a holder's copies from one cell: all from the hash that was asked for, up to the `next`.
