@@ -36,10 +36,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Writes find no room. Raise the capacity, enlarge the disks, or add a cell."}
       - alert: HuddleNearCapacity
-        expr: sum by (job) (huddle_server_held_bytes) > 0.8 * sum by (job) (huddle_server_capacity_bytes)
+        expr: >-
+          sum by (job) (huddle_server_held_bytes) > 0.8 * sum by (job) (huddle_server_capacity_bytes)
+          or max by (job) (huddle_server_held_bytes / huddle_server_capacity_bytes) > 0.9
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The cluster holds over 80% of its capacity."}
+        annotations: {summary: "The cluster holds over 80% of its capacity, or one cell over 90%."}
       # A table needs room for a copy of itself, so writes can be refused on a disk that is half empty.
       - alert: HuddleDiskFilling
         expr: huddle_server_disk_free_bytes < 0.6 * huddle_server_disk_bytes

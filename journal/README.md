@@ -32,6 +32,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [automatic-budget](automatic-budget.md) | What should the budget be when nobody sets one? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
+| [room-for-writes](room-for-writes.md) | How much room may gathering take, and how do writes get it back? |
 | [missing-keys](missing-keys.md) | How do keys that don't exist gather with their set? |
 | [tags](tags.md) | How do keys with one `{tag}` start together, while stored keys are still found? |
 
@@ -120,6 +121,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [flushes](flushes.md) | How does a slow flush delete every old key, and no later write? |
 | [eviction](eviction.md) | How does a cache make room, so that no order fails? |
 | [what-calls-for-eviction](what-calls-for-eviction.md) | How does a cluster know that room is really lacking? |
+| [reads-of-copies](reads-of-copies.md) | How does LRU learn of the reads that copies answer? |
 | [pools](pools.md) | How does a commit of several shares get its room, and no more? |
 | [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
 | [turns](turns.md) | How do transactions' messages keep the order of their commits? |

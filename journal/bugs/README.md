@@ -493,4 +493,6 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [492](492-flush-tears-a-write.md) | A flush leaves half of a confirmed `MSET` | fixed |
 | [495](495-backup-to-a-dash.md) | `backup --to -` exits with 0 and sends no backup | fixed |
 | [493](493-pipelined-reads-go-back.md) | Pipelined reads on one connection go back in time while a cell is busy | fixed |
+| [494](494-lru-keeps-unread-copies.md) | With bundles, LRU keeps keys that nobody reads, and evicts those that are read | fixed |
+| [496](496-gathering-fills-a-cell.md) | Reads alone fill a cell, and writes then get `FULL` though the cluster has room | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |

@@ -415,7 +415,12 @@ fn every_planted_bug_is_caught() {
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
             // Any key of a cache may go. `copies_in_caches::` in the node's tests catches these.
-            Bug::KeepUnreadCopies | Bug::HideUseOfCopies | Bug::EvictBetweenReports => continue,
+            Bug::KeepUnreadCopies
+            | Bug::HideUseOfCopies
+            | Bug::EvictBetweenReports
+            | Bug::RefillVictims => continue,
+            // Any write may be refused beside faults. `room_for_writes::` in the node's tests catches these.
+            Bug::GatherUntilFull | Bug::KeepGuestsUntilFull | Bug::RefuseBesideGuests => continue,
             // No answer rests on a lease. `random::` in the replica's tests catches this.
             Bug::ReadOnExpiredLease => continue,
             // `siblings.rs` catches these.

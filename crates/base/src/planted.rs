@@ -127,6 +127,14 @@ pub enum Bug {
     HideUseOfCopies,
     /// LRU takes a key for unread since its holder's last report.
     EvictBetweenReports,
+    /// A key that is about to be evicted is copied again, as after a write.
+    RefillVictims,
+    /// Gathering takes all of a cell's room, however much the others have.
+    GatherUntilFull,
+    /// A cell that writes are filling keeps its guests until one doesn't fit.
+    KeepGuestsUntilFull,
+    /// A write gets `FULL` though guests could make room for it.
+    RefuseBesideGuests,
     /// A leader doesn't record a copy that it has pushed.
     ForgetPush,
     /// A server takes a pushed copy that a revocation has overtaken.
@@ -253,7 +261,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 120] = [
+    pub const ALL: [Self; 124] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -327,6 +335,10 @@ impl Bug {
         Self::KeepUnreadCopies,
         Self::HideUseOfCopies,
         Self::EvictBetweenReports,
+        Self::RefillVictims,
+        Self::GatherUntilFull,
+        Self::KeepGuestsUntilFull,
+        Self::RefuseBesideGuests,
         Self::ForgetPush,
         Self::TakeLatePush,
         Self::TakePushOfEndedSession,

@@ -444,6 +444,7 @@ impl Cell {
             self.stop_leading();
             self.committing = term.map(|_| Committing::new(now, &self.context));
             self.context.decided_at = now;
+            self.context.cramped_through = self.context.replica.last_index();
             let backing_up = term.map(|term| BackingUp::new(now, term));
             if let Some(former) = std::mem::replace(&mut self.backing_up, backing_up) {
                 former.refuse_waiting(now, &mut self.context);

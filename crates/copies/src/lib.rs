@@ -45,6 +45,8 @@ mod sharing;
 
 pub use bundles::{BundleConfig, Bundles, MEMORY_OVERHEAD_BYTES};
 pub use fences::{Fences, KnownFences};
-pub use grantor::{Action, Address, Breadth, Counts, Grantor, IN_USE_FOR, Member, RosterChange, Wish};
+pub use grantor::{
+    Action, Address, Breadth, Counts, Grantor, IN_USE_FOR, Member, RosterChange, Wish,
+};
 pub use holder::{Copies, Copy, Held, Keeper, Uncounted};
 pub use sharing::{Lock, POISONED, Signal};

@@ -56,6 +56,8 @@ pub struct Removals {
     pub last_eviction: u64,
     /// Of the writes that wait for room, that of the one that needs most.
     pub lack: Option<Lack>,
+    /// The last entry whose commit of one share was refused for lack of room, and the fill at which it would fit.
+    pub refused: Option<(u64, u64)>,
     /// Since this was last reset.
     pub evicted_bytes: u64,
 }

@@ -3,7 +3,8 @@
 //! A limit that was reached may still have cost nothing. So the trace is replayed without it, and it is
 //! named only if that helps. A long trace isn't replayed again, and its limits are only suspected.
 
-use huddle_placement::EVIDENCE_BYTES_MAX;
+use huddle_placement::{EVIDENCE_BYTES_MAX, move_room_bytes};
+use huddle_wire::policy::Reason;
 use huddle_wire::{MoveBudget, ReadLimit};
 use huddle_workload::Trace;
 
@@ -113,7 +114,10 @@ fn suspects(config: &Config, outcome: &Outcome) -> Vec<Suspect> {
         let lifted = Config { move_budget: MoveBudget::Items(items), ..config.clone() };
         suspect("The move budget", format!("--move-budget {items}"), lifted);
     }
-    if outcome.peak_fill >= 0.9 && outcome.slack < AMPLE_SLACK {
+    // Gathering stops well short of the capacity, unless the cluster is nearly full.
+    let mean_percent = (100.0 / (1.0 + outcome.slack)) as u64;
+    let limit_percent = move_room_bytes(100, mean_percent, Reason::Gather).min(91) - 1;
+    if 100.0 * outcome.peak_fill >= limit_percent as f64 && outcome.slack < AMPLE_SLACK {
         let lifted = Config { slack: Some(AMPLE_SLACK), ..config.clone() };
         suspect("The servers' capacity", format!("--slack {AMPLE_SLACK}"), lifted);
     }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, WallClock, probe};
+use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_copies::{Action, Address, Grantor, Wish};
 use huddle_state::Command;
 use huddle_wire::bundles::CopyHolders;
@@ -31,6 +31,9 @@ use self::waiting_changes::Waiting;
 use crate::log::context::Context;
 use crate::log::fetching::Awaited;
 
+/// How long a victim of eviction gets no new copies, at most. Derived: longer than a holder waits for one.
+const VICTIMS_KEPT_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Default)]
 pub(crate) struct Copies {
     /// There is one while this replica leads.
@@ -43,6 +46,8 @@ pub(crate) struct Copies {
     leader: Option<ServerId>,
     batch: Batch,
     waiting: Waiting,
+    /// The items whose copies were revoked so that they can be evicted, and when they are forgotten.
+    victims: (SeededSet<KeyHash>, Time),
 }
 
 impl Copies {
@@ -150,6 +155,25 @@ impl Copies {
             self.revoke(now, context, &[item]);
         }
         !self.is_revoking(&[item])
+    }
+
+    /// The same for an item that is to be evicted. Its holders would ask for it again at once, and so keep it for ever.
+    pub fn clear_for_eviction(&mut self, now: Time, context: &mut Context, key: &[u8]) -> bool {
+        let is_clear = self.clear_for_expiry(now, context, key);
+        if !is_clear {
+            if now >= self.victims.1 {
+                self.victims = (SeededSet::default(), now + VICTIMS_KEPT_FOR);
+            }
+            self.victims.0.insert(KeyHash::of(key));
+        }
+        is_clear
+    }
+
+    /// Whether the item is about to be evicted, and so gets no copies.
+    pub fn is_victim(&self, now: Time, item: KeyHash) -> bool {
+        now < self.victims.1
+            && self.victims.0.contains(&item)
+            && !planted::is_on(Bug::RefillVictims)
     }
 
     fn send(&mut self, context: &mut Context) {

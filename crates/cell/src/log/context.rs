@@ -52,7 +52,8 @@ pub(crate) struct Context {
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
     pub reached: Reached,
-    /// The last entry that may have been proposed under a capacity below the promised one.
+    /// The last entry whose lack of room may not last: it was proposed under a capacity below the promised one, or by
+    /// an earlier leader, or guests are leaving for it. Its write is tried again.
     pub cramped_through: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,

@@ -63,7 +63,7 @@ impl Pace {
     /// The pace of a move of items.
     pub fn of(reason: Reason, rent_per_second: f32) -> Self {
         match reason {
-            Reason::Order | Reason::Homing => Self::Ordered,
+            Reason::Order | Reason::Homing | Reason::GiveBack => Self::Ordered,
             Reason::Gather | Reason::Evict => Self::Paying(rent_per_second),
         }
     }

@@ -233,6 +233,7 @@ impl Leader {
         for requester in self.closing.take_orders_settled() {
             self.orders.move_ended(requester);
         }
+        self.give_back_for_writes(now, context);
         let needs_permits = self.permits_needed(now, context) > 0;
         let has_work = needs_permits || self.ledger.wants_permits();
         self.wants_to_spend = has_work && self.free_permits(context) > 0;
@@ -269,9 +270,10 @@ impl Leader {
         timeouts.into_iter().fold(self.maintenance.poll_timeout(), Time::min)
     }
 
-    /// Permits wanted for moves that the ledger didn't choose.
+    /// Permits wanted for moves that the ledger didn't choose, or that writes wait for.
     fn permits_needed(&self, now: Time, context: &Context) -> u64 {
         self.orders.items_waiting()
+            + self.ledger.permits_for_writes(now)
             + self.copying.permits_needed()
             + self.homing.items_waiting(now, context, self.in_flight.count())
     }

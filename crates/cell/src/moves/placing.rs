@@ -7,9 +7,9 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_placement::{Held, Holdings, Kind};
 use huddle_state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
-use huddle_wire::KeyHash;
 use huddle_wire::moves::OfferedItem;
 use huddle_wire::policy::{Demand, Reason};
+use huddle_wire::{KeyHash, MoveBudget};
 
 use super::Leader;
 use super::outgoing::{InFlight, Route};
@@ -20,6 +20,8 @@ const SAMPLE_EFFORT: usize = 8;
 /// It may look at this many more, so that a small sample isn't cut short by a few pointers.
 /// Guessed.
 const SAMPLE_EFFORT_MIN: usize = 64;
+/// A write that doesn't fit looks at no more pointers of open moves than this. Guessed: some microseconds' work.
+const COUNTED_POINTERS_MAX: usize = 1 << 14;
 
 struct View<'a> {
     context: &'a Context,
@@ -93,6 +95,33 @@ impl Leader {
 
     pub(super) fn demand(&mut self, now: Time, context: &Context) -> Demand {
         self.ledger.demand(now, &View { context, in_flight: &self.in_flight })
+    }
+
+    /// The fill up to which it stages a move made for that reason.
+    pub(super) fn room_bytes(&self, context: &Context, reason: Reason) -> u64 {
+        self.ledger.room_bytes(&View { context, in_flight: &self.in_flight }, reason)
+    }
+
+    /// A write fits only once the cell holds no more than `level_bytes`. Says whether it should try again, because
+    /// moves will make that room.
+    pub fn make_room_for_write(&mut self, now: Time, context: &Context, level_bytes: u64) -> bool {
+        let (settings, state) = (&context.map.settings, &context.state);
+        if settings.moves_paused || settings.move_budget == MoveBudget::Items(0) {
+            return false;
+        }
+        // An item that has left has a pointer here until its move is closed.
+        let released = state.outgoing.values().flat_map(|it| &it.released);
+        let pointer_bytes = released.take(COUNTED_POINTERS_MAX).map(|it| charge_bytes(&it.0, None));
+        let staged_bytes = state.incoming.values().map(|it| it.bytes());
+        let passing_bytes = self.in_flight.bytes() + pointer_bytes.chain(staged_bytes).sum::<u64>();
+        let view = View { context, in_flight: &self.in_flight };
+        self.ledger.make_room_for_write(now, (level_bytes, passing_bytes), &view)
+    }
+
+    pub(super) fn give_back_for_writes(&mut self, now: Time, context: &Context) {
+        if self.ledger.has_waiting_write(now) {
+            self.ledger.give_back(now, &View { context, in_flight: &self.in_flight });
+        }
     }
 
     pub(super) fn admits(

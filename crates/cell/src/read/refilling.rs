@@ -37,6 +37,7 @@ impl Reading<'_> {
             }
             let found = match self.context.fetching.warm_up(self.context.replica.table(), &wish.key)
             {
+                _ if self.copies.is_victim(now, wish.item) => None,
                 Ok(()) => self.find_for_copy(now, &wish.key),
                 Err(Some(fetch)) if self.copies.fetching.len() < FETCHING_MAX => {
                     self.copies.fetching.push((fetch, wish));

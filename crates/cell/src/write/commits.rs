@@ -12,7 +12,7 @@ use huddle_replica::ProposeError;
 use huddle_state::{Command, CommitCommand, Notice, Setting, Sharing, distinct_keys};
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{
-    CommitRequest, Outcome, Reservation, SHARE_KEYS_MAX, Share, ShareMessage,
+    CommitRequest, Outcome, Reservation, Room, SHARE_KEYS_MAX, Share, ShareMessage,
 };
 use huddle_wire::data::Refusal;
 use huddle_wire::snapshot::UNHEARD_LEAD_MILLIS;
@@ -122,6 +122,12 @@ impl Writing<'_> {
         if self.context.may_grow(now) { room_bytes(self.context.capacity_bytes(), None) } else { 0 }
     }
 
+    /// Whether moves will bring the cell down to the fill at which a write fits.
+    fn will_have_room(&mut self, now: Time, level_bytes: Option<u64>) -> bool {
+        (self.leader.as_deref_mut().zip(level_bytes))
+            .is_some_and(|(leader, bytes)| leader.make_room_for_write(now, self.context, bytes))
+    }
+
     fn reserve(
         &mut self,
         now: Time,
@@ -130,7 +136,13 @@ impl Writing<'_> {
     ) -> Result<(), Refusal> {
         let room_bytes = self.room_bytes(now);
         let committing = self.committing.as_deref_mut().ok_or(Refusal::NotLeader)?;
-        if let Some(room) = committing.find_room(now, &self.context.state, &asked, room_bytes) {
+        if let Some(mut room) = committing.find_room(now, &self.context.state, &asked, room_bytes) {
+            if let Room::Never { .. } = room
+                && let Some(pool) = self.context.state.pool(asked.id, &asked.shares)
+                && self.will_have_room(now, room_bytes.checked_sub(pool.needed_bytes()))
+            {
+                room = Room::Lost;
+            }
             reply(now, self.context, requester, Outcome::Room(room));
             return Ok(());
         }
@@ -363,6 +375,12 @@ impl Writing<'_> {
         index: u64,
         outcome: Option<Outcome>,
     ) {
+        let refused = self.context.state.removals.refused.filter(|it| it.0 == index);
+        if matches!(outcome, Some(Outcome::Full { .. }))
+            && self.will_have_room(now, refused.map(|it| it.1))
+        {
+            self.context.cramped_through = self.context.cramped_through.max(index);
+        }
         let is_done = matches!(outcome, Some(Outcome::Done { .. }));
         if let Some(committing) = self.committing.as_deref_mut() {
             if outcome == Some(Outcome::Cancelled) {

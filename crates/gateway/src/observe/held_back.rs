@@ -2,7 +2,9 @@
 //!
 //! It reads only the coordinator's overview, and changes nothing.
 
+use huddle_placement::move_room_bytes;
 use huddle_wire::coordination::{Overview, Report};
+use huddle_wire::policy::Reason;
 use huddle_wire::{Map, MoveBudget, Placement};
 use serde::{Deserialize, Serialize};
 
@@ -51,18 +53,21 @@ fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {
 }
 
 fn by_capacity(map: &Map, reports: &[Report]) -> Option<HeldBack> {
+    let capacity_bytes = map.settings.capacity_bytes;
+    let bytes = reports.iter().fold(0_u64, |sum, it| sum.saturating_add(it.bytes));
+    let mean_bytes = bytes / reports.len().max(1) as u64;
+    let limit_bytes = move_room_bytes(capacity_bytes, mean_bytes, Reason::Gather);
     // A cell also has no room once it holds too large a share of the items, whatever its capacity.
     let is_full = |it: &&Report| {
         let set_bytes = (it.bytes / it.items.max(1)).saturating_mul(SET_ITEMS.into());
-        let is_near_capacity =
-            it.bytes.saturating_add(set_bytes) > map.settings.capacity_bytes / 10 * 9;
+        let is_near_capacity = it.bytes.saturating_add(set_bytes) > limit_bytes / 12 * 11;
         is_near_capacity && it.demand.room_items < SET_ITEMS && !it.demand.holds_cold_items
     };
     let full: Vec<_> = reports.iter().filter(is_full).map(|report| report.cell).collect();
     let mut queues = reports.iter().flat_map(|report| &report.demand.queues);
     // Routers choose no anchor that is full, so nothing queues once most cells are.
     let is_felt = 2 * full.len() > reports.len() || queues.any(|it| full.contains(&it.target));
-    let larger_mebibytes = (map.settings.capacity_bytes / 4).saturating_mul(5).div_ceil(1 << 20);
+    let larger_mebibytes = (capacity_bytes / 4).saturating_mul(5).div_ceil(1 << 20);
     (is_felt && reports.len() > 1).then(|| HeldBack {
         limit: "capacity".into(),
         reason: format!("{} of {} cells have no room for another set", full.len(), reports.len()),

@@ -13,6 +13,7 @@ use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::copies::{HolderSays, ToGrantor};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::service::{self, Policy, Victim};
+use huddle_wire::usage::CpuTime;
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::bundles::{SET, bundle, open};
@@ -42,7 +43,14 @@ fn cache(holder: Holder) -> Shop {
         bundle(&mut shop, SET, HOLDER);
     } else {
         shop.restart_router(Options::default());
-        (0..2000).for_each(|_| _ = shop.read(SET));
+        // Only a busy cluster's routers find anything loud.
+        for _ in 0..4 {
+            shop.run(seconds(1));
+            let now = shop.now;
+            let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
+            (0..SERVERS).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
+        }
+        (0..300).for_each(|_| _ = shop.read(SET));
     }
     let copied = copied(&mut shop);
     assert!(copied > SET.len() / 2, "set-up: {copied} items have copies");
@@ -67,11 +75,11 @@ fn present(shop: &mut Shop, items: Range<u32>, want: Want) -> usize {
     shop.query(items, want).found.iter().filter(|it| !matches!(it, Found::Absent(_))).count()
 }
 
-/// Writes the pages, twenty at a time, and calls `between` after each twenty.
+/// Writes the pages, a hundred at a time, and calls `between` after each hundred.
 fn write_pages(shop: &mut Shop, pages: Range<u32>, mut between: impl FnMut(&mut Shop)) {
-    for first in pages.step_by(20) {
+    for first in pages.step_by(100) {
         let set = |page| Change::set(key(page), vec![7; PAGE_BYTES]);
-        shop.change((first..first + 20).map(set).collect());
+        shop.change((first..first + 100).map(set).collect());
         between(shop);
     }
 }
@@ -80,22 +88,19 @@ fn write_pages(shop: &mut Shop, pages: Range<u32>, mut between: impl FnMut(&mut 
 fn unread_set_goes(holder: Holder) {
     let shop = &mut cache(holder);
     shop.run(seconds(4));
-    write_pages(shop, 1000..2000, |shop| shop.run(seconds(1) / 20));
+    write_pages(shop, 1000..2000, |shop| shop.run(seconds(1) / 4));
     assert_eq!(present(shop, SET, Want::Presence), 0, "keys that nobody reads have stayed");
     assert_eq!(present(shop, 1800..2000, Want::Presence), 200);
 }
 
-/// The cache turns over in 27 such gaps, and the set is read after every `gaps` of them.
+/// The set is read after each hundred pages and a gap. The cache turns over in about five of those.
 fn read_set_stays(shop: &mut Shop, gap: Duration, gaps: u32) {
-    let (mut turn, end) = (0, 1000 + 20 * (seconds(8).div_duration_f32(gap) as u32).clamp(60, 300));
-    write_pages(shop, 1000..end, |shop| {
+    write_pages(shop, 1000..1000 + 100 * gaps, |shop| {
         shop.run(gap);
-        turn += 1;
-        if turn % gaps == 0 {
-            assert_eq!(present(shop, SET, Want::Values), SET.len(), "a key that is read has gone");
-        }
+        assert_eq!(present(shop, SET, Want::Values), SET.len(), "a key that is read has gone");
     });
     assert_eq!(present(shop, 1000..1200, Want::Presence), 0);
+    assert!(copied(shop) > SET.len() / 2, "keys that are read were chosen, and lost their copies");
 }
 
 #[test]
@@ -111,9 +116,16 @@ fn they_stay_if_any_copy_counts_as_a_use() {
 }
 
 #[test]
+#[should_panic(expected = "keys that nobody reads have stayed")]
+fn they_stay_if_their_holders_get_them_again_before_they_are_evicted() {
+    planted::plant(Some(Bug::RefillVictims));
+    unread_set_goes(Holder::Router);
+}
+
+#[test]
 fn keys_that_are_read_only_through_copies_stay_though_the_cache_turns_over_between_reports() {
     for holder in [Holder::Server, Holder::Router] {
-        read_set_stays(&mut cache(holder), seconds(1) / 100, 1);
+        read_set_stays(&mut cache(holder), seconds(1) / 20, 100);
     }
 }
 
@@ -121,19 +133,19 @@ fn keys_that_are_read_only_through_copies_stay_though_the_cache_turns_over_betwe
 #[should_panic(expected = "a key that is read has gone")]
 fn they_go_if_holders_report_nothing() {
     planted::plant(Some(Bug::HideUseOfCopies));
-    read_set_stays(&mut cache(Holder::Router), seconds(1) / 100, 1);
+    read_set_stays(&mut cache(Holder::Router), seconds(1) / 20, 100);
 }
 
 #[test]
-#[should_panic(expected = "a key that is read has gone")]
-fn they_go_if_a_report_counts_only_as_one_read() {
+#[should_panic(expected = "keys that are read were chosen")]
+fn they_are_chosen_if_a_report_counts_only_as_one_read() {
     planted::plant(Some(Bug::EvictBetweenReports));
-    read_set_stays(&mut cache(Holder::Server), seconds(1) / 100, 1);
+    read_set_stays(&mut cache(Holder::Server), seconds(1) / 20, 100);
 }
 
 #[test]
 fn they_stay_if_their_copies_are_read_only_every_five_seconds() {
-    read_set_stays(&mut cache(Holder::Server), seconds(1) / 2, 10);
+    read_set_stays(&mut cache(Holder::Server), seconds(5), 12);
 }
 
 #[test]
@@ -143,7 +155,7 @@ fn they_stay_under_a_new_leader() {
         shop.run(seconds(4));
         let leader = shop.leader_of(CellId(1)).unwrap();
         shop.kill(leader);
-        read_set_stays(shop, seconds(1) / 100, 1);
+        read_set_stays(shop, seconds(1) / 20, 100);
     }
 }
 

@@ -11,7 +11,7 @@ use crate::move_history::MoveHistory;
 
 impl Ledger {
     /// Whether the cell has enough spare load to stage the items of a move, given their tags. The
-    /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
+    /// cell checks [`Self::room_bytes`] and its inbound rate by itself.
     pub fn admits(&mut self, now: Time, reason: Reason, tags: &[PlacementTag]) -> bool {
         self.room.reported_bytes = None;
         let is_relief = tags.iter().any(|&tag| MoveHistory::of(tag).is_read());
@@ -32,7 +32,7 @@ impl Ledger {
             }
             Reason::Gather => histories.map(load::ceiling).fold(0.0, f32::max),
             Reason::Evict if is_relief => load::RELIEF_CEILING,
-            Reason::Evict | Reason::Order | Reason::Homing => {
+            Reason::Evict | Reason::Order | Reason::Homing | Reason::GiveBack => {
                 self.room.share.admit(tags.len());
                 return true;
             }

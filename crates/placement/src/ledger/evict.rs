@@ -1,5 +1,5 @@
-//! The items that a cell sends away for its own sake: cold ones to make room (`room`), and hot ones
-//! to keep the read limit (`shed`, `levelling`). One batch is under way at a time.
+//! The items that a cell sends away for its own sake: cold ones to make room (`room`), guests whose room writes need
+//! (`give_back`), and hot ones to keep the read limit (`shed`, `levelling`). One batch is under way at a time.
 
 use std::collections::BTreeMap;
 
@@ -18,13 +18,33 @@ const SHED_MOVES: u8 = 2;
 pub(super) struct Evictions {
     /// Items chosen and not yet planned: where each goes, and its reads a second.
     chosen: BTreeMap<KeyHash, (CellId, f32)>,
+    /// Whether those are guests whose room is given back.
+    gives_back: bool,
     /// Items in plans, and their reads a second.
     leaving: BTreeMap<KeyHash, f32>,
 }
 
 impl Evictions {
     pub fn choose(&mut self, hash: KeyHash, target: CellId, reads_per_second: f32) {
+        self.gives_back = false;
         self.chosen.insert(hash, (target, reads_per_second));
+    }
+
+    /// Replaces what was chosen with these guests. If there are none, only earlier guests are dropped.
+    pub fn give_back(&mut self, guests: Vec<(KeyHash, CellId)>) {
+        if self.gives_back || !guests.is_empty() {
+            self.chosen = guests.into_iter().map(|(hash, cell)| (hash, (cell, 0.0))).collect();
+            self.gives_back = true;
+        }
+    }
+
+    pub fn guests_chosen(&self) -> usize {
+        if self.gives_back { self.chosen.len() } else { 0 }
+    }
+
+    /// How many guests are in moves that haven't ended.
+    pub fn guests_leaving(&self) -> usize {
+        if self.gives_back { self.leaving.len() } else { 0 }
     }
 
     pub fn permits_wanted(&self) -> usize {
@@ -38,6 +58,7 @@ impl Evictions {
     /// `seconds` is the coordinator's clock.
     pub fn plan(&mut self, seconds: u32, permits: usize, holdings: &impl Holdings) -> Vec<Plan> {
         let mut plans = BTreeMap::new();
+        let reason = if self.gives_back { Reason::GiveBack } else { Reason::Evict };
         let chosen = std::iter::from_fn(|| self.chosen.pop_first()).take(permits);
         for (hash, (target, reads_per_second)) in chosen {
             let Some(held) = holdings.item(hash) else { continue };
@@ -52,7 +73,7 @@ impl Evictions {
                 reads_per_second,
                 ..before
             };
-            let plan = || Plan::new(target, Reason::Evict);
+            let plan = || Plan::new(target, reason);
             plans.entry(target).or_insert_with(plan).items.push((hash, history.pack()));
         }
         plans.into_values().collect()

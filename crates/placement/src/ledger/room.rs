@@ -1,21 +1,23 @@
 //! Making room, by evicting items that nobody reads: guests first, and home if they fit there.
 //!
-//! A cell makes room only for as many items as have come or are waiting, or when writes have taken
-//! it past the fill at which gathering stops. A cell with no cold items evicts nothing. The price
+//! Gathering stops at a fill a little above the mean of all cells ([`move_room_bytes`]). A cell makes room only for as
+//! many items as have come or are waiting, or when writes have nearly filled it. A cell with no cold items evicts nothing. The price
 //! of its space rises instead, until some item's rent takes it elsewhere.
 //!
-//! Only a cell that is *pressed* sends warm items away too: writes are about to fill it, or a drain needs its room.
+//! Only a cell that is *pressed* sends any warm items away: writes are about to fill it, or a drain needs its room.
+//! Guests may have to leave sooner (`give_back`).
 
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::policy::{CellPrices, Reason};
+use huddle_wire::policy::{CellPrices, ClusterPrices, Reason};
 use huddle_wire::{CellId, KeyHash};
 
 use super::Ledger;
+use super::give_back::GivingBack;
 use super::share::Share;
 use crate::move_history::MoveHistory;
-use crate::{Held, Holdings, Kind, room_bytes};
+use crate::{Held, Holdings, Kind, move_room_bytes, room_bytes};
 
 /// How often a cell looks whether it has cold items, and at how many of each kind.
 /// Guessed, as are the other constants here.
@@ -57,6 +59,9 @@ pub(super) struct Room {
     /// Whether it had room for more than [`ROOMY_ITEMS`] at the last report.
     pub is_ample: bool,
     pub share: Share,
+    pub giving_back: GivingBack,
+    /// What the open cells hold on average. None until the coordinator has said.
+    mean_bytes: Option<u64>,
     /// Where the next sample of natives starts.
     sweep: KeyHash,
     surveyed_at: Option<Time>,
@@ -69,12 +74,24 @@ pub(super) struct Room {
 }
 
 impl Room {
+    pub fn follow_prices(&mut self, prices: &ClusterPrices) {
+        let open = prices.cells.iter().filter(|cell| cell.open);
+        let bytes = open.clone().fold(0_u64, |sum, cell| sum.saturating_add(cell.held_bytes));
+        self.mean_bytes = bytes.checked_div(open.count() as u64).or(self.mean_bytes);
+    }
+
     fn asked_bytes(&self, now: Time) -> Option<u64> {
         self.asked.filter(|&(bytes, at)| bytes > 0 && now - at < ASKED_FOR).map(|it| it.0)
     }
 }
 
 impl Ledger {
+    /// The fill up to which the cell stages a move made for that reason.
+    pub fn room_bytes(&self, holdings: &impl Holdings, reason: Reason) -> u64 {
+        let mean_bytes = self.room.mean_bytes.unwrap_or(holdings.bytes());
+        move_room_bytes(holdings.capacity_bytes(), mean_bytes, reason)
+    }
+
     /// A draining cell has slots whose directory needs so much room, and can't be split.
     pub fn ask_for_room(&mut self, now: Time, bytes: u64) {
         self.room.asked = Some((bytes, now));
@@ -91,13 +108,21 @@ impl Ledger {
 
     /// How many more items the cell could gather; less than zero if it is past that fill.
     pub(super) fn room_items(&self, holdings: &impl Holdings) -> i64 {
-        self.capacity_room_items(holdings).min(self.room.share.room_items())
+        self.gathering_room_items(holdings).min(self.room.share.room_items())
+    }
+
+    fn gathering_room_items(&self, holdings: &impl Holdings) -> i64 {
+        let limit_bytes = self.room_bytes(holdings, Reason::Gather);
+        self.items_between(holdings.bytes(), limit_bytes).min(self.capacity_room_items(holdings))
     }
 
     fn capacity_room_items(&self, holdings: &impl Holdings) -> i64 {
         let limit_bytes = room_bytes(holdings.capacity_bytes(), Some(Reason::Gather));
-        let free_bytes =
-            i128::from(limit_bytes) - i128::from(holdings.bytes() + self.room.kept_bytes);
+        self.items_between(holdings.bytes() + self.room.kept_bytes, limit_bytes)
+    }
+
+    fn items_between(&self, held_bytes: u64, limit_bytes: u64) -> i64 {
+        let free_bytes = i128::from(limit_bytes) - i128::from(held_bytes);
         let items = free_bytes.div_euclid(self.room.mean_item_bytes.max(1).into());
         i64::try_from(items).unwrap_or(i64::MAX)
     }
@@ -126,7 +151,10 @@ impl Ledger {
         let owed = std::mem::take(&mut self.room.owed_items).max(queued);
         let wanted = match self.capacity_room_items(holdings) {
             over @ ..0 => over.unsigned_abs() + owed.min(headroom),
-            room => owed.min(headroom.saturating_sub(room.unsigned_abs())),
+            _ => {
+                let lacking = (headroom as i64).saturating_sub(self.gathering_room_items(holdings));
+                owed.min(lacking.max(0).unsigned_abs())
+            }
         };
         // The share is no promise. Items that an operator put here stay until others want their place.
         let lacking = SHARE_HEADROOM_ITEMS.saturating_sub(self.room.share.room_items()).max(0);
@@ -177,7 +205,7 @@ impl Ledger {
 
     /// An item that was gathered here is not cold until its move has stopped counting as recent,
     /// and it has missed several reads.
-    fn is_cold(&self, now: Time, held: &Held) -> bool {
+    pub(super) fn is_cold(&self, now: Time, held: &Held) -> bool {
         let history = MoveHistory::of(held.tag);
         let missed_reads = history.reads_per_second * self.recency.memory(now).as_secs_f32();
         let is_awaited =

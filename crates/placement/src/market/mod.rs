@@ -158,9 +158,9 @@ fn describe_room(bids: &[Bid<'_>]) -> Vec<CellPrices> {
     let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
     let mut cells = vec![CellPrices::default(); count];
     for &Bid { cell, open, demand, .. } in bids {
-        let Demand { room_items, holds_cold_items, .. } = *demand;
+        let Demand { held_bytes, room_items, holds_cold_items, .. } = *demand;
         cells[usize::from(cell.0)] =
-            CellPrices { open, room_items, holds_cold_items, ..CellPrices::default() };
+            CellPrices { open, held_bytes, room_items, holds_cold_items, ..CellPrices::default() };
     }
     cells
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_placement::{
     Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
-    Planner, Supply, room_bytes,
+    Planner, Supply, move_room_bytes,
 };
 use huddle_wire::policy::{ClusterPrices, Gain, PlacementTag, QuerySample};
 use huddle_wire::{CellId, KeyHash, Settings};
@@ -78,8 +78,10 @@ impl Toy {
 
     /// Gives each cell just enough capacity to gather this many items.
     pub fn limit_items(&mut self, items: u64) {
+        let mean_bytes = self.items.len() as u64 * ITEM_BYTES / self.ledgers.len() as u64;
         let fits = |&bytes: &u64| {
-            room_bytes(bytes, Some(huddle_wire::policy::Reason::Gather)) >= items * ITEM_BYTES
+            move_room_bytes(bytes, mean_bytes, huddle_wire::policy::Reason::Gather)
+                >= items * ITEM_BYTES
         };
         self.settings.capacity_bytes = (items * ITEM_BYTES..).find(fits).unwrap();
     }
@@ -189,8 +191,9 @@ impl Toy {
         let tags: Vec<_> = items.iter().map(|&(_, tag)| tag).collect();
         let is_admitted = self.ledgers[usize::from(target.0)].admits(self.now, reason, &tags);
         for (hash, tag) in items {
-            let bytes = View(&self.items, target, &self.settings).bytes() + ITEM_BYTES;
-            if !is_admitted || bytes > room_bytes(self.settings.capacity_bytes, Some(reason)) {
+            let view = View(&self.items, target, &self.settings);
+            let room_bytes = self.ledgers[usize::from(target.0)].room_bytes(&view, reason);
+            if !is_admitted || view.bytes() + ITEM_BYTES > room_bytes {
                 self.ledgers[usize::from(source.0)].move_failed(self.now, target, &[hash]);
                 continue;
             }

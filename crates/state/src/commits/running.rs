@@ -473,6 +473,8 @@ impl Applier<'_> {
             self.state.removals.lack.take_if(|lack| Some(lack.item) == first);
             return fits;
         }
+        let level_bytes = need.room_bytes.checked_sub(need.growth_bytes);
+        self.state.removals.refused = level_bytes.map(|bytes| (self.index, bytes));
         let keys = run.keys.iter().map(|key| (key.key, key.old));
         if self.ask_for_room(keys, need) { Err(Outcome::Busy) } else { fits }
     }

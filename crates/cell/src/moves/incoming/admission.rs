@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, TokenBucket, probe};
 use huddle_commands::HEAD_BYTES_MAX;
-use huddle_placement::room_bytes;
 use huddle_state::{Header, ItemKey, SlotRole, State, Step, expiry_behind, offered_bytes};
 use huddle_wire::commit::UsedTimes;
 use huddle_wire::limits::{COLLECTION_BYTES_MAX, FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX};
@@ -43,9 +42,8 @@ pub(in crate::moves) fn share_bytes(context: &Context) -> u64 {
 }
 
 /// Whether anything of an offer could be staged now. It spares the log what would only be refused.
-fn has_room(context: &Context, reason: Reason, size: Size) -> bool {
-    let (totals, room_bytes) =
-        (&context.state.totals, room_bytes(context.capacity_bytes(), Some(reason)));
+fn has_room(context: &Context, room_bytes: u64, size: Size) -> bool {
+    let totals = &context.state.totals;
     !context.is_draining()
         && totals.bytes.saturating_add(size.least_bytes) <= room_bytes
         && totals.staged_bytes < STAGED_BYTES_MAX
@@ -67,9 +65,9 @@ pub(super) fn decline(context: &mut Context, source: CellId, offer: OfferId) {
 
 /// Answers an offer that comes while the cell is too busy.
 fn refuse_while_busy(context: &mut Context, source: CellId, offer: OfferId, reason: Reason) {
-    // These items can go to no other cell, so they aren't declined: the source will repeat the
+    // These items can go to no other cell, or writes wait for them, so they aren't declined: the source will repeat the
     // offer.
-    if !matches!(reason, Reason::Order | Reason::Homing) {
+    if !matches!(reason, Reason::Order | Reason::Homing | Reason::GiveBack) {
         decline(context, source, offer);
     }
 }
@@ -102,7 +100,7 @@ impl Leader {
             return;
         }
         let span = self.span_of(now, context, size.bytes);
-        if !has_room(context, reason, size) || !context.may_grow(now) {
+        if !has_room(context, self.room_bytes(context, reason), size) || !context.may_grow(now) {
             probe::hit("cell: an ask found no room");
             decline(context, source, offer);
         } else if !self.admission.invitations.join(now, (source, offer), span) {
@@ -150,21 +148,21 @@ impl Leader {
                 !offered_items.is_empty() && self.admits(now, reason, offered_items),
             ),
         };
+        let room_bytes = self.room_bytes(context, reason);
         let has_disk = context.may_grow(now) || gets_slots_back(context, source, &payload);
         if let Payload::Slots(handover) = payload
             && is_bulky(context, handover)
             && context.stage_of(source) == Some(CellStage::Draining)
         {
-            let lacks_room = !has_room(context, reason, size);
+            let lacks_room = !has_room(context, room_bytes, size);
             self.ledger.ask_for_room(now, u64::from(lacks_room) * handover.reserve_bytes);
         }
-        if !is_accepted || !has_disk || !has_room(context, reason, size) {
+        if !is_accepted || !has_disk || !has_room(context, room_bytes, size) {
             return decline(context, source, offer);
         }
         if let Some(command) = context.inheritance(now, used) {
             context.add_step(now, Step::Time(command), pace);
         }
-        let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);
         self.admission.inbound.spend(now, self.span_of(now, context, size.bytes));
         self.arrivals.staging.insert(

@@ -188,7 +188,7 @@ impl Leader {
     }
 
     fn stayed(&mut self, now: Time, route: Route, items: &[KeyHash], ending: Ending<'_>) {
-        if items.is_empty() || !matches!(route.reason, Reason::Gather | Reason::Evict) {
+        if items.is_empty() || matches!(route.reason, Reason::Order | Reason::Homing) {
             return;
         }
         match ending {

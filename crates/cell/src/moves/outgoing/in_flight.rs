@@ -39,6 +39,10 @@ impl InFlight {
         self.count
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub(super) fn room_bytes(&self) -> u64 {
         BYTES_MAX.saturating_sub(self.bytes)
     }

@@ -126,7 +126,9 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
             _ => Default::default(),
         },
         is_logged,
-        evicts: context.state.logged.rules.policy.is_some(),
+        may_make_room: context.state.logged.rules.policy.is_some()
+            || matches!(outcome, Outcome::Full { .. })
+                && context.map.settings.placement == huddle_wire::Placement::Adaptive,
         outcome,
     })
 }

@@ -436,7 +436,7 @@ impl Committing {
             // One that only overwrites would get nothing but a second refusal, after a wait for its keys.
             Outcome::Full { .. }
                 if may_pool
-                    && (reply.evicts
+                    && (reply.may_make_room
                         || !reply.is_logged
                         || !self.cutter.commit.steps.iter().all(huddle_commands::is_blind)) =>
             {

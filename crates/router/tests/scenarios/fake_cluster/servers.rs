@@ -81,7 +81,7 @@ impl FakeCluster {
                     applied: 1,
                     clock: 0,
                     is_logged: !is_deposed,
-                    evicts: false,
+                    may_make_room: false,
                     outcome,
                 })
             }

@@ -56,6 +56,8 @@ pub struct Demand {
     pub reads_per_second: f32,
     /// Its load, as the read limit counts it.
     pub load: LoadReport,
+    /// What it holds, of its capacity.
+    pub held_bytes: u64,
     /// How many more items it could gather as it is.
     pub room_items: u16,
     /// Whether it could make more room by evicting items that nobody reads.
@@ -208,6 +210,8 @@ pub struct ClusterPrices {
 pub struct CellPrices {
     /// Whether it takes items in.
     pub open: bool,
+    /// What it holds, of its capacity.
+    pub held_bytes: u64,
     /// How many more items it could gather as it is.
     pub room_items: u16,
     /// Whether it makes more room on demand, by evicting items that nobody reads.
@@ -249,4 +253,6 @@ pub enum Reason {
     Order,
     /// They are tombstones, or the cluster is growing or shrinking, and they are going home.
     Homing,
+    /// They are guests, and writes need the room that they take.
+    GiveBack,
 }

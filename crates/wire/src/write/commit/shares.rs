@@ -178,8 +178,8 @@ pub struct CommitReply {
     pub expiry_seen: UnixMillis,
     /// Whether this very request's entry has been applied. A second server has then been heard since it came.
     pub is_logged: bool,
-    /// Whether its cell has a policy for eviction.
-    pub evicts: bool,
+    /// Whether its cell may make room for a pool that doesn't fit, by eviction or by moves.
+    pub may_make_room: bool,
     /// The result.
     pub outcome: Outcome,
 }

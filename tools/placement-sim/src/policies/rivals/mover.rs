@@ -4,7 +4,7 @@
 //! so a short budget goes to what is being read.
 
 use huddle_base::Time;
-use huddle_placement::{Holdings, Kind, room_bytes};
+use huddle_placement::{Holdings, Kind};
 use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
@@ -166,7 +166,7 @@ impl Mover {
         {
             return false;
         }
-        let room = room_bytes(cluster.settings.capacity_bytes, Some(Reason::Gather));
+        let room = cluster.room_bytes(Reason::Gather);
         if cluster.holdings(target).bytes() + cluster.item_bytes(item) <= room {
             self.begin(now, item, target, Reason::Gather, cluster);
         } else if !self.evict(now, target, cluster) {

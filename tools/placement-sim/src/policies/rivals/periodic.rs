@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::room_bytes;
 use huddle_wire::CellId;
 use huddle_wire::policy::Reason;
 use huddle_workload::Item;
@@ -48,7 +47,7 @@ impl Periodic {
             .map(|first| log.iter().skip(first).step_by(2).map(Vec::as_slice).collect::<Vec<_>>());
         let items = 0..cluster.item_count() as Item;
         let before: Vec<_> = items.map(|item| cluster.place(item).owner).collect();
-        let room = room_bytes(cluster.settings.capacity_bytes, Some(Reason::Gather));
+        let room = cluster.room_bytes(Reason::Gather);
         let bounds = Bounds {
             cells: cluster.cell_ids().len(),
             items: (room / cluster.item_bytes(0)) as usize,
