@@ -20,3 +20,7 @@
 | Errors that `wire` and `commands` both spelled out | The text stands once. Both enums stay, because both are stored. |
 
 The auction keeps its own count of tokens. Its rate changes with the budget, it is given spans and not instants, and it sells fractions of its content, so the common bucket would have needed three options for one caller.
+
+## The limit on words
+
+The invariants and the code's words came from the journal, which has no limit, into the architecture, and added 870 words to pages that were at their limit of 22,000. Every change then cut true sentences from some user's page to pay for its own. So the two pages on the code now have their own limit, of 3,700. The users' pages keep the 19,300 that they had.

@@ -14,9 +14,12 @@ use crate::shell;
 /// Folders whose README must name every file beside it.
 const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
-/// The most words, as `wc -w` counts them, in the README and in all pages at the root and in `docs/`.
+/// The most words, as `wc -w` counts them, in the README, and in all users' pages at the root and in `docs/`.
 const README_WORDS_MAX: usize = 1_000;
-const MANUAL_WORDS_MAX: usize = 22_000;
+const MANUAL_WORDS_MAX: usize = 19_300;
+/// The pages for people who change the code, and their most words.
+const CODE_PAGES: [&str; 2] = ["ARCHITECTURE.md", "CONTRIBUTING.md"];
+const CODE_WORDS_MAX: usize = 3_700;
 
 /// Every file that Git doesn't ignore, by its path, with the text of those in Markdown or Rust.
 type Files = BTreeMap<String, String>;
@@ -64,12 +67,17 @@ fn check_words(files: &Files) -> Vec<String> {
         let sections = files[path].split("\n## ").filter(|it| !it.starts_with("Known issues\n"));
         sections.flat_map(str::split_whitespace).count()
     };
-    let all = files.keys().map(String::as_str).filter(|path| is_page(path)).map(words).sum();
-    [("README.md", words("README.md"), README_WORDS_MAX), ("the manual", all, MANUAL_WORDS_MAX)]
-        .into_iter()
-        .filter(|(_, count, most)| count > most)
-        .map(|(what, count, most)| format!("{what}: it has {count} words, and may have {most}"))
-        .collect()
+    let pages = || files.keys().map(String::as_str).filter(|path| is_page(path));
+    let sum = |of_code| pages().filter(|it| CODE_PAGES.contains(it) == of_code).map(words).sum();
+    [
+        ("README.md", words("README.md"), README_WORDS_MAX),
+        ("the manual", sum(false), MANUAL_WORDS_MAX),
+        ("the pages on the code", sum(true), CODE_WORDS_MAX),
+    ]
+    .into_iter()
+    .filter(|(_, count, most)| count > most)
+    .map(|(what, count, most)| format!("{what}: it has {count} words, and may have {most}"))
+    .collect()
 }
 
 #[cfg(test)]
@@ -82,11 +90,13 @@ mod tests {
 
     #[test]
     fn only_the_manual_has_limits_on_words() {
-        let (full, rest) = ("a ".repeat(1_000), "a ".repeat(21_000));
+        let (full, rest) = ("a ".repeat(1_000), "a ".repeat(18_300));
         let mut all = files(&[("README.md", &full), ("docs/a.md", &rest), ("journal/a.md", "a")]);
         assert!(check_words(&all).is_empty());
         all.insert("README.md".into(), full + "more");
         assert_eq!(check_words(&all).len(), 2);
+        all.insert("ARCHITECTURE.md".into(), "a ".repeat(3_701));
+        assert_eq!(check_words(&all).len(), 3);
     }
 
     #[test]
