@@ -14,6 +14,7 @@ There was a second way. If the gateway died between two marks, or a cell was dow
 - A cell that was down follows a mark that may be hours old. So it takes no write to that database while it has had no news of its hold for 1.5 s, or none under its present leader.
 - Once all cells hold, the gateway asks them again, since one may have given slots to a cell that it doesn't know. This rule is only argued, and has no test.
 - The gateway releases the holds after half of its deadline, pauses for 100 ms, and begins anew. Otherwise a flush beside a dead cell would fail the other cells' commits.
+- After half a second of flushes that follow each other closely, the deciding cell lets none begin until it has held none for 100 ms. Without that, four clients that kept flushing failed 3 of 8 `MSET`s, where STARVE.
 
 | option | why it lost |
 |---|---|
@@ -28,7 +29,7 @@ The others were only argued.
 
 **Tests.** `crates/node/tests/cluster/flushes/whole_writes.rs`, with four planted bugs. The seeded simulation has no flushes. On real processes, `checks/finds/transactions/flush_tears_a_write.py`.
 
-**Cost.** A flush takes one more round trip, and one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
+**Cost.** A flush takes two more round trips, and one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
 A flush now fails while a key of its database is locked for a cell that is down.
 
 **What is left.** If the deciding cell is out of reach for 8 s between the holds and the other marks, the others give up, and take no writes to that database for most of that time. If it had marked, only its keys go.

@@ -56,6 +56,8 @@ impl Flush {
         client.pass_guard().await?;
         loop {
             let mut flush = Self::new(client)?;
+            let begin = vec![(flush.decider, FlushRequest::Begin)];
+            flush.ask_all(begin, Some(end)).await.map_err(Error::Unavailable)?;
             let released_at = end.min(Instant::now() + client.inner.deadline / HOLDING_DIVISOR);
             let (id, decider) = (flush.id, flush.decider);
             let request = FlushRequest::Hold { database, decider };

@@ -34,6 +34,8 @@ pub struct FlushId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the module explains the fields")]
 pub enum FlushRequest {
+    /// Comes first, to the deciding cell, which makes a long run of flushes pause so that commits get through.
+    Begin,
     /// For this database, or for all.
     Hold { database: Option<Database>, decider: CellId },
     /// Is refused if the hold has been given up. The others get it only once the deciding cell has marked.
@@ -50,6 +52,8 @@ pub enum FlushRequest {
 pub enum FlushReply {
     /// Ask again.
     NotYet,
+    /// The caller may ask for the holds.
+    Begun,
     /// It has held since the entry `held_at`. Only founding cells and some cell's `targets` can have items.
     Held { held_at: u64, targets: Vec<CellId> },
     /// The mark is made, and doomed items are left.

@@ -3,6 +3,7 @@
 //! Nothing here is trusted, and a new leader starts from the state (`state::flushes`).
 
 mod holds;
+mod pace;
 mod sweep;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
 
 use self::holds::Holds;
+use self::pace::Pace;
 use self::sweep::Sweep;
 use crate::copies::Copies;
 use crate::log::context::Context;
@@ -34,6 +36,7 @@ const INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Flushing {
     waiting: Vec<Waiting>,
     holds: Holds,
+    pace: Pace,
     /// Each flush's entry that is yet to be applied.
     proposed: BTreeMap<FlushId, u64>,
     sweep: Option<Sweep>,
@@ -95,6 +98,9 @@ impl Flushing {
             return;
         }
         self.proposed.retain(|_, index| *index > context.replica.applied());
+        if !context.state.flushes.deciders().is_empty() {
+            self.pace.note_hold(now);
+        }
         for id in self.holds.advance(now, context) {
             self.propose(context, id, FlushCommand::Lapse(id));
         }
@@ -130,11 +136,12 @@ impl Flushing {
         id: FlushId,
         request: FlushRequest,
     ) -> Option<FlushReply> {
-        use FlushRequest::{End, Hold, Mark, Release};
+        use FlushRequest::{Begin, End, Hold, Mark, Release};
         let state = &context.state;
         // A leader that lacks a hold's entry has been deposed, unless a salvage has lost that entry.
         let may_have_forgotten = state.totals.recovery.serial > 0 && context.replica.may_read(now);
         let command = match (request, state.flushes.open.get(&id)) {
+            (Begin, _) => return self.pace.admit(now).then_some(FlushReply::Begun),
             (Hold { .. }, _)
                 if state.totals.recovery.is_under_way() || context.is_reconciling() =>
             {

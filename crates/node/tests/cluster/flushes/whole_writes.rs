@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use huddle_wire::commit::Commit;
-use huddle_wire::flush::{FlushReply, HOLD_SPAN};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
+use huddle_wire::{CellId, RequestId};
 
-use super::{CELLS, ask, count_left, end, hold, hold_for, holding, insist, mark, moves};
+use super::{CELLS, ask, call, count_left, end, hold, hold_for, holding, insist, mark, moves};
 use crate::commits::{is_decide, on_all, step};
 use crate::seconds;
 use crate::shop::{Shop, hashed};
@@ -195,6 +197,31 @@ fn an_item_that_tries_to_move_between_the_marks_stays_with_the_rest_of_its_write
     mark(&mut shop, &holds[1..]);
     end(&mut shop, &holds);
     assert_eq!(count_left(&mut shop, &keys), 2);
+}
+
+#[test]
+fn flushes_that_follow_each_other_closely_let_a_write_through() {
+    let mut shop = Shop::open(9, 9);
+    let (keys, start) = (shop.spread_keys(), shop.now);
+    let (mut ids, mut ticket, mut open) = (0.., None, None);
+    // Each is released only once the next holds, unless that must wait.
+    while shop.now - start < seconds(4) {
+        let flush = FlushId(ids.next().unwrap());
+        let tell_all = |shop: &mut Shop, flush, request, cells: &[CellId]| {
+            let control = Control::Flush { id: RequestId(1), flush, request };
+            Vec::from_iter(cells.iter().map(|&cell| call(shop, cell, control.clone()))).remove(0)
+        };
+        let begun = tell_all(&mut shop, flush, FlushRequest::Begin, &CELLS[..1]);
+        let has_begun = matches!(begun, Notice::Flush { reply: FlushReply::Begun, .. });
+        if has_begun {
+            tell_all(&mut shop, flush, holding(None), &CELLS);
+            ticket = ticket.or_else(|| Some(shop.begin(on_all("set", &keys, &["1"]))));
+        }
+        if let Some(last) = std::mem::replace(&mut open, has_begun.then_some(flush)) {
+            tell_all(&mut shop, last, FlushRequest::Release, &CELLS);
+        }
+    }
+    shop.end(ticket.unwrap()).unwrap();
 }
 
 #[cfg(debug_assertions)]
