@@ -240,7 +240,7 @@ Finding and moving items:
 | decision | commit or abort | how a move ended: what its source released |
 | round | group commit | the steps of many moves, which a cell's leader puts in one log entry. (The market's rounds are those of an auction, and a query's are its tries at a snapshot.) |
 | tombstone | tombstone | a deleted item away from home, on its way back |
-| placeholder | short-lived tombstone | what an item that expired away from home leaves for a minute, so that its key stays in that cell |
+| placeholder | short-lived tombstone | what an item that expired away from home leaves for a minute, so that its key stays in that cell. A restore's watch of an absent key leaves one too |
 | commit | transaction | *steps*, each on one key, that take effect at one instant |
 | share | a participant's part | the steps of a commit that one log entry runs |
 | lane | session | a router's place in a cell for the outcome of one commit at a time |

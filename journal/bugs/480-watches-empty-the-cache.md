@@ -47,11 +47,13 @@ A first trial had the leader replace the version by "must be absent now", and re
 | Transactions that all watch one absent flag would refuse each other. | An entry that only looks at a key doesn't count. |
 | A stream of commands on the key that change nothing would keep the transaction out. | It waits with a turn on that key. |
 | A commit that makes and deletes a key would need room for a tombstone. | It only leaves a date, once it has taken effect. |
-| After a restart every watch would fail. A restore whose write is in doubt would then fail too, just when a cell comes back. | The table stores the last entry that left such a date, which costs one small write in each entry that deletes. |
+| After a restart every watch would fail. | The table stores the last entry that left such a date, which costs one small write in each entry that deletes. |
 
-We also weighed a stored table of dates by hash, which every replica could judge alike. It would have cost a write to a random page for each delete, and given false conflicts. Keeping placeholders only for the tools would have kept the bug for `import --follow`.
+We also weighed a stored table of dates by hash, which every replica could judge alike. It would have cost a write to a random page for each delete, and given false conflicts.
 
-Two watches of an absent key now give different versions. So a restore or an import whose write is in doubt sends it again with the old version, and gives up only after a conflict (`tools/backup/src/loader/doubt.rs`).
+Two watches of an absent key now give different versions, which a restore compares when a write is in doubt. We first had it send the write again with the old version, and give up only after a conflict.
+But it then gave up whenever the key's slot had got another home, since a cell's deletes don't go along (`a_move_beside_a_write_in_doubt_neither_hides_its_loss_nor_repeats_it`). So the watches of restores and imports still ask for placeholders (`Commit::keeps_places`).
+Those tools first make sure of the room (bug 416), and mostly replace each placeholder at once.
 
 **Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation catches `WatchMissesAbsentKey` in 3 of 60 seeds, and `ForgetPassingKey` in 18 of 500. It caught `JudgeWatchEarly` in none of 560.
 

@@ -195,6 +195,7 @@ fn joined(group: &[Run]) -> Commit {
         all.steps.extend(part.steps);
         all.expected.extend(part.expected);
         all.watched.extend(part.watched);
+        all.keeps_places |= part.keeps_places;
     }
     all
 }

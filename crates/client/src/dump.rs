@@ -144,7 +144,8 @@ impl Client {
         &self,
         entries: Vec<Entry>,
     ) -> Result<Vec<Result<Version, Loaded>>, Error> {
-        let watch = |(key, _)| Commit { watched: vec![key], ..Commit::default() };
+        let watch =
+            |(key, _)| Commit { watched: vec![key], keeps_places: true, ..Commit::default() };
         let parts = entries.into_iter().map(|entry| loadable(entry).map(watch)).collect();
         let version = |ended: Result<Committed, Loaded>| match ended {
             Err(Loaded::Unknown) => Err(Loaded::Unavailable),

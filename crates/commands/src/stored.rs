@@ -36,7 +36,7 @@ pub fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
     [&[IS_PLACEHOLDER | HAS_EXPIRY][..], &expires_at.0.to_le_bytes()].concat()
 }
 
-/// A placeholder that no expiry or read has left. It keeps a locked key in its cell, or is that of a watch of format 9.
+/// A placeholder that no expiry or read has left. It keeps a locked key in its cell, or is that of a restore's watch.
 pub fn watched_placeholder(expires_at: UnixMillis) -> Vec<u8> {
     let mut bytes = placeholder(expires_at);
     bytes[0] |= IS_WATCHED;

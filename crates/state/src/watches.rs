@@ -1,4 +1,4 @@
-//! Whether a watched key that was absent has stayed so. Nothing is stored for the watch.
+//! Whether a watched key that was absent has stayed so. Nothing is stored for a client's watch.
 //!
 //! Such a key's version is an entry at which it was absent. Every later change has a later date: in its record if it
 //! has one, and otherwise among the [`Changes`](crate::Changes). Replicas may differ on those, so the leader judges,
@@ -16,9 +16,10 @@ use super::layout::ItemKey;
 /// What a leader has found of the keys that a share expects to have stayed absent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Absences {
-    /// The entry is of format 9 or earlier. It goes by the versions of placeholders, and stores one for each watch.
+    /// It goes by the versions of placeholders, and stores one for each watch. So do a restore's watches, and all
+    /// entries of format 9 or earlier.
     #[default]
-    OldPlaceholders,
+    Placeholders,
     /// None has changed before this entry.
     Unbroken,
     /// One may have.

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use huddle_wire::dump::{Digest, Entry, Loaded, decode_versions, encode_versions, entries};
+use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded, decode_versions, encode_versions, entries};
 use huddle_wire::guard::Version;
 use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;
 use redis::cmd;
 
-use crate::announcing::Announced;
+use crate::announcing::{Announced, NoRoom};
 use crate::link::{Link, Tried};
 
 /// Large writes that share a narrow link, or a gateway's memory, all miss its deadline. So after one has,
@@ -36,7 +36,17 @@ pub fn watch(
     link: &mut Link,
     stubs: &[&[u8]],
 ) -> anyhow::Result<anyhow::Result<Vec<Result<Version, Loaded>>>> {
-    match link.try_once::<(_, Vec<u8>)>(cmd("HUDDLE.LOAD").arg("watch").arg(stubs.concat()))? {
+    // Each absent key gets a placeholder, which takes room.
+    let announced = match Announced::await_room(link, &stubs.concat()) {
+        Err(error) if error.is::<NoRoom>() && !digests(link, stubs)?.contains(&ABSENT) => None,
+        announced => Some(announced?),
+    };
+    let tried =
+        link.try_once::<(_, Vec<u8>)>(cmd("HUDDLE.LOAD").arg("watch").arg(stubs.concat()))?;
+    if let (Some(announced), Tried::Done(_)) = (announced, &tried) {
+        announced.withdraw(link);
+    }
+    match tried {
         Tried::Done((outcomes, versions)) => {
             let versions = decode_versions(&versions, stubs.len())?.into_iter();
             let found = versions.zip(decode_outcomes(outcomes, stubs.len())?);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_state::Sharing;
 use huddle_wire::commit::Rank;
-use huddle_wire::commit::shares::{CommitId, Prepared, Share, ShareId};
+use huddle_wire::commit::shares::{CommitId, Manner, Prepared, Share, ShareId};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
 use crate::moves::RecoveryFollowUp;
@@ -74,8 +74,7 @@ pub(crate) struct ShareWrite {
     pub share: Share,
     /// The work that an earlier entry has found it to be at least.
     pub metered_bytes: usize,
-    /// As in its request.
-    pub spans_keys: bool,
+    pub manner: Manner,
 }
 
 /// What is to be done with a share.

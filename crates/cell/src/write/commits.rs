@@ -9,10 +9,10 @@ use huddle_base::{Time, probe};
 use huddle_commands::is_blind;
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
-use huddle_state::{Command, CommitCommand, Notice, Setting, Sharing, distinct_keys};
+use huddle_state::{Absences, Command, CommitCommand, Notice, Setting, Sharing, distinct_keys};
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{
-    CommitRequest, Outcome, Reservation, Room, SHARE_KEYS_MAX, Share, ShareMessage,
+    CommitRequest, Manner, Outcome, Reservation, Room, SHARE_KEYS_MAX, Share, ShareMessage,
 };
 use huddle_wire::data::Refusal;
 use huddle_wire::snapshot::UNHEARD_LEAD_MILLIS;
@@ -61,7 +61,7 @@ impl Writing<'_> {
         };
         match (known, request) {
             (Some(outcome), _) => reply(now, context, requester, outcome),
-            (_, CommitRequest::Decide { id, share, prepared, expiry_seen, spans_keys })
+            (_, CommitRequest::Decide { id, share, prepared, expiry_seen, manner })
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
                 self.admit_share(
@@ -71,11 +71,11 @@ impl Writing<'_> {
                         role: Role::Decide { id, prepared, expiry_seen },
                         share,
                         metered_bytes: 0,
-                        spans_keys,
+                        manner,
                     },
                 )?;
             }
-            (_, CommitRequest::Prepare { id, share, patience, is_pooled, spans_keys }) => {
+            (_, CommitRequest::Prepare { id, share, patience, is_pooled, manner }) => {
                 let mut sharing = sharing(id.commit.decider, &share);
                 if is_pooled {
                     sharing =
@@ -85,7 +85,7 @@ impl Writing<'_> {
                 self.admit_share(
                     now,
                     requester,
-                    ShareWrite { role, share, metered_bytes: 0, spans_keys },
+                    ShareWrite { role, share, metered_bytes: 0, manner },
                 )?;
             }
             (_, CommitRequest::Settle { id, verdict, others })
@@ -195,7 +195,7 @@ impl Writing<'_> {
     /// The share has nothing left to wait for but the gate.
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
-        let lead_millis_min = if write.spans_keys { UNHEARD_LEAD_MILLIS } else { 0 };
+        let lead_millis_min = if write.manner.spans_keys { UNHEARD_LEAD_MILLIS } else { 0 };
         let mut setting = Setting {
             allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
@@ -359,8 +359,11 @@ impl Writing<'_> {
             }
             _ => unreachable!("only a router's share is weighed"),
         };
-        let spans_keys = setting.lead_millis >= UNHEARD_LEAD_MILLIS;
-        let write = ShareWrite { role, share, metered_bytes, spans_keys };
+        let manner = Manner {
+            spans_keys: setting.lead_millis >= UNHEARD_LEAD_MILLIS,
+            keeps_places: setting.absences == Absences::Placeholders,
+        };
+        let write = ShareWrite { role, share, metered_bytes, manner };
         if let Err(refusal) = self.admit(now).and_then(|()| self.admit_share(now, requester, write))
         {
             self.context.refuse(requester, refusal);

@@ -163,7 +163,7 @@ impl CommitCommand {
         let old = |(room_bytes, wall_time)| Setting { room_bytes, wall_time, ..Setting::default() };
         let of_format_9 =
             |(room_bytes, wall_time, allowance_bytes, expiry_seen, lead_millis, notice)| {
-                let absences = Absences::OldPlaceholders;
+                let absences = Absences::Placeholders;
                 Setting {
                     room_bytes,
                     wall_time,

@@ -194,7 +194,7 @@ impl Applier<'_> {
         let new_expiry = if notice.is_old() { old_expiry } else { own_expiry(&commit.steps, from) };
         let first_expiry = old_expiry.min(new_expiry);
         let times = Times { from, until: holds_until.min(first_expiry) };
-        if absences == Absences::OldPlaceholders {
+        if absences == Absences::Placeholders {
             keys.iter_mut().for_each(|key| key.has_passed = false);
         }
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time, absences);
@@ -343,7 +343,7 @@ impl Applier<'_> {
     /// Gives the key's version. `crate::watches` explains that of an absent one.
     fn watch(&self, key: &mut RunKey<'_>, wall_time: UnixMillis, absences: Absences) -> Version {
         let version = self.version_of(key).unwrap_or(self.state.versions().of(self.index, false));
-        if absences == Absences::OldPlaceholders && !version.exists && key.new.is_none() {
+        if absences == Absences::Placeholders && !version.exists && key.new.is_none() {
             let kept = key.old.filter(|_| key.has_value());
             let value = watched_placeholder(wall_time.plus(PLACEHOLDER_MILLIS));
             (key.new, key.version) =

@@ -77,8 +77,6 @@ struct Change {
     trace: Trace,
     /// The version with which it was sent, if the outcome is unknown.
     in_doubt_at: Option<Version>,
-    /// Whether a later try with that version has met a conflict.
-    is_outdated: bool,
 }
 
 impl Change {
@@ -92,7 +90,6 @@ impl Change {
             digest: ABSENT,
             trace: Trace::NONE,
             in_doubt_at: None,
-            is_outdated: false,
         }
     }
 
@@ -261,16 +258,6 @@ impl Copier {
             match version {
                 Err(_) => left.push(change),
                 Ok(_) if held == change.digest => self.note(&mut record, &change),
-                // Only its cell knows whether it has been absent all along.
-                Ok(now)
-                    if let Some(sent) = change.in_doubt_at
-                        && !sent.exists
-                        && !now.exists
-                        && unmoved != Ok(sent)
-                        && !change.is_outdated =>
-                {
-                    due.push((change, sent))
-                }
                 // The write may have been applied, and a client have put the key back as it was.
                 // So it is never sent again, and only its own expiry can settle the doubt.
                 Ok(_) if change.in_doubt_at.is_some_and(|sent| unmoved != Ok(sent)) => {
@@ -312,10 +299,6 @@ impl Copier {
                     Loaded::Expired => left.push(Change::delete(change.database, change.key)),
                     Loaded::TooLarge => bail!("the cluster refused an item as too large"),
                     Loaded::Unknown => left.push(Change { in_doubt_at: Some(version), ..change }),
-                    Loaded::Changed => left.push(Change {
-                        is_outdated: change.in_doubt_at == Some(version),
-                        ..change
-                    }),
                     _ => left.push(change),
                 }
             }

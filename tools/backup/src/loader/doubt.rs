@@ -9,29 +9,19 @@ use huddle_wire::guard::Version;
 pub enum Verdict {
     /// The write hasn't been applied yet. Of all that are sent with this version, only one can be.
     Untouched,
-    /// The key is absent, as it was. Only its cell knows whether it has been so all along, so the entry is sent
-    /// with the same version again.
-    StillAbsent,
     /// The key holds the entry. Whoever wrote that, writing it now would change nothing.
     Written,
     /// A client's write, an expiry or a forgotten move came either after the write, or in its place. Even a key
     /// that holds what it did before may have been written, and put back. A key that was missing all
-    /// along looks so too once its cell has forgotten its deletes since then.
+    /// along looks so too after a minute, when its placeholder is gone.
     Unsettled,
 }
 
 /// Judges an `entry` that was `sent` with a version, by its key's version `now` without its moves,
-/// and the digest that was read after that. The version `is_outdated` if a try with it has met a conflict.
-pub fn judge(
-    entry: Entry,
-    (sent, is_outdated): (Version, bool),
-    now: Version,
-    digest: Digest,
-) -> Verdict {
+/// and the digest that was read after that.
+pub fn judge(entry: Entry, sent: Version, now: Version, digest: Digest) -> Verdict {
     if now == sent {
         Verdict::Untouched
-    } else if !sent.exists && !now.exists && !is_outdated {
-        Verdict::StillAbsent
     } else if digest == entry.into_digest() {
         Verdict::Written
     } else {

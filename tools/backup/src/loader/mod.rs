@@ -8,6 +8,9 @@
 //! each try first asks for the key's version, as `WATCH` does, and applies only to that. A late one
 //! then undoes nothing. If one that had to go without a version is left in doubt, the load fails.
 //! Nor is an entry ever sent with a second version, if the first may have been applied (`doubt`).
+//!
+//! An absent key's version is kept in a placeholder, which may be larger than its item. So a batch that
+//! finds no room is tried again alone, and at last without the versions that don't fit.
 
 mod doubt;
 mod sending;
@@ -77,8 +80,6 @@ struct Unsaved {
     version: Option<Version>,
     /// Whether a try with that version has had an unknown outcome.
     is_in_doubt: bool,
-    /// Whether one has met a conflict.
-    is_outdated: bool,
 }
 
 impl Unsaved {
@@ -88,6 +89,16 @@ impl Unsaved {
 }
 
 type Batch = Vec<Unsaved>;
+
+/// How hard a try looks for room.
+#[derive(Clone, Copy, PartialEq)]
+enum Effort {
+    Usual,
+    /// No other batch's placeholders are in the way.
+    Alone,
+    /// Nor does a key need room for its own.
+    WithoutVersions,
+}
 
 /// Takes the entries to write.
 pub struct Sink {
@@ -180,15 +191,14 @@ impl<'a> Loader<'a> {
 fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<()> {
     let Loader { mode, totals, turns } = loader;
     let if_exists = if mode.replace { IfExists::Replace } else { IfExists::Keep };
-    // A batch that finds no room is tried again alone, since others reserve some while they are written.
-    let (mut last_progress, mut is_alone) = (Instant::now(), false);
+    let (mut last_progress, mut effort) = (Instant::now(), Effort::Usual);
     while !batch.is_empty() {
-        let (outcomes, error) = if is_alone {
-            let _turn = turns.write().expect("no thread panics");
-            send(link, &mut batch, if_exists)?
-        } else {
+        let (outcomes, error) = if effort == Effort::Usual {
             let _turn = turns.read().expect("no thread panics");
-            send(link, &mut batch, if_exists)?
+            send(link, &mut batch, if_exists, effort)?
+        } else {
+            let _turn = turns.write().expect("no thread panics");
+            send(link, &mut batch, if_exists, effort)?
         };
         if !mode.only_missing {
             let kept = batch.iter().zip(&outcomes).filter(|it| *it.1 == Some(Loaded::Kept));
@@ -205,10 +215,15 @@ fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<(
         batch = totals.lock().expect("no thread panics").settle(batch, outcomes)?;
         if batch.len() < sent || lost_a_race {
             last_progress = Instant::now();
-            is_alone = is_full;
+            effort = if is_full { Effort::Alone } else { Effort::Usual };
         } else if is_full {
-            ensure!(!is_alone, "a cell is FULL: raise the capacity, or add a cell");
-            is_alone = true;
+            effort = match effort {
+                Effort::Usual => Effort::Alone,
+                Effort::Alone => Effort::WithoutVersions,
+                Effort::WithoutVersions => {
+                    bail!("a cell is FULL: raise the capacity, or add a cell")
+                }
+            };
         } else {
             link.pause(last_progress, error)?;
         }
@@ -237,7 +252,7 @@ impl Totals {
             self.unsettled.count == 0,
             "{} may or may not have been written, and were left as they are. The outcome of their \
              writes was unknown, and then a client, an expiry or a move changed them, or they were \
-             missing while their cell forgot its deletes, which looks the same. Run it again with \
+             missing and out of reach for a minute, which looks the same. Run it again with \
              --only-missing to write every key that is missing, even if a client has deleted it, \
              or with --replace to overwrite every key. Of the others it {self}",
             self.unsettled
@@ -265,11 +280,7 @@ impl Totals {
                 Loaded::Kept => self.kept += 1,
                 Loaded::Expired => self.expired += 1,
                 Loaded::TooLarge => bail!("the cluster refused an item as too large"),
-                Loaded::Changed => left.push(Unsaved {
-                    races_lost: entry.races_lost + 1,
-                    is_outdated: true,
-                    ..entry
-                }),
+                Loaded::Changed => left.push(Unsaved { races_lost: entry.races_lost + 1, ..entry }),
                 Loaded::Full | Loaded::Unavailable | Loaded::Unknown => {
                     self.sent_again += u64::from(outcome == Loaded::Unknown);
                     entry.is_in_doubt |= outcome == Loaded::Unknown;

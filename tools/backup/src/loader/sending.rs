@@ -6,7 +6,7 @@ use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded};
 use huddle_wire::guard::Version;
 
 use super::doubt::{Verdict, judge};
-use super::{Batch, Unsaved};
+use super::{Batch, Effort, Unsaved};
 use crate::items::{store, try_digests, undo_moves, watch};
 use crate::link::Link;
 
@@ -19,8 +19,17 @@ pub(super) fn send(
     link: &mut Link,
     batch: &mut Batch,
     if_exists: IfExists,
+    effort: Effort,
 ) -> anyhow::Result<(Vec<Outcome>, anyhow::Error)> {
     let (mut plans, reason) = prepare(link, batch, if_exists)?;
+    for (plan, entry) in plans.iter_mut().zip(&*batch) {
+        if effort == Effort::WithoutVersions
+            && *plan == Err(Some(Loaded::Full))
+            && !entry.is_in_doubt
+        {
+            *plan = Ok(None);
+        }
+    }
     let planned =
         batch.iter().zip(&plans).filter_map(|(it, plan)| Some((&it.encoded[..], plan.ok()?)));
     let (outcomes, refusal) = store(link, if_exists.word(), &Vec::from_iter(planned))?;
@@ -28,7 +37,7 @@ pub(super) fn send(
         ensure!(
             *plan != Ok(None) || outcome != Loaded::Unknown,
             "a write may yet be applied, over a later one: its outcome is unknown, and its key is \
-             written very often"
+             written very often, or its cell is nearly full"
         );
         *plan = Err(Some(outcome));
     }
@@ -85,12 +94,8 @@ fn plan(
 ) -> Plan {
     let is_kept = now.exists && kept_at.is_some();
     if let Some(sent) = entry.version.filter(|_| entry.is_in_doubt) {
-        match judge(entry.entry(), (sent, entry.is_outdated), unmoved, digest) {
-            Verdict::Untouched => {
-                (entry.version, entry.is_outdated) = (Some(now), false);
-                return Ok(Some(now));
-            }
-            Verdict::StillAbsent => return Ok(Some(sent)),
+        match judge(entry.entry(), sent, unmoved, digest) {
+            Verdict::Untouched => return Ok(Some(*entry.version.insert(now))),
             Verdict::Written => return Err(Some(Loaded::Written)),
             Verdict::Unsettled if is_kept => {}
             Verdict::Unsettled => return Err(None),
@@ -100,6 +105,6 @@ fn plan(
         let has_expired = entry.entry().item.expires_at.is_some_and(|at| Some(at) <= kept_at);
         return Err(Some(if has_expired { Loaded::Expired } else { Loaded::Kept }));
     }
-    (entry.version, entry.is_outdated) = (Some(now), false);
+    entry.version = Some(now);
     Ok((entry.races_lost < RACES_LOST_MAX).then_some(now))
 }

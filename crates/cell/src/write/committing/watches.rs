@@ -95,7 +95,10 @@ impl Committing {
     ) -> Option<(ShareWrite, Absences)> {
         let (state, replica) = (&context.state, &context.replica);
         let absences = || write.share.commit.watched_absences();
-        if absences().next().is_none() {
+        if write.manner.keeps_places && write.share.commit.len() == write.share.commit.watched.len()
+        {
+            return Some((write, Absences::Placeholders));
+        } else if absences().next().is_none() {
             return Some((write, Absences::Unbroken));
         }
         // These pass the gate whoever holds their keys.

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
-use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, SILENCE_MAX, Share, ShareId};
+use huddle_wire::commit::shares::{
+    CommitId, CommitRequest, Manner, Prepared, SILENCE_MAX, Share, ShareId,
+};
 use huddle_wire::commit::{Committed, Times};
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 use huddle_wire::{CellId, RequestId};
@@ -88,8 +90,7 @@ pub(super) struct Attempt {
     pub should_yield: bool,
     /// Whether it would have to keep its keys locked for too long, until a cell's clock reaches that.
     pub is_far_ahead: bool,
-    /// As in its requests. With one cell, no other can be ahead.
-    pub spans_keys: bool,
+    pub manner: Manner,
     /// Whether its recorded outcome is large.
     pub is_large: bool,
     /// Once its commit is given up, [which shares](Cutter::ties) must still wait for its outcome.
@@ -111,7 +112,12 @@ impl Attempt {
             yields: false,
             should_yield: false,
             is_far_ahead: false,
-            spans_keys: cutter.spans_keys() && shared.cluster.map().live_cells().nth(1).is_some(),
+            manner: Manner {
+                // With one cell, no other can be ahead.
+                spans_keys: cutter.spans_keys()
+                    && shared.cluster.map().live_cells().nth(1).is_some(),
+                keeps_places: cutter.commit.keeps_places,
+            },
             is_large: false,
             ties: Vec::new(),
         }
@@ -247,7 +253,7 @@ impl Attempt {
                 share,
                 patience: self.patience,
                 is_pooled: cutter.is_pooled,
-                spans_keys: self.spans_keys,
+                manner: self.manner,
             };
         }
         CommitRequest::Decide {
@@ -255,7 +261,7 @@ impl Attempt {
             share: share(cutter.commit.reply_bytes_max.saturating_sub(self.reply_bytes())),
             prepared: self.prepared(),
             expiry_seen: self.runs().map(|run| run.expiry_seen).max().unwrap_or_default(),
-            spans_keys: self.spans_keys,
+            manner: self.manner,
         }
     }
 

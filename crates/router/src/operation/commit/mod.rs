@@ -411,7 +411,7 @@ impl Committing {
                 let passed = reply.time_reached.max(reply.time_committed).max(times.from);
                 let foremost = reply
                     .foremost
-                    .max(attempt.spans_keys.then(|| earliest.plus(UNHEARD_LEAD_MILLIS)));
+                    .max(attempt.manner.spans_keys.then(|| earliest.plus(UNHEARD_LEAD_MILLIS)));
                 // As for any expiry, a faster cell matters only to a commit on several keys.
                 let elsewhere = foremost.filter(|_| self.cutter.key_count > 1);
                 let time_at_most = Some(passed.max(latest)).max(elsewhere).max(self.awaited_time);

@@ -56,6 +56,10 @@ pub struct Commit {
     /// It conflicts unless it has locked all its keys before this time of day. Cells know nothing of this either.
     #[serde(skip)]
     pub due_before: Option<UnixMillis>,
+    /// If it only watches: whether each absent key gets a placeholder for a minute, whose version can be traced
+    /// through moves. That takes room, so it is for callers that have made sure of some. Requests carry it apart.
+    #[serde(skip)]
+    pub keeps_places: bool,
 }
 
 impl Default for Commit {
@@ -67,9 +71,9 @@ impl Default for Commit {
 impl Commit {
     /// Steps without a condition. Their replies may take as much as a commit may.
     pub fn of(steps: Vec<Step>) -> Self {
-        let (expected, watched, rank, units, due_before) = Default::default();
+        let (expected, watched, rank, units, due_before, keeps_places) = Default::default();
         let reply_bytes_max = COMMIT_BYTES_MAX;
-        Self { steps, expected, watched, reply_bytes_max, rank, units, due_before }
+        Self { steps, expected, watched, reply_bytes_max, rank, units, due_before, keeps_places }
     }
 
     /// How many *positions* it has: those of its steps, then of its expected versions, then of its

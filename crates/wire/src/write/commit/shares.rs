@@ -90,6 +90,16 @@ pub struct Share {
     pub times: Option<Times>,
 }
 
+/// What a share's leader must know of the whole commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manner {
+    /// Whether what it writes to one key may rest on another key. It then relies on no item that a cell
+    /// [may have deleted](crate::snapshot::UNHEARD_LEAD_MILLIS) unheard.
+    pub spans_keys: bool,
+    /// [As in the commit](Commit::keeps_places).
+    pub keeps_places: bool,
+}
+
 /// What a router asks of a cell's leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
@@ -98,16 +108,15 @@ pub enum CommitRequest {
     Mark,
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
     /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
-    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool, spans_keys: bool },
+    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool, manner: Manner },
     /// Runs the last share, and records the outcome. The others are `prepared`, and have seen no expiry after
-    /// `expiry_seen`. A commit `spans_keys` if what it writes to one key may rest on another key. No share of it
-    /// relies on an item that a cell [may have deleted](crate::snapshot::UNHEARD_LEAD_MILLIS) unheard.
+    /// `expiry_seen`.
     Decide {
         id: CommitId,
         share: Share,
         prepared: Vec<Prepared>,
         expiry_seen: UnixMillis,
-        spans_keys: bool,
+        manner: Manner,
     },
     /// Ends a prepared share. If its commit has taken effect, the `others` may not have heard so yet.
     Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared> },
