@@ -14,7 +14,7 @@ There was a second way. If the gateway died between two marks, or a cell was dow
 - A cell that was down follows a mark that may be hours old. So it takes no write to that database while it has had no news of its hold for 1.5 s, or none under its present leader.
 - Once all cells hold, the gateway asks them again, since one may have given slots to a cell that it doesn't know. This rule is only argued, and has no test.
 - The gateway releases the holds after half of its deadline, pauses for 100 ms, and begins anew. Otherwise a flush beside a dead cell would fail the other cells' commits.
-- After half a second of flushes that follow each other closely, the deciding cell lets none begin until it has held none for 100 ms. Without that, four clients that kept flushing failed 3 of 8 `MSET`s, where STARVE.
+- After half a second of flushes that follow each other closely, the deciding cell lets none begin until it has held none for 100 ms. Without that, four clients that kept flushing failed 3 of 8 `MSET`s in 8 s. With it none of 335 failed, and the slowest took 0.56 s.
 
 | option | why it lost |
 |---|---|
