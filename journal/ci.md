@@ -171,7 +171,7 @@ The cases used about 0.35 cores on average. Only one failed: bug 423's transacti
 
 | step | what it gains by itself | what it risks |
 |---|---|---|
-| The comparisons with Redis keep their data in memory. | 19 CPU minutes of the random commands. With Redis's own tests they now take 29, where the record had guessed 83. | Items move by the clock, so about half as many move for each command: 16,000 in 100,000 commands, where 100 are required. |
+| The comparisons with Redis keep their data in memory. | 19 CPU minutes of the random commands. With Redis's own tests they now take 29, where the record had guessed 83. | Items move by the clock, so about half as many move for each command. One case of 100,000 commands had 23,000 moves, where 100 are required. |
 | The simulation has the profile `checked`. | It ran 1.24 times as fast, with the same results. That saves about 28 CPU minutes, and its build costs 16. | Nothing, since it has the same assertions. |
 | `default-members` makes `cargo run --release` share the package's build. | 9 CPU minutes, which ran beside the floods. | A bare `cargo test` tests only the program's package. |
 | The last of the long tests in virtual time run beside the floods, kept off 16 cores. | Up to 61 CPU minutes leave the first stage, or about two minutes. | The floods share the caches and memory with them. They had a build beside them before. |
@@ -210,8 +210,9 @@ The record probably also lacks the CPU time of servers that a case leaves to end
 | Lower the least share to half a core, and the factor only to 1.5. | The replay took 10.4 minutes with up to 57 jobs at once, which is worse in both. |
 
 **The README's command.** A test that takes over about 20 s is marked `#[ignore = "long"]`, and `sample.rs` gives the simulation eight seeds of each workload and of six modes in their place.
-What is left adds up to 38 CPU minutes, and the build to 25. Cargo runs one test program after another, and the recorded times give about nine minutes for that on eight cores, after the build.
+What is left took 34 CPU minutes, and the build to 25. Cargo runs one test program after another, and the recorded times give about nine minutes for that on eight cores, after the build.
 Four of those are tests on real clusters, which mostly wait. `--quick` runs the same tests from the queue, with the linters.
+On four cores of a busy machine, with the tests built, it took 814 s, and all 2,294 jobs passed at this crowding.
 We considered `test = false` for the long files, but `cargo check --all-targets` would then skip them. A variable for the number of seeds would have needed a condition on every check of a rare path.
 
 The simulation spends 12% of its time in `memcmp`, and comparisons of `Lineage` and `SavedState` are high in its profile. We didn't follow that up.
