@@ -167,7 +167,7 @@ Waiting for the simulation, and 0.7's new cases, had brought a whole run to 35 m
 No case's limits, workload or seed changed in what follows. **The minutes here are calculated, and no whole run had been timed.**
 
 We first measured what the record lacked: 176 known-bug cases and 1,861 tests, about eight at once on four cores of a machine at a load of 60 to 80.
-The cases used about 0.35 cores on average. Only one failed: bug 423's transaction of 70 MB got `UNAVAILABLE`, presumably at its deadline. It has no fault and needs no disk, so it now has its data in memory.
+The cases used about 0.35 cores on average. Only one failed: bug 423's transaction of 70 MB got `UNAVAILABLE`, presumably at its deadline. It passed with its data in memory, but stays on the disk, since a case isn't eased for having failed.
 
 | step | what it gains by itself | what it risks |
 |---|---|---|

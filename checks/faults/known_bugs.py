@@ -54,7 +54,7 @@ HURRIED = {
 # These run with them. Their links take half of a write's deadline, and a crowd's syncs can take the rest.
 SLOW_LINKS = {"large_writes_fail_with_no_fault", "slow_follower_fails_large_writes"}
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
-BULKY_BUGS = {217, 272, 280, 281, 298, 304, 315, 327, 329, 423}
+BULKY_BUGS = {217, 272, 280, 281, 298, 304, 315, 327, 329}
 # These allow a gap of 2 s, and other cases' syncs alone can cause nearly that.
 STOPS = {"stop_beside_a_slow_follower", "sound_follower_stops_beside_a_slow_one"}
 
