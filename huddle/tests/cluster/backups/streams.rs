@@ -122,3 +122,25 @@ fn the_other_end_of_a_named_pipe_is_not_left_waiting_by_a_refusal() {
     assert!(fs::read(&pipe).unwrap().is_empty());
     fails_saying(backup.wait_with_output().unwrap(), "--resume needs a file");
 }
+
+#[test]
+fn a_standard_output_that_could_keep_no_whole_backup_is_refused() {
+    let cluster = TestCluster::start(3);
+    store_sample(&mut cluster.redis());
+    let backup = |rest: &str| {
+        let script = format!("set -o pipefail; \"$0\" backup --gateway \"$1\" --to {rest}");
+        let mut shell = Command::new("bash");
+        shell.args(["-c", &script, PROGRAM, cluster.address()]);
+        shell.current_dir(cluster.scratch.path()).output().unwrap()
+    };
+    for rest in ["- >saved 2>&1", "- 2>&1 | cat >saved", "/dev/stdout 2>&1 | cat >saved"] {
+        assert!(!backup(rest).status.success(), "{rest}");
+        let saved = fs::read_to_string(cluster.scratch.path().join("saved")).unwrap();
+        assert!(saved.contains("standard error goes there too"), "{saved}");
+    }
+    for rest in ["- >&-", "- >/dev/null"] {
+        fails_saying(backup(rest), "is closed, or is /dev/null");
+    }
+    succeeds(backup("- >saved 2>/dev/null"));
+    report(&cluster, "restore --check --from", &cluster.scratch.path().join("saved"));
+}

@@ -18,7 +18,17 @@ const DRAIN_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 
 /// The stream that `--to` names, if it names one. This waits for a pipe's reader.
 pub fn open_output(path: &Path) -> anyhow::Result<Option<File>> {
-    open(path, io::stdout().as_fd(), File::options().write(true))
+    let output = open(path, io::stdout().as_fd(), File::options().write(true))?;
+    if let Some(it) = output.as_ref().map(File::metadata).transpose()? {
+        // Rust's runtime puts /dev/null in the place of a closed descriptor.
+        let is_null = fs::metadata("/dev/null").is_ok_and(|null| is_same(&it, &null));
+        ensure!(!is_null, "standard output is closed, or is /dev/null");
+        ensure!(
+            !is_same(&it, &metadata_of(io::stderr().as_fd())?),
+            "standard error goes there too, as with 2>&1 or nohup, and would damage the backup"
+        );
+    }
+    Ok(output)
 }
 
 /// The stream that `--from` names, if it names one. This waits for a pipe's writer.
@@ -41,8 +51,15 @@ fn open(
 
 /// Whether a report on standard output would land in this stream, as with `/dev/stdout`.
 pub fn is_standard_output(stream: &File) -> io::Result<bool> {
-    let standard = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
-    stream.metadata().map(|it| (it.dev(), it.ino()) == (standard.dev(), standard.ino()))
+    Ok(is_same(&stream.metadata()?, &metadata_of(io::stdout().as_fd())?))
+}
+
+fn metadata_of(descriptor: BorrowedFd<'_>) -> io::Result<fs::Metadata> {
+    File::from(descriptor.try_clone_to_owned()?).metadata()
+}
+
+fn is_same(one: &fs::Metadata, other: &fs::Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
 }
 
 /// Returns once all that was written has been read from the pipe, or is on the disk. A small backup
