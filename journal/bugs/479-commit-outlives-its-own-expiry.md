@@ -39,3 +39,6 @@ An excuse by distance would still be wrong: "now plus 50 ms" is a time that a sc
 `so_does_the_end_of_the_next_round` failed before, and passes now. The test of expiries that move expected two commits, of which the second was late. It now expects a third, in time.
 
 The cost falls on a script that sets an expiry as a time of day, reads that key, and takes longer to commit than the key lives. It gets `UNAVAILABLE` and changes nothing, as `docs/scripts.md` says. A time to live, as of `PEXPIRE`, is still no deadline. That is so even where it runs from the script's reading of `TIME`: such a script, like any that compares `TIME` with a number, may take effect after the time that it has in mind.
+
+**Checked by another model,** with five limiters and locks, and four clients on each key. None failed with lives of 5 ms or more. With 1 ms, those that read their key back failed as described, and so did one that doesn't: [bug 500](500-limiters-miss-each-others-expiry.md).
+With 48 clients on crowded cores, one that reads its key back failed no call with rounds of 20 ms, but some took a second.

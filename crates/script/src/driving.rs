@@ -38,6 +38,7 @@ const GUESS_DIVISOR: u32 = 3;
 /// So many runs may scout at once. Guessed: a cell that is down then leaves most runners free.
 const SCOUTS_MAX: usize = 4;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
+const TOO_LATE: &str = "scripts that shared a commit missed an expiry that one of them had set";
 
 /// An attempt's result, and whether another writer got in its way.
 pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
@@ -274,7 +275,12 @@ impl Driver {
         Err(uncommitted(match why {
             Uncommitted::Conflict => {
                 (self.observe)(Note::Conflict);
-                return Ok(attempt.conflicted());
+                let next = attempt.conflicted();
+                return match attempt.is_too_late_together() {
+                    // Whoever has joined the calls parts them after a refusal.
+                    true => Err(failed(ClientError::Unavailable(TOO_LATE.into()))),
+                    false => Ok(next),
+                };
             }
             Uncommitted::Limit { step, limit } => {
                 Uncommitted::Limit { step: attempt.task_of(Some(step)), limit }

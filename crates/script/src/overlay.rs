@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use huddle_base::{Seeded, SeededSet};
+use huddle_base::{Seeded, SeededSet, UnixMillis};
 use huddle_commands::limits::COMMAND_KEYS_MAX;
 use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
 use huddle_wire::step::Step;
@@ -39,6 +39,8 @@ pub(crate) struct Overlay<'a> {
     /// With the last task to touch each.
     touched: IndexMap<Bytes, usize, Seeded>,
     ties: BTreeSet<(usize, usize)>,
+    /// The run's own expiry when the first task had ended.
+    first_expiry: Option<UnixMillis>,
     /// None until a key was missing.
     guessed_commands: Option<usize>,
     /// The keys that it wasn't given, and the tasks that came to those.
@@ -67,6 +69,7 @@ impl<'a> Overlay<'a> {
             task: 0,
             touched,
             ties: BTreeSet::new(),
+            first_expiry: None,
             stand_ins,
             scout,
             guessed_commands: None,
@@ -74,6 +77,13 @@ impl<'a> Overlay<'a> {
             lacks: Lacks::new(),
             made_bytes: 0,
             if_never_ending,
+        }
+    }
+
+    pub fn begin_task(&mut self, place: usize) {
+        self.task = place;
+        if place == 1 {
+            self.first_expiry = self.keys.own_expiry();
         }
     }
 
@@ -183,6 +193,8 @@ impl<'a> Overlay<'a> {
     pub fn done(self, replies: Vec<Bytes>) -> Ending {
         let (time_use, touched) = (self.keys.time_use(), self.touched.into_iter().collect());
         let (own_expiry, steps) = (self.keys.own_expiry(), self.keys.into_steps());
-        Ending::Done { replies, steps, touched, ties: self.ties, time_use, own_expiry }
+        let (ties, is_expiry_shared) =
+            (self.ties, self.task > 0 && own_expiry != self.first_expiry);
+        Ending::Done { replies, steps, touched, ties, time_use, own_expiry, is_expiry_shared }
     }
 }

@@ -51,7 +51,7 @@ pub(crate) fn perform_with(
     let (mut lacks, mut invalid, mut replies) = (Vec::new(), Vec::new(), Vec::new());
     let mut reply_bytes = 0;
     let result = work.tasks.iter().enumerate().try_for_each(|(place, task)| {
-        overlay.task = place;
+        overlay.begin_task(place);
         overlay.keys.renew_allowance();
         if task.is_lua() && !overlay.is_guessing() {
             if_never_ending(crashed(place));

@@ -105,6 +105,8 @@ pub enum Ending {
         time_use: TimeUse,
         /// The first expiry that it has set, and then found still to come.
         own_expiry: Option<UnixMillis>,
+        /// Whether the first task wouldn't have had that expiry by itself.
+        is_expiry_shared: bool,
     },
     /// It touched a key that it wasn't given.
     Wants {

@@ -101,6 +101,7 @@ impl Running {
             ties: Default::default(),
             replies: Vec::new(),
             own_expiry: keys.own_expiry(),
+            is_expiry_shared: false,
             steps: keys.into_steps(),
             touched,
             time_use,

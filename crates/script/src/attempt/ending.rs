@@ -14,7 +14,8 @@
 //!
 //! **Expiries.** An item that has expired since the run has another version. One whose expiry the run has set itself
 //! has not, so the commit is due before the first of those that it has then found alive. That holds in every run, even if
-//! the expiry follows the time: a script that can't commit within its own key's life fails.
+//! the expiry follows the time: a script that can't commit within its own key's life fails. Calls that only share
+//! a commit are given back instead, to run apart.
 
 use std::collections::BTreeSet;
 
@@ -58,7 +59,15 @@ impl Attempt {
             {
                 self.ran(Ending::stopped(self.tasks.len() - 1, too_much("read")))
             }
-            Ending::Done { replies, mut steps, touched, ties, time_use, own_expiry } => {
+            Ending::Done {
+                replies,
+                mut steps,
+                touched,
+                ties,
+                time_use,
+                own_expiry,
+                is_expiry_shared,
+            } => {
                 let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
@@ -80,7 +89,7 @@ impl Attempt {
                 steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
                 if let Next::Commit { commit } = &mut next {
-                    commit.due_before = own_expiry;
+                    (commit.due_before, self.is_expiry_shared) = (own_expiry, is_expiry_shared);
                     if self.given.watched.is_empty() {
                         commit.units = units_of(commit, &self.given.units, &last_tasks, &ties)
                             .unwrap_or_default();

@@ -28,6 +28,8 @@ const FIRST_HOLD: Duration = Duration::from_millis(50);
 /// It also holds for this many times the longest run so far. Guessed: the records must travel too, and the
 /// machine may get busier. A lock that is too long costs nothing, since the commit ends it.
 const HOLD_FACTOR: u32 = 4;
+/// So many commits of several units may miss an expiry of their own. Derived: any may miss the end of one round.
+const SHARED_MISSES_MAX: u32 = 2;
 
 /// What an attempt is given beside its tasks.
 #[derive(Clone, Debug, Default)]
@@ -84,6 +86,10 @@ pub struct Attempt {
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
     conflicts: u32,
+    /// Whether the commit under way is due before an expiry that the first task alone would escape, and how many such
+    /// have had a conflict.
+    is_expiry_shared: bool,
+    misses: u32,
     longest_run: Duration,
     guessing: Guessing,
     sent: Sent,
@@ -131,6 +137,8 @@ impl Attempt {
             rank,
             locked,
             conflicts,
+            is_expiry_shared: false,
+            misses: 0,
             longest_run: Duration::ZERO,
             guessing: Guessing::default(),
             sent: Sent::Nothing,
@@ -142,6 +150,11 @@ impl Attempt {
     /// Whether another writer has made it begin again.
     pub fn has_conflicted(&self) -> bool {
         self.conflicts > 0
+    }
+
+    /// Whether its units should run apart. One may have found alive what another gave a life shorter than a commit.
+    pub fn is_too_late_together(&self) -> bool {
+        self.misses >= SHARED_MISSES_MAX && self.given.units.iter().any(|&unit| unit > 0)
     }
 
     /// The time of day that the clocks of all its keys' cells must have reached before the next step.
@@ -239,6 +252,7 @@ impl Attempt {
         }
         probe::hit("script: a key had changed");
         self.conflicts += 1;
+        self.misses += u32::from(self.is_expiry_shared);
         self.keys.values_mut().for_each(|held| held.anchor = None);
         if self.given.watched.is_empty() {
             return self.start_again();
@@ -322,7 +336,7 @@ impl Attempt {
     }
 
     fn send(&mut self, sent: Sent, commit: Commit) -> Next {
-        self.sent = sent;
+        (self.sent, self.is_expiry_shared) = (sent, false);
         Next::Commit { commit: Commit { rank: self.rank, ..commit } }
     }
 }

@@ -211,6 +211,33 @@ fn so_does_the_end_of_the_next_round() {
 }
 
 #[test]
+fn calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help() {
+    let reads_first = "local found = redis.call('EXISTS', 'a')
+        redis.call('SET', 'a', 1, 'PXAT', math.floor(redis.call('TIME')[2] / 1000) + 1) return found";
+    let reads_last =
+        "redis.call('SET', 'a', 1, 'PXAT', math.floor(redis.call('TIME')[2] / 1000) + 1)
+        return redis.call('EXISTS', 'a')";
+    for (text, units, helps) in
+        [(reads_first, [0, 1], true), (reads_first, [0, 0], false), (reads_last, [0, 1], false)]
+    {
+        let script = Script { text: text.into(), may_write: true, ..Script::default() };
+        let (tasks, store) = (vec![Task::Script(script.into()); 2], &mut Store::default());
+        store.set("a", "1");
+        let given =
+            Circumstances { units: units.into(), reply_bytes_max: 100, ..Default::default() };
+        let (attempt, next) = Attempt::begin(tasks.into(), given);
+        let mut caller = Caller(attempt, next);
+        for is_parted in [false, helps] {
+            caller = caller.pause(store);
+            store.millis += 100;
+            caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+            assert!(caller.0.has_conflicted());
+            assert_eq!(caller.0.is_too_late_together(), is_parted, "{units:?} of {text}");
+        }
+    }
+}
+
+#[test]
 fn after_a_conflict_the_keys_are_locked_and_the_newer_value_is_moved() {
     let store = &mut Store::default();
     store.set("a", "old");
