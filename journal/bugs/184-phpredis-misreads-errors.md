@@ -112,3 +112,5 @@ So each reply that makes phpredis raise gives some client a wrong answer or a ha
 `a_failed_transaction_in_a_pipeline_raises` and the case `clients/phpredis_pipeline_looks_empty` are expected to fail.
 
 **Outside the promises.** What is left is the client's doing, and happens with Redis too. [The steps for switching over](../../docs/coming-from-redis.md#switching-over) have the setting that avoids it. That is [no fix](../assumptions.md), and its tests stay.
+
+That setting was at first one `ECHO` after connecting. A model that tested it closed the connection, phpredis 5.3.7 reconnected unnoticed, and the next failure gave `[]` again. So the `ECHO` now begins each pipeline, which the case checks with `--echo`.

@@ -22,3 +22,5 @@ Exit code 0 speaks of that instant. No check can do more, since a tool may itsel
 **Cost.** Each check is eight small queries, which the gateway's counters include. It needs a cell that serves, so a tool now waits at its end while none does, within `--retry-for`.
 
 **Test.** The case `tools/paused_gateway_hides_a_recovery` in `checks/finds` depended on a race, so CI excused its wrong answer. It now also drops the gateway's packets to and from the servers until 2 s after it wakes. The old code then failed it in five runs of five, and it must pass.
+
+**Checked by another model,** which read the fix and ran the cases of bugs 484, 488, 489 and 490. It found nothing.

@@ -12,3 +12,5 @@ A run that found the note gone just after writing to it also listed none, since 
 **Cost.** A needless repeat prints a cautious report. So may one of two shards that end at the same moment, and the other then lists none.
 
 **Test.** The case `tools/repeated_shard_vouches_for_the_others` in `checks/finds` deletes the note. It failed on 0.7, and passes.
+
+**Checked by another model.** The case passes, and a shard that is repeated through standard input lists the other as not known to be restored.
