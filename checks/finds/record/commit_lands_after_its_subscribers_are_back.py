@@ -14,12 +14,20 @@ from case_rig import CONTROL, until
 from clock_lab import run_in_lab
 
 IS_CUT = "--cut" in sys.argv or CONTROL
+# The commit is known by its size, among the bytes that wait in the gateway's kernel.
+PADDING_BYTES = 5000
+
+
+def connections(gateway):
+    """For each, the bytes that it has yet to send, and its port."""
+    lines = subprocess.check_output(["ss", "-tnpH", "state", "established"], text=True).splitlines()
+    own = [it.split() for it in lines if f"pid={gateway.child.pid}," in it]
+    return [(int(it[1]), it[2].rpartition(":")[2]) for it in own]
 
 
 def drop(table, gateway, ports):
     """Its open connections are named too, since a dead process's packets have no group."""
-    lines = subprocess.check_output(["ss", "-tnpH", "state", "established"], text=True).splitlines()
-    own = {it.split()[2].rpartition(":")[2] for it in lines if f"pid={gateway.child.pid}," in it}
+    own = {port for _, port in connections(gateway)}
     rule = f"add rule inet {table} c tcp dport {{ {', '.join(map(str, ports))} }}"
     rules = (
         f"add table inet {table}; add chain inet {table} c {{ type filter hook output priority 0; }};"
@@ -59,8 +67,10 @@ def case(lab):
     subscriber = subscribe()
     assert writer.pipeline(transaction("SET", key, "old"))[-1] == ["OK", 1]
     drop("data", lab.gateways[0], [lab.data_port(it.id) for it in lab.cell(cell)])
-    writer.send_all(transaction("SET", key, "new"))
-    time.sleep(0.15)
+    commands = transaction("SET", key, "new")
+    commands.insert(1, ("SET", key, "x" * PADDING_BYTES))
+    writer.send_all(commands)
+    until("it is sent", lambda: any(unsent > PADDING_BYTES for unsent, _ in connections(lab.gateways[0])), 3, 0.01)
     if IS_CUT:
         drop("hub", lab.gateways[0], [lab.data_port(it) + 1 for it in lab.coordinators])
         other.pipeline(transaction("EXISTS", key, channel="other"))
