@@ -28,4 +28,4 @@ The simulation takes each two successive queries of a router as a pipeline, in b
 
 **Cost.** A batch of several queries compares one number for each cell and query. A query that began early is asked again, as those behind one that met a write always were. Neither was timed.
 
-**Checked by another model.** Pipelines of 500 `HUDDLE.FETCH`es or 2,000 `MGET`s, beside writes and expiries, all ended, and the counter in them never fell. Where every query read that busy counter, 500 took 656 queries.
+**Checked by another model.** Pipelines of 500 `HUDDLE.FETCH`es or 2,000 `MGET`s, beside writes and expiries, all ended, and the counter in them never fell. Where every query read that busy counter, 500 took 656 queries. Nor did 206 pipelines fall beside moves, transactions, kills and pauses, but 0.7 passed that run too.
