@@ -43,3 +43,31 @@ One gateway, 24 servers of 0.7 on four busy cores, 300 queries a second, values 
 The wrong guess came with [bug 497's fix](bugs/497-simulate-judges-by-the-format.md). Traces had always been played to gateways that took the mean server to be a quarter
 busy, and captures to gateways that took it to be idle. We gave both the first. With a real gateway's 10,000 copies, it then copied whole sets, which a quiet
 cluster's gateway never does. The model now works the utilization out from the servers' work.
+
+## 2. Memory that follows the cluster's size
+
+| limit | 0.7 | now | how to change it |
+|---|---|---|---|
+| a cell's evidence | 2 MiB, fixed at the founding | 2 MiB at first, and up to 256 bytes an item or 64 MiB once its tables are crowded | `huddle admin evidence-bytes` |
+| a server's bundles | 1 GiB | a sixth of the capacity or 1 GiB, within a quarter of the machine's memory | raise the capacity, or restart with `--bundle-memory` |
+| a gateway's signs | 128 MiB | that, or a 16,384th of all servers' capacity, within an eighth of the machine's memory | restart it, with `--sign-bytes` if need be |
+
+At the target those are 64 MiB, 6 GiB and 0.9 GiB. A cluster that an earlier release founded keeps its 2 MiB until it is told otherwise, since the map can't show
+whether somebody chose that. The status names whichever of the three is short.
+
+| fan-out | `tallow` | `bazaar` | `storefront` | `feed` |
+|---|---|---|---|---|
+| 0.7's defaults | 4.07 | 7.55 | 14.4 | 21.0 |
+| the new defaults, but 1 GiB of bundles | not run | not run | 12.1 | 13.3 |
+| the new defaults, but 4.5 GiB of bundles and 1 GiB of signs | 2.26 | 6.10 | 1.77 | 1.71 |
+| **the new defaults** | **2.29** | **6.12** | **1.77** | **1.54** |
+
+**Using memory only as it is needed.** Bundles always did. The other two were harder, because 399 servers and 400 gateways must still fit on one machine.
+
+- *Evidence in zeroed pages,* which the kernel supplies when they are touched, was not built. Hashing touches every page within 16,000 items.
+- *Evidence that grows whenever it is crowded* would reach 64 MiB in every cell under one-off queries. So the cell's items bound it too. It forgets what it had when it
+  grows. That happens once in a leader's term, early, and again only when the cell's items double. We didn't time the pause for filling 64 MiB; 0.7 allowed the same at an election.
+- *A table of signs that may reach 1 GiB* takes over 20 MB for its empty pages, which would be 9 GB for 400 gateways. It can't split its pages later, since it keeps only
+  fingerprints. So a gateway sizes it from the map when it starts. One that has outlived much growth needs a restart, and the status says so.
+
+The client library keeps 128 MiB unless its user sets more, since it is a guest in another program.

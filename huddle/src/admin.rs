@@ -48,6 +48,11 @@ enum Order {
         #[arg(value_name = "auto|VISITS")]
         price: String,
     },
+    /// Set the most memory in which one cell counts what is read together, up to 64MiB
+    EvidenceBytes {
+        #[arg(value_parser = huddle_base::bytes_from::<u64, 1>)]
+        bytes: u64,
+    },
     /// Turn panels on or off. Bundles need them; without them, no write depends on another cell
     Panels {
         #[arg(value_parser = ["on", "off"])]
@@ -101,6 +106,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
+        Order::EvidenceBytes { bytes } => ("EVIDENCE-BYTES", Some(bytes.to_string()), "done"),
         Order::Panels { state } => ("PANELS", Some(state), "done"),
         Order::AcceptClocks => ("ACCEPT-CLOCKS", None, UNDER_WAY),
         Order::Pause => ("PAUSE", None, "done"),

@@ -1,6 +1,6 @@
 //! Runs in which servers hold bundles. Ledgers would buy few in so short a time, so an operator orders them.
 
-use huddle_node::{BundleConfig, Node};
+use huddle_node::{BundleConfig, BundleMemory, Node};
 use huddle_wire::control::Control;
 use huddle_wire::{MoveBudget, RequestId};
 use rand::Rng;
@@ -18,7 +18,7 @@ const HOLDERS: usize = 3;
 /// Pages are so short that a few keys make several. Every other server has even a lone reader wait for a new value.
 pub(crate) fn config(server: usize) -> BundleConfig {
     let misses_max = [0, BundleConfig::default().misses_max][server % 2];
-    BundleConfig { memory_bytes: 1 << 20, list_page_copies: 2, misses_max }
+    BundleConfig { memory: BundleMemory::Bytes(1 << 20), list_page_copies: 2, misses_max }
 }
 
 /// In three seeds of four, the budget doesn't soon put an end to copies.

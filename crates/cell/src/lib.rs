@@ -105,8 +105,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::{CellClock, Time};
-pub use huddle_copies::BundleConfig;
 use huddle_copies::Bundles;
+pub use huddle_copies::{BundleConfig, BundleMemory};
 use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;

@@ -49,6 +49,7 @@ impl Observations<'_> {
             Order::SetAutomaticMoveBudget => settings.move_budget == MoveBudget::Auto,
             Order::SetReadLimit(limit) => settings.read_limit == limit,
             Order::SetMovePrice(price) => settings.move_price == price,
+            Order::SetEvidenceBytes(bytes) => settings.evidence_bytes == bytes,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
             Order::UsePanels(uses) => committed.ordered.uses_panels == uses,
             _ => true,

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
+use huddle_placement::EVIDENCE_BYTES_MAX;
 use huddle_wire::coordination::{Order, Report};
 use huddle_wire::recovery::Losses;
 use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId};
@@ -60,6 +61,12 @@ impl<'a> Observations<'a> {
             }
             Order::SetReadLimit(limit) => draft.to_mut().map_mut().settings.read_limit = limit,
             Order::SetMovePrice(price) => draft.to_mut().map_mut().settings.move_price = price,
+            Order::SetEvidenceBytes(bytes @ 1..=EVIDENCE_BYTES_MAX) => {
+                draft.to_mut().map_mut().settings.evidence_bytes = bytes
+            }
+            Order::SetEvidenceBytes(_) => {
+                return Err(Never("the memory for evidence must be from 1 byte to 64 MiB".into()));
+            }
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cells(draft, 1)?,
             Order::AddCells(count) => self.add_cells(draft, count.into())?,

@@ -43,7 +43,7 @@ mod grantor;
 mod holder;
 mod sharing;
 
-pub use bundles::{BundleConfig, Bundles, MEMORY_OVERHEAD_BYTES};
+pub use bundles::{BundleConfig, BundleMemory, Bundles, MEMORY_OVERHEAD_BYTES};
 pub use fences::{Fences, KnownFences};
 pub use grantor::{
     Action, Address, Breadth, Counts, Grantor, IN_USE_FOR, Member, RosterChange, Wish,

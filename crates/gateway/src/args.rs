@@ -54,9 +54,10 @@ pub struct Args {
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: usize,
     /// Memory for the few keys by which it finds each bundle or gathered read group; with 0 it uses no bundle
-    #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().sign_bytes_max)]
+    /// [default: 128MiB, or 64MiB for each TiB of all servers' capacity, up to an eighth of the machine's memory]
+    #[arg(long, value_name = "BYTES")]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
-    pub sign_bytes: usize,
+    pub sign_bytes: Option<usize>,
     /// Which servers answer reads [default: any]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
@@ -196,7 +197,10 @@ impl Args {
             domain: self.domain.clone(),
             copies: self.copies,
             hint_bytes_max: self.hint_bytes,
-            sign_bytes_max: self.sign_bytes,
+            sign_bytes_max: self.sign_bytes.unwrap_or(defaults.sign_bytes_max),
+            large_cluster_sign_bytes_max: self
+                .sign_bytes
+                .unwrap_or_else(|| (huddle_net::machine_memory_bytes() / 8) as usize),
             value_bytes_max: self.router_value_bytes(self.thread_count()),
             // Each connection waits for its batch, and the budget bounds what batches ask for.
             sheds_backlog: false,

@@ -84,6 +84,11 @@ pub struct Worker {
 pub struct Running<'a>(&'a AtomicUsize);
 
 impl Gateway {
+    /// The counters of the router that keeps all threads' hints and signs.
+    pub fn background_counters(&self) -> huddle_client::Counters {
+        self.first_client.get().map(Client::counters).unwrap_or_default()
+    }
+
     pub fn new(args: Args, passwords: Passwords) -> Self {
         // Half of what strangers may take is then for TLS.
         let halves = if args.tls_certificate.is_some() { 2 } else { 1 };

@@ -26,6 +26,7 @@ mod hello;
 #[cfg(feature = "http")]
 pub mod http;
 mod listener;
+mod machine;
 mod membership;
 mod names;
 mod outbox;
@@ -42,6 +43,7 @@ pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
+pub use machine::machine_memory_bytes;
 pub use membership::{Accepting, Acceptor};
 pub use outbox::Outbox;
 pub use password::{Password, read_password};

@@ -43,7 +43,7 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Storage};
-pub use huddle_cell::{Arrival, Attempt, BundleConfig, Reader, Served, WaitCounts};
+pub use huddle_cell::{Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;

@@ -90,10 +90,11 @@ impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
         let mut copies = Copies::new(id, options.copies);
         copies.follow_map(Time::ZERO, &map);
+        let sign_bytes = options.sign_bytes(map.live_cells().count(), map.settings.capacity_bytes);
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
-            signs: Lock::new(Signs::new(options.sign_bytes_max)),
+            signs: Lock::new(Signs::new(sign_bytes)),
             user_news: Arc::default(),
             proofs: Lock::default(),
             progress: Progress::new(map.generation()),

@@ -21,6 +21,8 @@ pub struct Options {
     pub hint_bytes_max: usize,
     /// The most memory for signs: the few keys by which a set is found. With zero, it uses no bundle.
     pub sign_bytes_max: usize,
+    /// In a large cluster, signs may take more than that, up to this. The cluster's size counts as of the router's start.
+    pub large_cluster_sign_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
     pub keys_in_flight_max: usize,
     /// The most bytes in all unfinished writes, likewise.
@@ -42,11 +44,24 @@ impl Default for Options {
             copies: 10_000,
             hint_bytes_max: 64 << 20,
             sign_bytes_max: 128 << 20,
+            large_cluster_sign_bytes_max: 0,
             keys_in_flight_max: 1 << 18,
             write_bytes_max: 512 << 20,
             value_bytes_max: 512 << 20,
             sheds_backlog: true,
         }
+    }
+}
+
+impl Options {
+    /// A byte of signs serves so many bytes of servers' capacity. Measured with values of 2 KB: `journal/real-proportions.md`.
+    const CAPACITY_PER_SIGN_BYTE: u64 = 16_384;
+
+    /// The most memory for signs, in a cluster of that many cells and that capacity.
+    pub fn sign_bytes(&self, cells: usize, capacity_bytes: u64) -> usize {
+        let needed =
+            (capacity_bytes / Self::CAPACITY_PER_SIGN_BYTE).saturating_mul(3 * cells as u64);
+        self.sign_bytes_max.max(needed.min(self.large_cluster_sign_bytes_max as u64) as usize)
     }
 }
 

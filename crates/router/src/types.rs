@@ -319,6 +319,8 @@ pub struct Counters {
     pub signs: u64,
     /// Memory that they take now.
     pub sign_bytes: u64,
+    /// Whether signs are being dropped for lack of memory now.
+    pub are_signs_full: bool,
     /// Keys in unfinished queries and writes now.
     pub keys_in_flight: u64,
     /// Queries that wait for room under the limit, or in a cell's window, now.

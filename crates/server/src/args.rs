@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use huddle_base::{bytes_from, parse_address};
+use huddle_node::BundleMemory;
 use huddle_node::{Config, Host};
 use huddle_wire::own_limits::OwnLimits;
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
@@ -95,8 +96,9 @@ pub struct Args {
     #[arg(long, value_parser = huddle_base::parse_capacity, value_name = "BYTES")]
     pub founding_capacity: Option<u64>,
     /// Memory for bundles, which are cached copies of other cells' items; they also count toward the capacity
-    #[arg(long, default_value = "1GiB", value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
-    pub bundle_memory: u64,
+    /// [default: a sixth of the capacity or 1GiB if that is more, but at most a quarter of the machine's memory]
+    #[arg(long, value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
+    pub bundle_memory: Option<u64>,
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
@@ -131,7 +133,7 @@ pub struct SettingsArgs {
     /// ones), off, N items a second, or a multiple of the mean such as 1.5x [default: auto]
     #[arg(long, value_name = "auto|off|N|Nx")]
     pub read_limit: Option<huddle_wire::ReadLimit>,
-    /// Memory in which one cell counts what is read together; no more than 64MiB is used [default: 2MiB]
+    /// The most memory in which one cell counts what is read together; no more than the default is used [default: 64MiB]
     #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
     /// Bytes a second that one cell takes in by moves; a quarter of it while it serves reads [default: 16MiB]
@@ -224,7 +226,10 @@ impl Args {
         };
         let mut config = Config::new(server, coordinators, self.founders as usize, seed);
         config.calls_data_ports = true;
-        config.bundles.memory_bytes = self.bundle_memory;
+        config.bundles.memory = match self.bundle_memory {
+            Some(bytes) => BundleMemory::Bytes(bytes),
+            None => BundleMemory::ByCapacity { machine_bytes: huddle_net::machine_memory_bytes() },
+        };
         config.places_by_tag = !self.ignore_tags;
         let capacity = self.settings.capacity.or(self.founding_capacity);
         config.settings = SettingsArgs { capacity, ..self.settings.clone() }.settings();

@@ -113,6 +113,33 @@ fn the_status_says_when_the_budget_holds_the_gain_back_and_its_command_helps() {
 }
 
 #[test]
+#[ignore = "long"]
+fn the_status_says_which_memory_holds_the_gain_back() {
+    let cluster = TestCluster::start_with(24, |options, _| {
+        options.settings.evidence_bytes = Some(4096);
+        options.server_args.push("--bundle-memory=20KiB".into());
+        options.gateway_args.extend(["--sign-bytes=1KiB".into(), "--copies=0".into()]);
+    });
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let items = keys("item", 4000);
+    fill(&mut redis, &items);
+    let sets = Vec::from_iter(
+        (0..200).map(|_| Vec::from_iter(items.choose_multiple(&mut random, 40).cloned())),
+    );
+    let mut wait_for = |named: &[&str], unnamed: &str| {
+        wait_until(&format!("{named:?} are named"), || {
+            (0..100).for_each(|_| _ = fetch(&mut redis, sets.choose(&mut random).unwrap()));
+            let status = cluster.status_text();
+            named.iter().all(|it| status.contains(it)) && !status.contains(unnamed)
+        })
+    };
+    wait_for(&["huddle admin evidence-bytes 64MiB"], "by the budget");
+    succeeds(cluster.command("admin evidence-bytes 64MiB"));
+    assert_eq!(cluster.status()["evidence_bytes"], 64 << 20);
+    wait_for(&["by the memory for bundles", "by the memory for signs"], "for evidence");
+}
+
+#[test]
 fn the_status_says_when_the_capacity_holds_the_gain_back() {
     let cluster =
         TestCluster::start_with(6, |options, _| options.settings.capacity = Some(1 << 20));

@@ -203,6 +203,12 @@ impl Cluster {
             self.gateway(0)?.call(&["HUDDLE.ADMIN", "MOVE-PRICE", &price.to_string()])?;
             kept.move_price = Some(price);
         }
+        if let Some(bytes) =
+            asked.evidence_bytes.filter(|_| asked.evidence_bytes != kept.evidence_bytes)
+        {
+            self.gateway(0)?.call(&["HUDDLE.ADMIN", "EVIDENCE-BYTES", &bytes.to_string()])?;
+            kept.evidence_bytes = Some(bytes);
+        }
         self.layout.settings = kept;
         self.layout.save(&self.options.dir)
     }

@@ -170,9 +170,8 @@ impl Layout {
         let (asked, founded) = (&options.settings, layout.settings.settings());
         ensure!(
             asked.placement.is_none_or(|asked| asked == founded.placement)
-                && asked.evidence_bytes.is_none_or(|asked| asked == founded.evidence_bytes)
                 && asked.inbound_rate.is_none_or(|asked| asked == founded.inbound_bytes_per_second),
-            "the cluster in {dir} was founded with another --placement, --evidence-bytes or \
+            "the cluster in {dir} was founded with another --placement or \
              --inbound-rate, and those can't change"
         );
         Ok(layout)

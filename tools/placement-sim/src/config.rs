@@ -212,7 +212,7 @@ impl Config {
             "--evidence-bytes must be at most 64 MiB"
         );
         ensure!(
-            self.memory.sign_bytes.max(self.memory.hint_bytes) <= 64 << 30,
+            self.memory.sign_bytes.unwrap_or(0).max(self.memory.hint_bytes) <= 64 << 30,
             "--sign-bytes and --hint-bytes must be at most 64 GiB"
         );
         let value_bytes_max = huddle_wire::limits::VALUE_BYTES_MAX as u64;

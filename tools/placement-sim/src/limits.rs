@@ -121,28 +121,24 @@ fn suspects(config: &Config, outcome: &Outcome) -> Vec<Suspect> {
         let lifted = Config { slack: Some(AMPLE_SLACK), ..config.clone() };
         suspect("The servers' capacity", format!("--slack {AMPLE_SLACK}"), lifted);
     }
-    let mut with_more = |name, option, limit: fn(&mut MemoryArgs) -> &mut u64, bytes: u64| {
-        let mut lifted = config.clone();
-        *limit(&mut lifted.memory) = bytes;
-        suspect(name, format!("{option} {}MiB", bytes >> 20), lifted);
+    let (memory, capacity_bytes) = (&config.memory, outcome.capacity_bytes);
+    let mut with = |name, option, bytes: u64, memory| {
+        suspect(name, format!("{option} {}MiB", bytes >> 20), Config { memory, ..config.clone() });
     };
-    let MemoryArgs { evidence_bytes, bundle_memory, sign_bytes, .. } = config.memory;
     let more = |bytes: u64| bytes.saturating_mul(MEMORY_TIMES).clamp(1 << 20, 64 << 30) >> 20 << 20;
-    if evidence_bytes < EVIDENCE_BYTES_MAX {
-        let name = "The memory for evidence";
-        with_more(name, "--evidence-bytes", |it| &mut it.evidence_bytes, EVIDENCE_BYTES_MAX);
+    if memory.evidence_bytes < EVIDENCE_BYTES_MAX {
+        let lifted = MemoryArgs { evidence_bytes: EVIDENCE_BYTES_MAX, ..memory.clone() };
+        with("The memory for evidence", "--evidence-bytes", EVIDENCE_BYTES_MAX, lifted);
     }
     if outcome.are_shelves_full {
-        let name = "The memory for bundles";
-        with_more(name, "--bundle-memory", |it| &mut it.bundle_memory, more(bundle_memory));
+        let bytes = more(memory.bundle_memory(capacity_bytes));
+        let lifted = MemoryArgs { bundle_memory: Some(bytes), ..memory.clone() };
+        with("The memory for bundles", "--bundle-memory", bytes, lifted);
     }
     if outcome.are_signs_lacking {
-        with_more(
-            "The memory for signs",
-            "--sign-bytes",
-            |it| &mut it.sign_bytes,
-            more(sign_bytes),
-        );
+        let bytes = more(memory.sign_bytes(config.cells(), capacity_bytes));
+        let lifted = MemoryArgs { sign_bytes: Some(bytes), ..memory.clone() };
+        with("The memory for signs", "--sign-bytes", bytes, lifted);
     }
     let is_uneven = outcome.busiest_server_reads >= 1.5 * outcome.mean_server_reads;
     if config.read_limit != ReadLimit::Off && (is_uneven || config.read_limit != ReadLimit::Auto) {

@@ -128,6 +128,7 @@ fn name(order: &Order) -> Option<&str> {
         Order::SetCapacity(_) => "capacity",
         Order::SetReadLimit(_) => "read limit",
         Order::SetMovePrice(_) => "price",
+        Order::SetEvidenceBytes(_) => "evidence",
         Order::PauseMoves(_) => "pause",
         Order::UsePanels(_) => "panels",
         Order::Configure(changes) => match &changes[0] {
@@ -157,6 +158,7 @@ fn is_in_force(order: &Order, map: &Map) -> bool {
         Order::SetCapacity(bytes) => map.promised.capacity_bytes == *bytes,
         Order::SetReadLimit(limit) => settings.read_limit == *limit,
         Order::SetMovePrice(price) => settings.move_price == *price,
+        Order::SetEvidenceBytes(bytes) => settings.evidence_bytes == *bytes,
         Order::PauseMoves(paused) => settings.moves_paused == *paused,
         Order::UsePanels(uses) => map.ordered.uses_panels == *uses,
         Order::Configure(changes) => match &changes[0] {

@@ -66,6 +66,6 @@ impl Cell {
         if !self.context.replica.may_read(now) {
             free_bytes = free_bytes.min(self.bundles.counts().bytes);
         }
-        self.bundles.set_room(now, free_bytes);
+        self.bundles.set_room(now, free_bytes, capacity_bytes);
     }
 }

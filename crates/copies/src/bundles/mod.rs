@@ -32,11 +32,42 @@ const MISSES_MAX_DEFAULT: u8 = 16;
 /// Hundreds of servers may hold a shared item. Derived: one read costs its cell about as much as the revocation did.
 const SHARED_MISSES_MAX: u8 = 1;
 
+/// The most memory that a server's bundles take. They take only what they hold.
+#[derive(Clone, Copy, Debug)]
+pub enum BundleMemory {
+    /// As an operator has set it.
+    Bytes(u64),
+    /// It follows the capacity.
+    ByCapacity {
+        /// The memory of the whole machine.
+        machine_bytes: u64,
+    },
+}
+
+impl BundleMemory {
+    /// Measured: bundles of a seventh of the data bring nearly all of their gain (`journal/real-proportions.md`).
+    const CAPACITY_PART: u64 = 6;
+    /// Small servers may fill their spare room with bundles.
+    const USUAL_BYTES_MIN: u64 = 1 << 30;
+    /// Guessed: the rest is for the index, and the data that is read often.
+    const MACHINE_PART: u64 = 4;
+
+    /// The limit on a server with that capacity.
+    pub fn bytes(self, capacity_bytes: u64) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes,
+            Self::ByCapacity { machine_bytes } => (capacity_bytes / Self::CAPACITY_PART)
+                .max(Self::USUAL_BYTES_MIN)
+                .min(machine_bytes / Self::MACHINE_PART),
+        }
+    }
+}
+
 /// How a server keeps its bundles.
 #[derive(Clone, Copy, Debug)]
 pub struct BundleConfig {
     /// The most memory that they take.
-    pub memory_bytes: u64,
+    pub memory: BundleMemory,
     /// How many copies it lists in one message.
     pub list_page_copies: usize,
     /// So many reads of a revoked copy go on to its owner, before the rest wait for the new value.
@@ -45,9 +76,8 @@ pub struct BundleConfig {
 
 impl Default for BundleConfig {
     fn default() -> Self {
-        // A quarter of the default capacity.
         Self {
-            memory_bytes: 1 << 30,
+            memory: BundleMemory::ByCapacity { machine_bytes: u64::MAX },
             list_page_copies: LIST_PAGE_COPIES_DEFAULT,
             misses_max: MISSES_MAX_DEFAULT,
         }
@@ -123,11 +153,13 @@ impl Bundles {
     }
 
     /// Says how much of the server's capacity its own items leave.
-    pub fn set_room(&mut self, now: Time, free_bytes: u64) {
+    pub fn set_room(&mut self, now: Time, free_bytes: u64, capacity_bytes: u64) {
+        let memory_bytes = self.config.memory.bytes(capacity_bytes);
         let overhead_bytes = self.copies.len() as u64 * MEMORY_OVERHEAD_BYTES;
         let shelf = &mut self.copies.keeper.shelf;
-        let mut room_bytes =
-            free_bytes.min(self.config.memory_bytes.saturating_sub(overhead_bytes));
+        let mut room_bytes = free_bytes.min(memory_bytes.saturating_sub(overhead_bytes));
+        let is_full = shelf.bytes() + overhead_bytes > memory_bytes / 8 * 7;
+        self.counts.full_memory_bytes = is_full.then_some(memory_bytes);
         if planted::is_on(Bug::BundleBeyondCapacity) {
             room_bytes = room_bytes.max(shelf.bytes());
         }

@@ -1,7 +1,9 @@
 //! Says when a limit that an operator can raise is what keeps placement from saving more.
 //!
-//! It reads only the coordinator's overview, and changes nothing.
+//! It reads only the cluster's status and this gateway's counters, and changes nothing.
 
+use huddle_admin::ClusterStatus;
+use huddle_client::Counters;
 use huddle_placement::move_room_bytes;
 use huddle_wire::coordination::{Overview, Report};
 use huddle_wire::policy::Reason;
@@ -13,11 +15,13 @@ use serde::{Deserialize, Serialize};
 const SHORT_TIMES_PRICE: f32 = 1.5;
 /// A cell is full if it has no room for a set of this many items, and can't make any.
 const SET_ITEMS: u16 = 200;
+/// Evidence is short if reads are forgotten sooner. Guessed: many read groups come back less often.
+const EVIDENCE_SECONDS_MIN: f32 = 60.0;
 
 /// One limit that holds the gain back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBack {
-    /// `budget` or `capacity`.
+    /// `budget`, `capacity`, or the `memory for evidence`, `for bundles` or `for signs`.
     pub limit: String,
     /// What shows it, as a clause.
     pub reason: String,
@@ -26,12 +30,56 @@ pub struct HeldBack {
 }
 
 /// The limits that hold the gain back now.
-pub(super) fn held_back(map: &Map, overview: &Overview) -> Vec<HeldBack> {
+pub(super) fn held_back(cluster: &ClusterStatus, counters: &Counters) -> Vec<HeldBack> {
+    let ClusterStatus { map, overview: Some(overview), .. } = cluster else { return Vec::new() };
     let is_placing = map.settings.placement == Placement::Adaptive && !map.settings.moves_paused;
     if !is_placing || overview.accounts.per_second.if_hashed < 1.0 {
         return Vec::new();
     }
-    by_budget(map, overview).into_iter().chain(by_capacity(map, &overview.reports)).collect()
+    let limits = [
+        by_budget(map, overview),
+        by_capacity(map, &overview.reports),
+        by_evidence(&overview.reports),
+        by_bundle_memory(cluster),
+        by_signs(counters),
+    ];
+    limits.into_iter().flatten().collect()
+}
+
+fn by_evidence(reports: &[Report]) -> Option<HeldBack> {
+    let is_short = |it: &&Report| {
+        it.demand.evidence_seconds.is_some_and(|seconds| seconds < EVIDENCE_SECONDS_MIN)
+    };
+    let (short, all) = (reports.iter().filter(is_short).count(), reports.len());
+    (2 * short > all).then(|| HeldBack {
+        limit: "memory for evidence".into(),
+        reason: format!("{short} of {all} cells forget a read within {EVIDENCE_SECONDS_MIN} s"),
+        command: "huddle admin evidence-bytes 64MiB".into(),
+    })
+}
+
+fn by_bundle_memory(cluster: &ClusterStatus) -> Option<HeldBack> {
+    let counts = cluster.servers.iter().filter_map(|it| Some(it.replica.as_ref()?.bundles));
+    let full = Vec::from_iter(counts.clone().filter_map(|it| it.full_memory_bytes));
+    let (larger_mebibytes, all) = (full.iter().max()?.div_ceil(1 << 19), counts.count());
+    (2 * full.len() > all).then(|| HeldBack {
+        limit: "memory for bundles".into(),
+        reason: format!(
+            "{} of {all} servers have filled it, and need a restart for more",
+            full.len()
+        ),
+        command: format!("huddle server --bundle-memory {larger_mebibytes}MiB"),
+    })
+}
+
+fn by_signs(counters: &Counters) -> Option<HeldBack> {
+    // The signs of shared items have a quarter of the memory, and may be the ones that are full.
+    let larger_mebibytes = counters.sign_bytes.div_ceil(1 << 17);
+    counters.are_signs_full.then(|| HeldBack {
+        limit: "memory for signs".into(),
+        reason: "this gateway forgets where bundles are, and needs a restart for more".into(),
+        command: format!("huddle gateway --sign-bytes {larger_mebibytes}MiB"),
+    })
 }
 
 fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {

@@ -55,6 +55,9 @@ pub struct Status {
     pub capacity: u64,
     pub read_limit: Option<u64>,
     pub read_limit_setting: String,
+    /// The most memory for one cell's evidence.
+    #[serde(default)]
+    pub evidence_bytes: u64,
     pub map_version: u64,
     pub format_version: u16,
     /// During an upgrade, the servers that are down or still on the older release.
@@ -166,7 +169,7 @@ pub struct Server {
 }
 
 impl Status {
-    pub fn new(cluster: ClusterStatus) -> Self {
+    pub fn new(cluster: ClusterStatus, counters: &huddle_client::Counters) -> Self {
         let ClusterStatus { map, moves, servers, overview, .. } = &cluster;
         let settings = &map.settings;
         let accounts = overview.as_ref().map(|overview| overview.accounts);
@@ -194,7 +197,7 @@ impl Status {
             move_budget_pending: Some(map.asked_move_budget())
                 .filter(|&asked| asked < map.promised.move_budget),
             move_budget_setting: settings.move_budget.to_string(),
-            held_back: overview.iter().flat_map(|overview| held_back(map, overview)).collect(),
+            held_back: held_back(&cluster, counters),
             moves_paused: settings.moves_paused,
             panels: map.panels_in_service(map.panels_for_session()).count(),
             move_price: settings.move_price.visits().or(accounts.map(|it| it.move_price)),
@@ -208,6 +211,7 @@ impl Status {
             capacity: cluster.capacity_bytes(),
             read_limit: settings.read_limit.items_per_second(),
             read_limit_setting: settings.read_limit.to_string(),
+            evidence_bytes: settings.evidence_bytes,
             map_version: map.version,
             format_version: map.format_version.0,
             upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),

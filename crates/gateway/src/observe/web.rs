@@ -156,7 +156,7 @@ impl Site {
         {
             let cluster = huddle_admin::status(client, &self.gateway.move_counts).await;
             self.seen().overview.clone_from(&cluster.overview);
-            self.seen().status = Some(Status::new(cluster));
+            self.seen().status = Some(Status::new(cluster, &self.gateway.background_counters()));
             *came = Some(Instant::now());
         }
     }

@@ -184,9 +184,11 @@ async fn ask_cluster(task: &Task, setting: &Setting<'_>, client: &Client) -> Rep
         TaskKind::Bundle => orders::bundle_keys(words, setting, client).await,
         TaskKind::Move => orders::move_keys(words, setting, client).await,
         TaskKind::Admin => orders::give(words, client).await,
-        TaskKind::Status => json(json!(Status::new(
-            huddle_admin::status(client, &setting.worker.gateway.move_counts).await
-        ))),
+        TaskKind::Status => {
+            let gateway = &setting.worker.gateway;
+            let cluster = huddle_admin::status(client, &gateway.move_counts).await;
+            json(json!(Status::new(cluster, &gateway.background_counters())))
+        }
         TaskKind::Cluster if !words.is_empty() => backup::standing(words, client).await,
         TaskKind::Cluster => json(cluster(&setting.worker.gateway, client)),
         TaskKind::Explain => {

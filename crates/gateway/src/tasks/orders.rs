@@ -42,6 +42,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         [verb, word] if is(verb, "budget") && is(word, "auto") => Order::SetAutomaticMoveBudget,
         [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
         [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),
+        [verb, bytes] if is(verb, "evidence-bytes") => Order::SetEvidenceBytes(number(bytes)?),
         [verb, limit] if is(verb, "read-limit") => {
             let limit = String::from_utf8_lossy(limit).parse();
             Order::SetReadLimit(limit.map_err(|problem| format!("ERR {problem}"))?)
@@ -75,6 +76,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
+                EVIDENCE-BYTES bytes, \
                 READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
                 CANCEL-DRAIN cell, ACCEPT-CLOCKS or REPLACE server [NOW]"
                     .into(),

@@ -34,6 +34,7 @@ pub(super) struct Table {
     useful: DecayingAverage,
     /// The time between the reads of those.
     usual_gap_millis: f32,
+    inserted: u64,
 }
 
 impl Table {
@@ -46,7 +47,13 @@ impl Table {
             due: vec![0; buckets],
             useful: DecayingAverage::new(1.0),
             usual_gap_millis: 1000.0,
+            inserted: 0,
         }
+    }
+
+    /// How many times over its new entries would have filled it.
+    pub fn fillings(&self) -> f64 {
+        self.inserted as f64 / self.entries.len() as f64
     }
 
     #[inline]
@@ -137,6 +144,7 @@ impl Table {
         let bucket = self.bucket(hash);
         let vacant = self.hashes[bucket].iter().position(|&held| held == VACANT);
         let way = vacant.unwrap_or_else(|| self.make_way(bucket, millis));
+        self.inserted += 1;
         self.hashes[bucket][way] = hash;
         self.entries[bucket * WAYS + way] = Entry::new(millis);
         bucket * WAYS + way

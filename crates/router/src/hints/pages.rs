@@ -60,6 +60,11 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         self.overflowed
     }
 
+    /// Whether that has happened, and nine tenths of its room are still taken.
+    pub fn is_full(&self) -> bool {
+        self.overflowed && self.entries > self.page_count * self.page_entries_max / 10 * 9
+    }
+
     /// Loads the memory that looking these keys up will need. The loads overlap, which those of
     /// one look-up after another can't.
     pub fn prefetch(&self, hashes: impl Iterator<Item = KeyHash> + Clone) {

@@ -46,9 +46,9 @@ impl Signs {
         self.sets.bytes() + self.items.bytes()
     }
 
-    /// Whether a sign has ever been lost for lack of room.
-    pub fn has_overflowed(&self) -> bool {
-        self.sets.has_overflowed() || self.items.has_overflowed()
+    /// Whether it is dropping signs for lack of room.
+    pub fn is_full(&self) -> bool {
+        self.sets.is_full() || self.items.is_full()
     }
 
     /// Takes what the server in `seat` has said.

@@ -363,6 +363,7 @@ impl Router {
             drop(hints);
             let signs = self.shared.common.signs.read();
             (counters.signs, counters.sign_bytes) = (signs.len() as u64, signs.bytes() as u64);
+            counters.are_signs_full = signs.is_full();
         }
         counters
     }

@@ -219,6 +219,8 @@ pub enum Order {
     Configure(Vec<crate::service::Change>),
     /// Has every cell give up the [times](crate::commit::UsedTimes) from before its clocks were set back.
     AcceptClocks,
+    /// Sets the most memory for one cell's evidence.
+    SetEvidenceBytes(u64),
 }
 
 /// What became of an order that wasn't refused.

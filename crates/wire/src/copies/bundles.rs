@@ -65,6 +65,8 @@ pub struct BundleCounts {
     pub refilled: u64,
     /// Its sessions that have been fenced.
     pub fences: u64,
+    /// Its limit on their memory, if they take over seven eighths of that.
+    pub full_memory_bytes: Option<u64>,
 }
 
 /// Who may hold a copy of one item.

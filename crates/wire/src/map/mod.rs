@@ -300,7 +300,7 @@ pub struct Settings {
     pub move_price: MovePrice,
     /// How much load placement may steer onto one server.
     pub read_limit: ReadLimit,
-    /// Memory for co-access evidence in one cell.
+    /// The most memory for co-access evidence in one cell.
     pub evidence_bytes: u64,
     /// Bytes a second that one cell takes in by moves.
     pub inbound_bytes_per_second: u64,
@@ -319,7 +319,7 @@ impl Default for Settings {
             move_budget: MoveBudget::Auto,
             move_price: MovePrice::Auto,
             read_limit: ReadLimit::Auto,
-            evidence_bytes: 2 << 20,
+            evidence_bytes: 64 << 20,
             inbound_bytes_per_second: 16 << 20,
             moves_paused: false,
         }

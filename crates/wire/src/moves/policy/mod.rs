@@ -62,6 +62,8 @@ pub struct Demand {
     pub room_items: u16,
     /// Whether it could make more room by evicting items that nobody reads.
     pub holds_cold_items: bool,
+    /// For how long it remembers a read, if the setting for evidence keeps it from taking more memory.
+    pub evidence_seconds: Option<f32>,
     /// What became of the items in its survival sample, since the last report.
     pub survival: Vec<SurvivalCount>,
     /// How well rent predicted gains in its holdout tests, since the last report.
