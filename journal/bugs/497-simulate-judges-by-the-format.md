@@ -21,3 +21,6 @@
 **Test.** `the_format_of_a_log_changes_nothing`, in `huddle/tests/cluster/what_if.rs`, compares whole reports. The case above now gives 1.3 both ways. Of 69 rewritings of three small logs, with other line ends, encodings and separators, none was misread.
 
 **Cost.** Commands in older entries of the journal need `--slack 0.25 --move-price 10 --routers 8` to give their figures, and `--copies 10` at a scale of 1. Without `--move-price`, a short trace is replayed twice more for the range.
+
+**Review.** Another model gave 5,000 new queries as a trace, two kinds of CSV and a capture, also compressed, split and on standard input. The figures were the same. A capture of pipelined `GET`s differed by 2%.
+But the new defaults spread an error in `--policy hash` to every format ([bug 503](503-simulated-hashing-has-a-cache.md)).

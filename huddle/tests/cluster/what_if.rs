@@ -112,6 +112,20 @@ fn the_format_of_a_log_changes_nothing() {
     assert_eq!(report(&format!("# items=529\n{trace}"), ""), of_trace);
 }
 
+/// Bug 503. No owner advises copies under hashing, so a live gateway keeps next to none.
+#[test]
+fn hashing_has_no_cache_unless_it_is_given_one() {
+    let fan_outs = |options: &str| {
+        let options = format!("--servers 18 --policy hash --json {options}");
+        let report = simulate_log(&"a b c d e f g h\n".repeat(1000), &options);
+        let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+        ["fanout", "fanout_hashed"].map(|name| report[name].as_f64().unwrap())
+    };
+    let [plain, hashed] = fan_outs("");
+    assert_eq!(plain, hashed);
+    assert!(fan_outs("--copies 100")[0] < hashed);
+}
+
 #[test]
 fn the_report_says_what_it_assumed() {
     let report = simulate(pages(100), 0.04, "--routers 3");
