@@ -31,3 +31,16 @@ tests:
           - {labels: '{alertname="HuddleNearCapacity"}', value: 1}
           - {labels: '{alertname="HuddleDiskFilling"}', value: 1}
           - {labels: '{alertname="HuddleSlowSyncs"}', value: 1}
+  # One cell fills while the cluster has room.
+  - interval: 1m
+    input_series:
+      - {series: 'huddle_server_held_bytes{job="huddle", instance="a"}', values: "85x29 95x30"}
+      - {series: 'huddle_server_held_bytes{job="huddle", instance="b"}', values: "40x60"}
+      - {series: 'huddle_server_capacity_bytes{job="huddle", instance="a"}', values: "100x60"}
+      - {series: 'huddle_server_capacity_bytes{job="huddle", instance="b"}', values: "100x60"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 29m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="HuddleNearCapacity"}', value: 1}

@@ -9,8 +9,11 @@
 **Fix.** Gathering takes at most a third of the mean cell's free room. A cell that writes are filling sends its guests away, and a write that doesn't fit waits for that ([the design](../room-for-writes.md)).
 `HuddleNearCapacity` now also fires for one full cell.
 
-**Tests.** `room_for_writes::` in the node's tests. `GatherUntilFull`, `KeepGuestsUntilFull` and `RefuseBesideGuests` each plant one of the old rules.
+**Tests.** `room_for_writes::` in the node's tests. `GatherUntilFull`, `KeepGuestsUntilFull` and `RefuseBesideGuests` each plant one of the old rules. `finds/mixes/gathering_fills_a_cell.py` is the case on real processes.
 
 **Still so.** Giving room back takes permits. If writes need it faster than the budget allows, they get `UNAVAILABLE` meanwhile. While moves are paused or the budget is zero, they get `FULL`.
 
 **Cost.** A read group that is larger than a third of a cell's free room gathers more slowly, since cold items must leave first.
+
+**Review.** Another model tried twelve kinds of large write, a drain, a new cell, a restore, and 40 s of appends beside killed and paused leaders, on real processes. No write was lost or got `FULL`, and moves came to rest. Full clusters and a full tag said `FULL`, mostly within 0.3 s.
+It found two costs. When the cell that guests are sent to has just stopped, writes to the full one can get `UNAVAILABLE` (4 of 120). And in four cells that were 80% full, read groups of a tenth of a cell had a fan-out of 1.8 after 2,400 reads, where 0.7 had 1.1 after 1,200.
