@@ -1,12 +1,16 @@
 //! One gateway's share of the load. Gateways take the operations in turn, and load equal parts of the items.
+//!
+//! Queries take the gateway's connections in turn. As in `huddle-redis`, a connection runs one batch at a time, of the
+//! queries that have come meanwhile. Unlike there, a batch is never read again to make it one snapshot.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_commands::changes::{Change, commit_of};
 use huddle_router::{Answered, Found, QueryRequest, Rejected, Router, Ticket, Want};
 use huddle_wire::keys::Keys;
+use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_workload::{Item, Operation};
 use rustc_hash::FxHashMap;
 
@@ -16,20 +20,40 @@ use crate::timeline::{Ended, Outcome, Timeline};
 use crate::traffic::with_key;
 use crate::{Run, START};
 
+/// For each gateway, as in `scripts/machines.py`.
+const CONNECTIONS: usize = 64;
 const LOAD_BATCH_ITEMS: usize = 256;
 /// One in so many of a gateway's queries has its delays traced.
 const QUERIES_FOR_EACH_TRACED: u64 = 4;
+
+#[derive(Default)]
+struct Connection {
+    waiting: VecDeque<usize>,
+    /// How many queries of its batch are running, and how the others have ended.
+    running: usize,
+    replies: Vec<(usize, Outcome)>,
+}
+
+struct Query {
+    position: usize,
+    connection: usize,
+    path: Option<Path>,
+}
 
 pub(crate) struct Clients<'a> {
     run: &'a Run<'a>,
     /// The position of its next operation.
     next: usize,
     pub queries_offered: u64,
+    queries_begun: u64,
+    connections: [Connection; CONNECTIONS],
+    /// Those that have queries waiting, and no batch.
+    ready: VecDeque<usize>,
     /// Its items that aren't yet known to be loaded, and the commit that loads the first of them.
     unloaded: &'a [Item],
     loading: Option<Ticket>,
     /// The running operations, with their positions.
-    queries: FxHashMap<Ticket, (usize, Option<Path>)>,
+    queries: FxHashMap<Ticket, Query>,
     writes: FxHashMap<Ticket, usize>,
     /// These two are since the last report.
     ended: Vec<Ended>,
@@ -49,6 +73,9 @@ impl<'a> Clients<'a> {
             run,
             next: gateway,
             queries_offered: 0,
+            queries_begun: 0,
+            connections: std::array::from_fn(|_| Connection::default()),
+            ready: VecDeque::new(),
             unloaded: &run.traffic.used[edge(gateway)..edge(gateway + 1)],
             loading: None,
             queries: FxHashMap::default(),
@@ -60,7 +87,7 @@ impl<'a> Clients<'a> {
 
     /// A load that is refused is tried again in the router's next turn.
     pub fn next_due(&self) -> Time {
-        self.run.traffic.due(self.next)
+        if self.ready.is_empty() { self.run.traffic.due(self.next) } else { Time::ZERO }
     }
 
     /// Says how many commands it has given.
@@ -69,16 +96,19 @@ impl<'a> Clients<'a> {
             self.loading = self.write(now, router, self.load_batch(), Version::LOADED).ok();
         }
         let mut commands = 0;
-        while self.next_due() <= now {
+        while self.run.traffic.due(self.next) <= now {
             let position = self.next;
             (self.next, commands) = (position + self.run.layout.gateways as usize, commands + 1);
             match self.run.traffic.trace.operation(position) {
-                Operation::Query(items) => self.begin_query(now, router, position, items),
+                Operation::Query(_) => self.offer_query(position),
                 Operation::Write(item) => {
                     let begun = self.write(now, router, &[item], Version::of(position));
                     self.writes.extend(begun.map(|ticket| (ticket, position)));
                 }
             }
+        }
+        while let Some(number) = self.ready.pop_front() {
+            self.begin_batch(now, router, number);
         }
         commands
     }
@@ -87,15 +117,50 @@ impl<'a> Clients<'a> {
         &self.unloaded[..self.unloaded.len().min(LOAD_BATCH_ITEMS)]
     }
 
-    fn begin_query(&mut self, now: Time, router: &mut Router, position: usize, items: &[Item]) {
+    fn offer_query(&mut self, position: usize) {
+        let number = self.queries_offered as usize % CONNECTIONS;
         self.queries_offered += 1;
-        let is_traced = self.queries_offered.is_multiple_of(QUERIES_FOR_EACH_TRACED);
-        let request = QueryRequest::new(keys_of(items), Want::Values);
-        match router.query(now, QueryRequest { keeps_framing: true, ..request }) {
-            Ok(ticket) => {
-                _ = self.queries.insert(ticket, (position, is_traced.then(Path::default)))
+        let connection = &mut self.connections[number];
+        if connection.waiting.is_empty() && connection.running == 0 {
+            self.ready.push_back(number);
+        }
+        connection.waiting.push_back(position);
+    }
+
+    fn begin_batch(&mut self, now: Time, router: &mut Router, number: usize) {
+        let (waiting, mut keys) = (&mut self.connections[number].waiting, 0);
+        let mut batch = Vec::new();
+        while keys < REQUEST_KEYS_MAX
+            && let Some(position) = waiting.pop_front()
+            && let Operation::Query(items) = self.run.traffic.trace.operation(position)
+        {
+            keys += items.len();
+            batch.push((position, QueryRequest::new(keys_of(items), Want::Values)));
+        }
+        self.connections[number].running = batch.len();
+        for (position, request) in batch {
+            self.queries_begun += 1;
+            let path =
+                self.queries_begun.is_multiple_of(QUERIES_FOR_EACH_TRACED).then(Path::default);
+            match router.query(now, QueryRequest { keeps_framing: true, ..request }) {
+                Ok(ticket) => {
+                    _ = self.queries.insert(ticket, Query { position, connection: number, path })
+                }
+                Err(_) => self.leave_batch(now, number, position, Outcome::Refused),
             }
-            Err(_) => self.end(position, now, Outcome::Refused),
+        }
+    }
+
+    /// A batch's replies go to the client together.
+    fn leave_batch(&mut self, now: Time, number: usize, position: usize, outcome: Outcome) {
+        let connection = &mut self.connections[number];
+        connection.replies.push((position, outcome));
+        connection.running -= 1;
+        if connection.running == 0 {
+            self.ready.extend((!connection.waiting.is_empty()).then_some(number));
+            for (position, outcome) in std::mem::take(&mut connection.replies) {
+                self.end(position, now, outcome);
+            }
         }
     }
 
@@ -117,13 +182,14 @@ impl<'a> Clients<'a> {
 
     /// That of a running query, if it is traced.
     pub fn path(&mut self, ticket: Ticket) -> Option<&mut Path> {
-        self.queries.get_mut(&ticket)?.1.as_mut()
+        self.queries.get_mut(&ticket)?.path.as_mut()
     }
 
     pub fn end_query(&mut self, now: Time, ticket: Ticket, answered: &Answered) {
-        let (position, path) = self.queries.remove(&ticket).expect("it was begun");
+        let Query { position, connection, path } =
+            self.queries.remove(&ticket).expect("it was begun");
         if answered.found.contains(&Found::Unreachable) {
-            return;
+            return self.leave_batch(now, connection, position, Outcome::Failed);
         }
         let values = answered.found.iter().map(|it| match it.clone().unframed(&answered.blocks) {
             Found::Value(value) => Some(value),
@@ -134,20 +200,18 @@ impl<'a> Clients<'a> {
             self.flaws.push(format!("the query of second {second}: {flaw}"));
         }
         let delays = path.map(|it| it.delays(self.run.traffic.due(position), now));
-        self.end(
-            position,
+        let (fanout, waited_for) = (answered.fanout, answered.servers_waited_for);
+        self.leave_batch(
             now,
-            Outcome::Answered {
-                fanout: answered.fanout,
-                waited_for: answered.servers_waited_for,
-                delays,
-            },
+            connection,
+            position,
+            Outcome::Answered { fanout, waited_for, delays },
         );
     }
 
-    pub fn note_refusal(&mut self, ticket: Ticket) {
-        if let Some((position, _)) = self.queries.remove(&ticket) {
-            self.end(position, Time::ZERO, Outcome::Refused);
+    pub fn note_refusal(&mut self, now: Time, ticket: Ticket) {
+        if let Some(query) = self.queries.remove(&ticket) {
+            self.leave_batch(now, query.connection, query.position, Outcome::Refused);
         }
     }
 
@@ -160,11 +224,9 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Work that is neither refused nor done needs no record: it is what is left of all that was due.
     fn end(&mut self, position: usize, now: Time, outcome: Outcome) {
         let due = self.run.traffic.due(position);
-        let wait: Duration = now - due;
-        self.ended.push(Ended { due, wait, outcome });
+        self.ended.push(Ended { due, wait: now - due, outcome });
     }
 
     pub fn report(&mut self, now: Time, timeline: &mut Timeline) {

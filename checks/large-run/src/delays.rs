@@ -21,7 +21,7 @@ pub(crate) struct Delays {
     pub server_queue: u32,
     /// From then until its reply: for a check, a lock or a write.
     pub in_server: u32,
-    /// Before the gateway has sent the first request, or read a reply.
+    /// Before the gateway has sent the first request, or read a reply, or ended the rest of a batch.
     pub gateway_queue: u32,
     pub computing: u32,
     /// All of the round trips that repeat a read for the snapshot's sake.
@@ -51,6 +51,14 @@ impl Delays {
 
     pub fn total(&self) -> u32 {
         self.parts().iter().sum()
+    }
+
+    /// What they leave of the wait was spent behind the other queries of a batch.
+    pub fn with_rest_in_gateway(self, wait: Duration) -> Self {
+        Self {
+            gateway_queue: self.gateway_queue + micros(wait).saturating_sub(self.total()),
+            ..self
+        }
     }
 
     /// The means of these, in milliseconds, under [`HEADING`].

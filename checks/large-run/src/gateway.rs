@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_router::{Output, Port, Router};
+use huddle_router::{Options, Output, Port, Router};
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Reply, RequestBody, Stamp};
 use huddle_wire::{RouterId, ServerId};
@@ -66,7 +66,14 @@ impl<'a> Gateway<'a> {
         delays.computing += self.pay_for(&frame);
         if connection.is_operators() {
             if let Some(map) = self.operator.handle_notice(decode(frame)) {
-                let (id, options) = (RouterId(self.operator.draw_id()), Default::default());
+                let id = RouterId(self.operator.draw_id());
+                // As a gateway sets them, since its connections wait for their batches.
+                let options = Options {
+                    sheds_backlog: false,
+                    keys_in_flight_max: usize::MAX,
+                    write_bytes_max: usize::MAX,
+                    ..Options::default()
+                };
                 self.router.get_or_insert_with(|| Router::new(id, options, map, now));
             }
             return;
@@ -137,7 +144,7 @@ impl<'a> Gateway<'a> {
             Output::Answered(ticket, answered) => self.clients.end_query(now, ticket, &answered),
             Output::Refused(ticket) => {
                 self.operator.forget(ticket);
-                self.clients.note_refusal(ticket);
+                self.clients.note_refusal(now, ticket);
             }
             Output::Committed(ticket, ended, _) => {
                 self.clients.end_write(now, ticket, ended.is_ok())

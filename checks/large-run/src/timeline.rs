@@ -34,6 +34,8 @@ pub(crate) enum Outcome {
     },
     /// A query that its router didn't begin.
     Refused,
+    /// It need not be reported: failures are what is left of all that was due.
+    Failed,
     Saved,
 }
 
@@ -302,11 +304,12 @@ impl Timeline {
         let (row, micros) = (self.row_at(due), wait.as_micros() as u64);
         match outcome {
             _ if wait >= PATIENCE => {}
+            Outcome::Failed => {}
             Outcome::Answered { fanout, waited_for, delays } => {
                 row.queries.done += micros;
                 row.fanout += u64::from(fanout);
                 row.waited_for += u64::from(waited_for);
-                row.delays.extend(delays);
+                row.delays.extend(delays.map(|it| it.with_rest_in_gateway(wait)));
             }
             Outcome::Refused => row.refused += 1,
             Outcome::Saved => row.writes.done += micros,
