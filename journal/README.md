@@ -100,6 +100,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
+| [stamps](stamps.md) | How does a query end in a few rounds, however often its keys are written? |
 | [scanning](scanning.md) | How is every key listed while items move? |
 
 ## Writes and commands

@@ -11,6 +11,7 @@ Offered 60,000 queries a second for five minutes, the cluster failed 37% of them
 
 **Test.** The node's `fence_storms::`, `a_leader_that_hears_all_its_holders_late_does_not_fence_them_all`, and `grantor::tests` in `copies`.
 What is left has `a_slow_spell_leaves_no_convoy_of_queries`, which is expected to fail: a snapshot repeats without limit while writes overtake it.
+[Stamps](../stamps.md) cure that, but are still off. With them, `nor_does_it_if_the_counter_dies` is expected to fail.
 
 **Cost.** Once more than 16 holders have fallen silent within 10 s, a write to their keys waits about a second, and longer at a leader that is short of CPU. An item that is very often written has fewer copies.
 

@@ -40,6 +40,7 @@ mod servers;
 mod siblings;
 mod stale_exclusion;
 mod stalls;
+mod stamps;
 mod surge;
 mod trace;
 mod transactions;
@@ -144,6 +145,8 @@ pub struct Options {
     pub recoveries: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
+    /// Whether entries get stamps, and queries ask again as of those.
+    pub stamps: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.

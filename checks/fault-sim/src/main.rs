@@ -57,6 +57,9 @@ struct Args {
     /// Also lose disks, cells or the coordinator, and run `huddle recover` as an operator would.
     #[arg(long, requires = "wide", conflicts_with = "workload")]
     recoveries: bool,
+    /// Give entries stamps, with which a query takes six rounds at most.
+    #[arg(long, conflicts_with = "recoveries")]
+    stamps: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         wide: args.wide,
         recoveries: args.recoveries,
         surges: args.surges,
+        stamps: args.stamps,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

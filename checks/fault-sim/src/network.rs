@@ -91,6 +91,7 @@ impl World {
         }
         let Some(waylaid) = self.waylay(&message) else { return };
         let Some(plotted) = self.plotted_delay(machine, to, &message) else { return };
+        let plotted = plotted + self.delay_of_stamps(&message);
         let repeat = self.should_inject(self.scenario.repeat_odds).then(|| message.clone());
         for message in repeat.into_iter().chain([message]) {
             let is_delayed = self.should_inject(self.scenario.long_delay_odds);

@@ -100,6 +100,7 @@ impl World {
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             bundles: crate::bundles::config(server),
+            takes_stamps: self.stamps.is_some(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
             ..Config::new(me, hosts, founders, self.random.random())
         };
@@ -192,10 +193,11 @@ impl World {
         node.advance(now);
         let may_exit = host.is_stopping && node.may_exit(now);
         host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
-        let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
+        let mut outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let (sender, affiliation) = (node.as_sender(), node.affiliation());
         let timeout = node.poll_timeout();
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
+        self.watch_stamps(server, &mut outputs)?;
         let step_taken = self.check_server(server)?.or(offered);
         self.wake_reading_threads(server);
         self.follow_seat_moves(server);

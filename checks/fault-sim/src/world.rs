@@ -27,6 +27,7 @@ use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
 use crate::stalls::Stalls;
+use crate::stamps::Stamps;
 use crate::surge::{SEEDS_PER_SURGE, Surge};
 use crate::transactions::Transactions;
 use crate::wide::Wide;
@@ -146,6 +147,7 @@ pub(crate) struct World {
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
+    pub stamps: Option<Stamps>,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
     pub is_injecting_founding_faults: bool,
@@ -188,6 +190,8 @@ impl World {
         let commands =
             matches!(workload, Workload::Commands | Workload::Scripts | Workload::Collections)
                 .then(|| Commands::new(&mut random, servers, &mut clients.keys, options));
+        let mut checks = Checks::new(&scenario);
+        checks.fanout.counts_locks = options.stamps && workload != Workload::Scripts;
         Self {
             now: 0,
             servers: (0..servers)
@@ -202,7 +206,7 @@ impl World {
             clients,
             commands,
             transactions,
-            checks: Checks::new(&scenario),
+            checks,
             tally: Tally::default(),
             is_fault_phase: true,
             surge: None,
@@ -215,6 +219,7 @@ impl World {
             has_siblings: options.siblings,
             ambushes,
             stalls: options.stalls.then(Stalls::default),
+            stamps: options.stamps.then(|| Stamps::new(seed)),
             death,
             wide,
             is_injecting_founding_faults: false,

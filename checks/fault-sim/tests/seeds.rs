@@ -393,6 +393,26 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetDelete
             | Bug::OutdoWithoutWriting
             | Bug::IgnoreHold => continue,
+            // `stamps.rs` catches these, or `stamps::` in the tests of the node and of the cell.
+            Bug::CompareCounters
+            | Bug::StampBeforeQuorum
+            | Bug::StampWithoutConfirming
+            | Bug::TakeLateStamp
+            | Bug::StampInheritedEntries
+            | Bug::ApplyBeforeLeader
+            | Bug::GoBackWithoutCheck
+            | Bug::LeaderReadsPastStamp
+            | Bug::WordOmitsStamp
+            | Bug::SettleWithOwnStamp
+            | Bug::OverlookOutdoneShare
+            | Bug::OverlookGap
+            | Bug::TakeUnstampedForLater
+            | Bug::TakeUnstampedForEarlier
+            | Bug::GoBackBeforeQuery
+            | Bug::PastOverlooksExpiry
+            | Bug::TakePastForLatest
+            | Bug::JudgeByLaterStamp
+            | Bug::TakeUnstampedForOld => continue,
             // `ambushes.rs` catches these, and `sessions::` in the node's tests the last two.
             Bug::GrantBeforeRoster
             | Bug::GrantWhileChanging
@@ -491,6 +511,7 @@ fn every_planted_bug_is_caught() {
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
             evicts: false,
+            stamps: false,
             workload,
             reading_threads,
             bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),

@@ -128,7 +128,11 @@ impl<'a> Gateway<'a> {
                     && let Some(path) =
                         router.ticket_of(request.id).and_then(|it| self.clients.path(it))
                 {
-                    path.note_request(now, request.id, read.repeat.is_some());
+                    path.note_request(
+                        now,
+                        request.id,
+                        read.repeat.is_some() || read.as_of.is_some(),
+                    );
                 }
                 request.sent = Stamp::of(now);
                 self.send(network, server, Kind::Frame(connection), request.to_bytes());

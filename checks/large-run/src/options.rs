@@ -69,6 +69,11 @@ pub struct Options {
     /// The servers of one zone have no power
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) dead_zone: Option<Interval>,
+    // Gains a bound on each query's rounds. Off because servers have it off. Turn it on to compare the two. See
+    // journal/stamps.md.
+    /// Entries get stamps, with which a query takes six rounds at most
+    #[arg(long)]
+    pub(crate) stamps: bool,
     /// Seconds in each line
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
     pub(crate) step: u64,

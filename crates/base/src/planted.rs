@@ -227,6 +227,44 @@ pub enum Bug {
     MixBundledCopies,
     /// A cell dates an absent key as if it had always been absent.
     ForgetDelete,
+    /// Stamps of two counters are compared.
+    CompareCounters,
+    /// A leader asks for the stamps of entries that aren't committed.
+    StampBeforeQuorum,
+    /// A leader uses stamps without confirming that it still led when they were issued.
+    StampWithoutConfirming,
+    /// A leader takes the answer to an earlier request for that to its last.
+    TakeLateStamp,
+    /// A new leader takes stamps for entries of earlier terms.
+    StampInheritedEntries,
+    /// A follower applies what it knows to be committed, though its leader hasn't.
+    ApplyBeforeLeader,
+    /// A read as of a stamp is answered at once, without a check or a wait for entries.
+    GoBackWithoutCheck,
+    /// A leader's own readers don't wait for the entries whose stamps it has asked for.
+    LeaderReadsPastStamp,
+    /// Its word to followers and routers leaves those entries out.
+    WordOmitsStamp,
+    /// A settled share takes its own entry's stamp, and not its decision's.
+    SettleWithOwnStamp,
+    /// A key's chain of changes passes over a share that a later one has outdone.
+    OverlookOutdoneShare,
+    /// A server takes the end of a key's chain of changes for the version that the query has.
+    OverlookGap,
+    /// A change without a stamp is taken to be after the one that is asked for.
+    TakeUnstampedForLater,
+    /// It is taken to be before.
+    TakeUnstampedForEarlier,
+    /// A server answers with an earlier version than the query has.
+    GoBackBeforeQuery,
+    /// An earlier version doesn't say which expiries the commits that it lacks rely on.
+    PastOverlooksExpiry,
+    /// A router takes an earlier version to have lasted until it was asked for.
+    TakePastForLatest,
+    /// A router dates an answer by a stamp that it heard of only after it had asked.
+    JudgeByLaterStamp,
+    /// A router takes an answer without a stamp to be earlier than any with one.
+    TakeUnstampedForOld,
     /// A leader doesn't hold keys still for a query that asks it to.
     IgnoreHold,
     /// A recovery calls a cell whole if any of its disks answers.
@@ -261,7 +299,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 124] = [
+    pub const ALL: [Self; 143] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -275,6 +313,25 @@ impl Bug {
         Self::MixCopies,
         Self::MixBundledCopies,
         Self::ForgetDelete,
+        Self::CompareCounters,
+        Self::StampBeforeQuorum,
+        Self::StampWithoutConfirming,
+        Self::TakeLateStamp,
+        Self::StampInheritedEntries,
+        Self::ApplyBeforeLeader,
+        Self::GoBackWithoutCheck,
+        Self::LeaderReadsPastStamp,
+        Self::WordOmitsStamp,
+        Self::SettleWithOwnStamp,
+        Self::OverlookOutdoneShare,
+        Self::OverlookGap,
+        Self::TakeUnstampedForLater,
+        Self::TakeUnstampedForEarlier,
+        Self::GoBackBeforeQuery,
+        Self::PastOverlooksExpiry,
+        Self::TakePastForLatest,
+        Self::JudgeByLaterStamp,
+        Self::TakeUnstampedForOld,
         Self::IgnoreHold,
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,

@@ -15,6 +15,7 @@ use crate::Cell;
 use crate::log::context::Context;
 use crate::log::pending::Pending;
 use crate::log::proposal::Purpose;
+use crate::stamps::settled_by;
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads. A turn is
 /// one call of `Cell::advance`. Guessed.
@@ -58,6 +59,7 @@ impl Cell {
     fn reload(&mut self) {
         self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
+        self.context.forget_stamps();
         self.stop_leading();
         self.traffic.gathered.forget_all();
         self.feed.restart(self.context.replica.applied());
@@ -71,6 +73,8 @@ impl Cell {
             return false;
         }
         let limit_index = self.pending.tracked_through().min(self.context.fetching.apply_limit());
+        let stamped = self.context.stamps.as_ref().map(|it| it.apply_limit(&self.context.replica));
+        let limit_index = limit_index.min(stamped.unwrap_or(u64::MAX));
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
@@ -81,7 +85,9 @@ impl Cell {
         {
             let Context { state, replica, .. } = &mut self.context;
             state.begin_events(entry.index, self.announcing.term == Some(entry.term));
-            let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
+            let command = self.pending.take_command(&entry);
+            let settled = command.as_ref().and_then(settled_by);
+            let applied = command.map_or(Applied::Done, |command| {
                 items += command.items_moved();
                 if let Command::Commit(command) = &command {
                     writes += command.share().map_or(1, |share| share.commit.len());
@@ -99,6 +105,7 @@ impl Cell {
                 self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
+            self.context.remember_changes(now, (entry.index, settled), &applied);
             self.pending.applied(entry.index);
             self.context
                 .reached

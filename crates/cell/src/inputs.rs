@@ -96,6 +96,7 @@ impl Cell {
             (CellMessage::Signs(message), _) => {
                 self.signs.handle_message(now, context, &mut self.feed.signs, (from, message));
             }
+            (CellMessage::Stamps(news), _) => context.handle_stamp_news(news),
             (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
             (CellMessage::Move { .. } | CellMessage::Detour { .. }, _) | (_, None) => {}
         }

@@ -97,6 +97,7 @@ mod locate;
 mod log;
 mod moves;
 mod read;
+mod stamps;
 mod upkeep;
 mod write;
 
@@ -127,6 +128,7 @@ use log::pending::Pending;
 use moves::Leader;
 pub use read::{Arrival, Attempt, Reader, Served, WaitCounts};
 use read::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
+pub use stamps::counter_candidates;
 use upkeep::backing_up::BackingUp;
 use upkeep::expiry::Expiry;
 use write::Writing;
@@ -146,6 +148,8 @@ pub struct CellConfig {
     pub revocation_interval: Duration,
     /// How this server keeps copies of other cells' items.
     pub bundles: BundleConfig,
+    /// Whether entries get stamps, and changes are remembered.
+    pub takes_stamps: bool,
 }
 
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
@@ -213,6 +217,7 @@ impl Cell {
             full_turn_began: None,
             requests: 0,
         };
+        cell.context.forget_stamps();
         cell.set_map(map);
         cell
     }
@@ -221,6 +226,9 @@ impl Cell {
     pub fn set_map(&mut self, map: Arc<Map>) {
         if let Some(entry) = map.cell(self.context.state.id) {
             self.context.replica.set_seats(entry.seats);
+        }
+        if map.mark_of_losses() != self.context.map.mark_of_losses() {
+            self.context.forget_stamps();
         }
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
@@ -247,6 +255,7 @@ impl Cell {
         if self.context.has_unpromised_capacity() {
             self.context.cramped_through = self.context.replica.last_index();
         }
+        self.context.advance_stamps(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
@@ -368,6 +377,7 @@ impl Cell {
             .min(self.eviction.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.backlog.poll_timeout())
+            .min(self.context.stamps.as_ref().map_or(Time::NEVER, stamps::Stamps::poll_timeout))
     }
 
     /// Which cell this is a replica of.

@@ -12,6 +12,7 @@
 //! - `roll_call` keeps a server that has been off from serving, if a recovery may have given it up.
 //! - `rollbacks` remembers how far other cells have got, in case all their disks forget it.
 //! - `last_writes` ignores a write whose frame comes twice.
+//! - `counter` issues stamps to cells' leaders.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
@@ -31,6 +32,7 @@
 
 mod agreed_time;
 mod config;
+mod counter;
 mod gateways;
 mod joining;
 mod last_writes;
@@ -43,7 +45,9 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Storage};
-pub use huddle_cell::{Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts};
+pub use huddle_cell::{
+    Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts, counter_candidates,
+};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;

@@ -44,6 +44,8 @@
 //! term when the check was sent. So nobody else had applied anything that this leader hasn't, and
 //! its table alone is the latest. That *confirms its lead*, as in Raft's read index. By the same argument,
 //! a follower that asks a leader of no earlier term than its own needs only what that leader has applied.
+//!
+//! A leader may have some committed entries count as applied before they are. Both horizons then include those.
 
 use std::time::Duration;
 

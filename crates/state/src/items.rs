@@ -137,6 +137,7 @@ impl Applier<'_> {
         new: Option<Record<'_>>,
     ) {
         self.keep_old_value(key, old);
+        self.note_written(key, old, new);
         if old.and_then(Header::owned).is_some_and(|item| item.version == self.index) {
             self.state.arrivals.note_changed(self.index, key.hash);
         }

@@ -42,6 +42,7 @@ mod sweeps;
 mod target;
 mod time;
 mod watches;
+mod written;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -120,6 +121,8 @@ pub struct State {
     pub removals: removals::Removals,
     pub arrivals: arrivals::Arrivals,
     pub changes: Arc<Changes>,
+    /// What entries have done to their keys, if somebody takes that from here.
+    pub written: Option<Vec<(bytes::Bytes, huddle_wire::stamps::Change)>>,
 }
 
 /// The cell's running totals.
@@ -205,6 +208,7 @@ impl State {
             rebuilding: layout::load(table, Section::Rebuilding, ()),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
+            written: None,
             removals: Default::default(),
             arrivals: Default::default(),
             changes: Arc::new(Changes::after(

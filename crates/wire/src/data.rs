@@ -17,6 +17,7 @@ use crate::keys::Keys;
 use crate::keyspace::{List, Page};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
+use crate::stamps::{AsOf, ReplyStamps};
 use crate::word::Word;
 use crate::{CellId, MoveId, RequestId, ServerId};
 
@@ -91,6 +92,8 @@ pub struct Read {
     pub repeat: Option<Box<Repeat>>,
     /// Whether the server's copies may answer.
     pub borrow: Option<Box<Borrow>>,
+    /// Whether earlier versions are wanted.
+    pub as_of: Option<Box<AsOf>>,
 }
 
 impl Read {
@@ -114,6 +117,7 @@ impl Read {
             summary,
             repeat: None,
             borrow: None,
+            as_of: None,
         }
     }
 }
@@ -170,6 +174,8 @@ pub enum ReplyBody {
         word: Word,
         /// None if no answer is from a copy.
         lent: Option<Box<Lent>>,
+        /// None if it has no keys, or if the server takes no stamps.
+        stamps: Option<Box<ReplyStamps>>,
     },
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
@@ -200,7 +206,15 @@ impl ReplyBody {
     /// The reply to a read without keys, from a server that has `applied` so many entries.
     pub fn keyless(news: FenceNews, applied: u64, word: Word) -> Self {
         let dates = Dates { applied, ..Dates::default() };
-        Self::Read { answers: Vec::new(), framed: Bytes::new(), news, dates, word, lent: None }
+        Self::Read {
+            answers: Vec::new(),
+            framed: Bytes::new(),
+            news,
+            dates,
+            word,
+            lent: None,
+            stamps: None,
+        }
     }
 }
 

@@ -35,5 +35,5 @@ pub use map::read_limit::ReadLimit;
 pub use map::*;
 pub use moves::{feed, policy, signs, usage};
 pub use read::redirect::Redirect;
-pub use read::{ask, snapshot, word};
+pub use read::{ask, snapshot, stamps, word};
 pub use write::{backup, census, commit, flush, guard, step};

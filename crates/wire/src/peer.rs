@@ -19,6 +19,7 @@ use crate::founding::Sender;
 use crate::moves::MoveMessage;
 use crate::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use crate::signs::SignMessage;
+use crate::stamps::{AskStamps, Issued, StampNews};
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
@@ -83,6 +84,10 @@ pub enum PeerMessage {
     ClockVote(TimeOfDay),
     /// The sender's [`TimeOfDay::foremost_micros`] has leapt ahead to this.
     Foremost(i64),
+    /// From a cell's leader to a counter.
+    AskStamps(AskStamps),
+    /// The answer.
+    Issued(Issued),
 }
 
 /// What a host of the coordinator passes on for those who have no link to its leader.
@@ -166,6 +171,8 @@ impl PeerMessage {
             | Self::AskTimeOfDay { .. }
             | Self::TimeOfDay(_)
             | Self::ClockVote(_)
+            | Self::AskStamps(_)
+            | Self::Issued(_)
             | Self::Foremost(_) => Precedence::Urgent,
             _ => Precedence::InOrder,
         }
@@ -216,6 +223,8 @@ pub enum CellMessage {
     Signs(SignMessage),
     /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own.
     Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
+    /// From a leader to its followers.
+    Stamps(StampNews),
 }
 
 /// Something for the shell to send.

@@ -10,11 +10,13 @@ use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::copies::{Fence, FenceNews};
 use huddle_wire::data::*;
 use huddle_wire::framed::Span;
-use huddle_wire::snapshot::{Age, Dates, Origin, Repeat};
+use huddle_wire::snapshot::{Age, Dates, Entry, Origin, Repeat};
+use huddle_wire::stamps::{AsOf, ReplyStamps, Stamp};
 use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, ServerId};
 
 const FENCE: Fence = Fence { counter: 900, number: 3 };
+const STAMP: Stamp = Stamp { counter: std::num::NonZeroU64::MAX, count: 300 };
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
 
 fn read_request() -> Request {
@@ -26,6 +28,10 @@ fn read_request() -> Request {
     let read = Read {
         repeat: Some(Box::new(Repeat { since: Some(300), ..Repeat::default() })),
         borrow: Some(Default::default()),
+        as_of: Some(Box::new(AsOf {
+            target: STAMP,
+            known: vec![None, Some(Entry { cell: CellId(2), index: 9 })],
+        })),
         fences_after: u64::MAX,
         mode: ReadMode::Checked,
         wants_values: true,
@@ -92,6 +98,11 @@ fn read_reply() -> Reply {
             session: Default::default(),
             expires_at: UnixMillis::NEVER,
             copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9 } })],
+        })),
+        stamps: Some(Box::new(ReplyStamps {
+            through: Some(STAMP),
+            copies: vec![(0, STAMP)],
+            ..Default::default()
         })),
         answers,
         framed: block.into(),

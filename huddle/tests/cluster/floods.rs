@@ -47,6 +47,7 @@ async fn flood_without_reading(mode: ReadMode) {
         let read = Read {
             repeat: None,
             borrow: None,
+            as_of: None,
             fences_after: 0,
             mode,
             wants_values: true,

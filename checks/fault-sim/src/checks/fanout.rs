@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use huddle_router::Ticket;
 use huddle_wire::ServerId;
+use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::{Request, RequestBody};
 
 use super::{Checked, Promise, Violation, ensure};
 
 #[derive(Default)]
 pub(crate) struct Observer {
+    /// Whether every lock is that of a query's last attempt. A script's look the same.
+    pub counts_locks: bool,
     /// The open query that asks each router for each key.
     asked: BTreeMap<(usize, Bytes), Ticket>,
     reached: BTreeMap<(usize, Ticket), BTreeSet<ServerId>>,
@@ -30,7 +33,13 @@ impl Observer {
             // If a query counted a ping, `ended` would find one too many.
             RequestBody::Read(read) if read.keys.is_empty() => return Ok(()),
             RequestBody::Read(read) => read.keys.iter().next(),
-            _ => return Ok(()),
+            RequestBody::Commit(request) => match &**request {
+                CommitRequest::Lock { keys, .. } if self.counts_locks && !keys.is_empty() => {
+                    keys.first().map(|it| &it.0[..])
+                }
+                _ => return Ok(()),
+            },
+            RequestBody::List(_) => return Ok(()),
         };
         let ticket =
             first_key.and_then(|key| self.asked.get(&(router, Bytes::copy_from_slice(key))));

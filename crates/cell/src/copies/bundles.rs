@@ -13,10 +13,16 @@ use crate::Cell;
 
 impl Cell {
     /// Takes another cell's message for this server's bundles.
-    pub fn handle_grantor(&mut self, now: Time, from: ServerId, message: ToHolder) {
+    pub fn handle_grantor(&mut self, now: Time, from: ServerId, mut message: ToHolder) {
         // Servers that a recovery left behind may not have heard so.
         if message.is_left_behind(&self.context.map) {
             return;
+        }
+        if let GrantorSays::Grant(key, Some(copy)) | GrantorSays::Push(key, copy, _) =
+            &mut message.body
+            && let Some(stamps) = &self.context.stamps
+        {
+            stamps.take_changes(now, (message.cell, key), copy);
         }
         let is_grant = matches!(message.body, GrantorSays::Grant(..) | GrantorSays::Push(..));
         if is_grant {

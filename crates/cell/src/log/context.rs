@@ -26,6 +26,7 @@ use crate::log::reached::Reached;
 use crate::log::read_holds::ReadHolds;
 use crate::log::round::{Pace, Round};
 use crate::log::space::Space;
+use crate::stamps::Stamps;
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub read_holds: ReadHolds,
+    pub stamps: Option<Stamps>,
     pub adopting: Adopting<Requester>,
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
@@ -85,6 +87,7 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             read_holds: ReadHolds::default(),
+            stamps: config.takes_stamps.then(Stamps::new),
             adopting: Adopting::new(),
             unapplied_places: (0, 0),
             reached: Reached::default(),

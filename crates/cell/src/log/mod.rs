@@ -12,3 +12,4 @@ pub(crate) mod read_holds;
 pub(crate) mod reliances;
 pub(crate) mod round;
 pub(crate) mod space;
+mod stamping;

@@ -113,8 +113,12 @@ impl Pending {
     /// The replica's word, for a reply that has no pending key.
     pub fn word(&self, replica: &Replica) -> Word {
         let word = replica.word();
-        // A leader answers from its table, whatever is pending.
-        let covers = if word.leads { word.covers } else { word.covers.max(self.changes.last()) };
+        // Such a leader answers from its table, whatever is pending.
+        let covers = if replica.leads_with_latest_table() {
+            word.covers
+        } else {
+            word.covers.max(self.changes.last())
+        };
         Word { covers, changes: self.changes.up_to(word.reach), ..word }
     }
 

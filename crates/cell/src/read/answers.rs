@@ -15,12 +15,15 @@ use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::snapshot::{Age, Dates};
+use huddle_wire::snapshot::{Age, Dates, Entry};
+use huddle_wire::stamps::ReplyStamps;
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
+use super::past;
 use super::read_time::{ReadTime, Reliance};
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
 use crate::log::reliances::ReliedExpiries;
+use crate::stamps::{PastVersion, Recent};
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ pub(super) struct ReadResults {
     pub lent_items: Vec<KeyHash>,
     /// Whether a key without a copy may be about to get one.
     pub may_await: bool,
+    pub stamps: Option<Box<ReplyStamps>>,
 }
 
 /// What to fetch first, if [`look_up`] would wait for the disk.
@@ -89,19 +93,23 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
     pub relied: &'a ReliedExpiries,
+    /// None unless the server takes stamps.
+    pub recent: Option<&'a Recent>,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes, relied, recent }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
 ) -> ReadResults {
     let keys: Vec<_> = read.keys.iter().map(ItemKey::new).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
+    let mut stamps = ReplyStamps::default();
     let time = time.for_query_of(read);
-    let (records, framed) = get_records(table, &keys, read, since, time);
+    let (records, framed) =
+        get_records(table, &keys, read, since.or_else(|| past::least_known(read, id)), time);
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let (mut shows_table, mut tells_life, mut until) = (false, false, UnixMillis::NEVER);
     let mut expiries = Times { from: UnixMillis(0), until: time.closed_through() };
@@ -147,7 +155,7 @@ pub(super) fn look_up(
             return Answer::AskLeader;
         }
         let version = record.as_deref().and_then(Record::version);
-        let index = version.unwrap_or(0);
+        let mut index = version.unwrap_or(0);
         let date = || version.unwrap_or_else(|| remembered.unrecorded.date_of(key.hash, applied));
         let staged = |id| staged(id, key.bytes);
         let unowned =
@@ -161,6 +169,16 @@ pub(super) fn look_up(
             Ok(stored) => stored,
             Err(answer) => return answer,
         };
+        let since = past::known(read, position, id).or(since);
+        let latest = || Entry { cell: id, index: date() };
+        let past =
+            past::find(recent, read, (position, key), latest, (time.span.latest, &mut stamps));
+        let past = past.map(|(past, version)| {
+            if let PastVersion::Later(item) = version {
+                (stored, index) = (item, past.index);
+            }
+            past
+        });
         if let Some(placeholder) = stored.take_if(|it| commands::is_placeholder(it)) {
             served.extend(read.wants_values.then_some(key.hash));
             // Its item may have expired in another cell. A later time is from before clocks were set back.
@@ -192,14 +210,19 @@ pub(super) fn look_up(
                 expired_early = expired_early.max(remembered.early_expiry_of(key.hash, latest));
             }
         }
+        stamps.past.extend(past.map(|it| (position as u16, it)));
         let date = date();
-        if is_unchanged(Some(date), since) {
+        if is_unchanged(Some(date), since) || past.is_some_and(|it| it.born.is_none()) {
             return Answer::Unchanged;
         }
         // A later round isn't put off to the present by what other readers have had deleted.
         let is_swept =
             || since.is_some() && remembered.is_swept_by(key.hash, date, version.is_some());
-        note_date(date, last_expiry.filter(|_| is_swept()));
+        match past {
+            // It has a date of its own.
+            Some(_) => note_date(0, None),
+            None => note_date(date, last_expiry.filter(|_| is_swept())),
+        }
         let answer = match stored {
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
@@ -259,6 +282,7 @@ pub(super) fn look_up(
         lent: None,
         lent_items: Vec::new(),
         may_await: false,
+        stamps: recent.map(|it| past::reply_stamps(it, (age.changed, applied), stamps)),
     }
 }
 
@@ -302,6 +326,7 @@ pub(super) fn is_within_limits(read: &Read) -> bool {
     read.keys.len() <= REQUEST_KEYS_MAX
         && read.keys.iter().all(keyspace::is_within_limit)
         && read.asks.size_bytes() <= ARGUMENTS_BYTES_MAX
+        && read.as_of.as_ref().is_none_or(|it| it.known.len() <= read.keys.len())
 }
 
 /// At least one byte, so that the first key is answered.

@@ -191,7 +191,7 @@ impl Reading<'_> {
             Question::Arrived(last) => self.unchecked.arrivals.passed = last,
             Question::Read(requester, read) => {
                 self.waiting_reads.count_vouched(1);
-                match is_lead_confirmed {
+                match is_lead_confirmed && self.context.replica.leads_with_latest_table() {
                     true => self.serve(now, requester, &read, PendingKeys::Answer),
                     false => self.read_after_pending(now, requester, read, horizon),
                 }

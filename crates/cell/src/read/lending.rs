@@ -13,14 +13,17 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, prefetch_all, probe};
 use huddle_copies::{Copy, Held, Lock};
+use huddle_state::ItemKey;
 use huddle_wire::KeyHash;
 use huddle_wire::bundles::Lent;
 use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
+use huddle_wire::stamps::ReplyStamps;
 
-use super::Reading;
 use super::answers::{ReadResults, is_within_limits, reply_bytes_max};
+use super::{Reading, past};
 use crate::log::proposal::Requester;
+use crate::stamps::Recent;
 
 /// After this long, a read is answered without the values that it awaits. Measured: at 10 ms, one slow write sent
 /// a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
@@ -73,7 +76,7 @@ pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
 /// Answers what it can from copies, and the rest by `look_up`.
 pub(super) fn look_up(
     now: Time,
-    held: &Lock<Held>,
+    (held, recent): (&Lock<Held>, Option<&Recent>),
     read: &Read,
     look_up: impl FnOnce(&Read) -> ReadResults,
 ) -> ReadResults {
@@ -85,16 +88,22 @@ pub(super) fn look_up(
     let (session, copies) = (held.session(), Vec::with_capacity(count));
     let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
     let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
+    let mut of_copies = ReplyStamps::default();
     let mut wanted = Vec::with_capacity(count);
     wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
     let found = held.get_all(&wanted);
     let mut block = Vec::with_capacity(likely_block_bytes(&found).min(room_bytes));
     let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.value);
-    for (((position, _), &(item, _)), copy) in borrowed(read).zip(&wanted).zip(&found) {
+    for (((position, key), &(item, _)), copy) in borrowed(read).zip(&wanted).zip(&found) {
         match copy {
             Some(_) if room_bytes == 0 => break,
             Some(copy) => {
-                answers[position] = if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
+                let key = (position, ItemKey { hash: item, bytes: key });
+                let earlier = recent.and_then(|it| past::lend(it, read, key, copy, &mut of_copies));
+                answers[position] = if let Some(answer) = earlier {
+                    room_bytes = room_bytes.saturating_sub(answer.value_bytes().unwrap_or(0));
+                    answer
+                } else if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
                     probe::hit("bundles: a copy was unchanged");
                     Answer::Unchanged
                 } else {
@@ -126,6 +135,13 @@ pub(super) fn look_up(
     let rest = Vec::from_iter((0..asked).filter(|&at| matches!(answers[at], Answer::Again)));
     let mut results = look_up(&part_of(read, &rest, room_bytes));
     results.due.iter_mut().for_each(|at| *at = rest[*at]);
+    if let Some(stamps) = &mut results.stamps {
+        stamps.past.iter_mut().for_each(|it| it.0 = rest[usize::from(it.0)] as u16);
+        stamps.past.extend(of_copies.past);
+        stamps.past.sort_unstable_by_key(|it| it.0);
+        stamps.copies = of_copies.copies;
+        stamps.has_gap |= of_copies.has_gap;
+    }
     for (&at, answer) in rest.iter().zip(results.answers) {
         answers[at] = match answer {
             Answer::Framed { span, copy } => {
@@ -180,6 +196,7 @@ fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
         summary: None,
         borrow: None,
         repeat: read.repeat.clone(),
+        as_of: read.as_of.as_ref().map(|it| it.select(positions).into()),
         ..*read
     }
 }
@@ -201,7 +218,11 @@ impl Reading<'_> {
             return Some(read);
         }
         let items = borrowed(&read).map(|(_, key)| KeyHash::of(key));
-        let awaited = Vec::from_iter(items.filter(|&item| self.bundles.should_await(item)));
+        let awaited = Vec::from_iter(items.filter(|&item| match read.as_of {
+            // It came for just these keys.
+            Some(_) => self.bundles.awaited().contains_key(&item),
+            None => self.bundles.should_await(item),
+        }));
         if awaited.is_empty() || !is_within_limits(&read) {
             return Some(read);
         }

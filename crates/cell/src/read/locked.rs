@@ -36,7 +36,7 @@ pub(crate) struct LockedOut {
 struct Waiting {
     question: Question,
     bytes: usize,
-    /// For a read, the entry that must be applied first. Otherwise, what had been applied when it came.
+    /// For a read, the entry that must be applied first. Otherwise, the last that was in effect when it came.
     index: u64,
     until: Time,
     /// The term in which the gate keeps these items for it, and its rank there.
@@ -117,8 +117,10 @@ impl Reading<'_> {
 
     /// Answers a question about all keys once the shares that are prepared now have been settled.
     pub(super) fn answer_after_shares(&mut self, now: Time, question: Question) {
-        let index = self.context.replica.applied();
-        if !self.context.state.shares.has_any_through(index) || planted::is_on(Bug::ScanPastLock) {
+        let (replica, shares) = (&self.context.replica, &self.context.state.shares);
+        let index = replica.in_effect();
+        let is_free = index <= replica.applied() && !shares.has_any_through(index);
+        if is_free || planted::is_on(Bug::ScanPastLock) {
             return self.answer_about_all(question);
         }
         if !self.locked_out.has_room() {
@@ -142,7 +144,7 @@ impl Reading<'_> {
                     Question::Read(_, read) => {
                         waiting.index <= applied && !meets_lock(shares.locks(), read)
                     }
-                    _ => !shares.has_any_through(waiting.index),
+                    _ => waiting.index <= applied && !shares.has_any_through(waiting.index),
                 };
             if !is_free && !is_late {
                 self.locked_out.waiting.push(waiting);

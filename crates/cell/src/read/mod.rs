@@ -9,6 +9,9 @@
 //!
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing. Both may add copies of other cells' items (`lending`).
+//!
+//! With [stamps](huddle_wire::stamps), an entry is in effect from the request for its stamp, so a leader's readers
+//! wait for it as a follower's do. A read may then ask for earlier versions (`past`).
 
 mod absences;
 mod answers;
@@ -17,6 +20,7 @@ mod fence_news;
 mod lending;
 pub(crate) mod listing;
 mod locked;
+mod past;
 mod read_time;
 mod reader;
 mod records;
@@ -217,9 +221,13 @@ impl Reading<'_> {
             self.context.rank_clock = self.context.rank_clock.max(rank.own_clock());
             self.context.read_holds.set(now, requester.connection, hold, (rank, time), items);
         }
+        if read.as_of.is_some() && planted::is_on(Bug::GoBackWithoutCheck) {
+            read.mode = ReadMode::Checked;
+            return self.serve(now, requester, &read, PendingKeys::Answer);
+        }
         if read.mode == ReadMode::Witnessed
             && (admission.is_err()
-                || !authority.leads
+                || !self.context.replica.leads_with_latest_table()
                     && self.has_pending_key(&read)
                     && !planted::is_on(Bug::ForgetAnswerersReach))
         {
@@ -256,10 +264,11 @@ impl Reading<'_> {
     /// For a read that is being answered. It may have waited, while writes to its keys came in.
     fn word(&self, now: Time, read: &Read) -> Word {
         let (replica, is_checked) = (&self.context.replica, read.mode == ReadMode::Checked);
-        let word = match !is_checked && !replica.leads() && self.has_pending_key(read) {
-            true => replica.word(),
-            false => Word { is_checked, ..self.pending.word(replica) },
-        };
+        let word =
+            match !is_checked && !replica.leads_with_latest_table() && self.has_pending_key(read) {
+                true => replica.word(),
+                false => Word { is_checked, ..self.pending.word(replica) },
+            };
         Word { time: self.context.clock.at(now).earliest, ..word }
     }
 
@@ -360,6 +369,8 @@ impl Reading<'_> {
         };
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
+        let recent = self.context.stamps.as_ref().map(|it| it.recent.read());
+        let recent = recent.as_deref();
         let holdings = Holdings {
             id,
             versions: state.versions(),
@@ -370,13 +381,16 @@ impl Reading<'_> {
             staged,
             changes: &state.changes,
             relied: &self.pending.reliances.expiries,
+            recent,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
-        lending::look_up(now, self.bundles.held(), read, own)
+        lending::look_up(now, (self.bundles.held(), recent), read, own)
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults { mut answers, framed, served, mut dates, lent, lent_items, .. } = results;
+        let ReadResults {
+            mut answers, framed, served, mut dates, lent, lent_items, stamps, ..
+        } = results;
         if read.repeat.is_some() {
             dates.rank_clock = self.context.rank_clock;
         }
@@ -393,7 +407,8 @@ impl Reading<'_> {
         self.unchecked.count_answers(&answers);
         self.traffic.absences.count_misses(now, &missed_keys(read, &answers));
         let word = self.word(now, read);
-        self.context.reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent });
+        self.context
+            .reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent, stamps });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);
         self.traffic.evidence.record(

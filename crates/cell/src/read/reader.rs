@@ -44,6 +44,7 @@ use crate::log::pending::PendingItems;
 use crate::log::reliances::ReliedExpiries;
 use crate::moves::Leader;
 use crate::moves::meter::value_bytes;
+use crate::stamps::Recent;
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
 const ADVISED_ITEMS_MAX: usize = 4096;
@@ -62,6 +63,7 @@ pub struct Reader {
     slots: Slots,
     changes: Arc<Changes>,
     relied: ReliedExpiries,
+    recent: Option<Arc<Lock<Recent>>>,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
@@ -138,8 +140,9 @@ impl Cell {
             slots: state.slots.clone(),
             changes: Arc::clone(&state.changes),
             relied: self.pending.reliances.expiries.clone(),
+            recent: self.context.stamps.as_ref().map(|it| Arc::clone(&it.recent)),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
-            pending: if replica.leads() {
+            pending: if replica.leads_with_latest_table() {
                 Some(PendingItems::default())
             } else {
                 self.pending.items()
@@ -258,6 +261,8 @@ impl Reader {
             None
         };
         let (applied, leads) = (self.applied, self.authority.leads);
+        let recent = self.recent.as_ref().map(|it| it.read());
+        let recent = recent.as_deref();
         let holdings = Holdings {
             id: self.cell,
             versions: self.versions,
@@ -268,10 +273,20 @@ impl Reader {
             staged,
             changes: &self.changes,
             relied: &self.relied,
+            recent,
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
-        let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =
-            lending::look_up(now, &self.copies, read, own);
+        let ReadResults {
+            mut answers,
+            framed,
+            served,
+            due,
+            dates,
+            lent,
+            lent_items,
+            may_await,
+            stamps,
+        } = lending::look_up(now, (&self.copies, recent), read, own);
         let is_overdue = dates.relied.is_some_and(|it| it < time.overdue_before(self.clock));
         if may_await
             || is_overdue
@@ -294,7 +309,7 @@ impl Reader {
             value_bytes,
         };
         Attempt::Answered(
-            self.reply(id, ReplyBody::Read { answers, framed, news, dates, word, lent }),
+            self.reply(id, ReplyBody::Read { answers, framed, news, dates, word, lent, stamps }),
             served,
         )
     }

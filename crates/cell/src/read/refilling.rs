@@ -7,7 +7,7 @@ use huddle_commands::HEAD_BYTES_MAX;
 use huddle_copies::{Grantor, Wish};
 use huddle_state::{ItemKey, State};
 use huddle_wire::data::{Read, ReadMode};
-use huddle_wire::snapshot::Age;
+use huddle_wire::snapshot::{Age, Entry};
 
 use super::answers::ReadResults;
 use super::{PendingKeys, Reading};
@@ -45,8 +45,12 @@ impl Reading<'_> {
                 }
                 Err(_) => None,
             };
-            let item = wish.item;
-            let count = grantor.grant(now, wish, found);
+            let (item, key, cell) = (wish.item, wish.key.clone(), self.context.state.id);
+            let latest = found.as_ref().map(|it| Entry { cell, index: it.1.changed });
+            let stamps = self.context.stamps.as_ref().zip(latest);
+            let changes_after =
+                |had| stamps.map_or_else(Vec::new, |it| it.0.changes_for_copy(&key, it.1, had));
+            let count = grantor.grant(now, wish, found, changes_after);
             self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
         }
         self.copies.grantor = Some(grantor);

@@ -69,7 +69,7 @@ struct WaitingRead {
     /// The entry that it waits for.
     index: u64,
     /// It may show that nobody had applied that entry.
-    check: ReadCheck,
+    check: Option<ReadCheck>,
     since: Time,
     until: Time,
 }
@@ -124,8 +124,11 @@ impl Reading<'_> {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (bytes, since, until) = (read_bytes(&read), now, now + ENTRY_WAIT);
-        let check = self.context.replica.request_leaders_word();
+        // With stamps, the leader's readers wait for the same entry.
+        let (takes_stamps, replica) = (self.context.stamps.is_some(), &mut self.context.replica);
+        let wait = if takes_stamps { ENTRY_WAIT_MAX } else { ENTRY_WAIT };
+        let (bytes, since, until) = (read_bytes(&read), now, now + wait);
+        let check = (!takes_stamps || !replica.leads()).then(|| replica.request_leaders_word());
         self.waiting_reads.push(WaitingRead { requester, read, bytes, index, check, since, until });
     }
 
@@ -135,7 +138,8 @@ impl Reading<'_> {
         self.waiting_reads.bytes = 0;
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
             let WaitingRead { requester, index, check, since, until, .. } = waiting;
-            let index = index.min(self.context.replica.horizon_of(check).unwrap_or(index));
+            let index = index
+                .min(check.and_then(|it| self.context.replica.horizon_of(it)).unwrap_or(index));
             let is_applied = index <= self.context.replica.applied();
             if self.unchecked.is_turn_over() && (is_applied || until <= now) {
                 self.waiting_reads.push(WaitingRead { until: now, ..waiting });

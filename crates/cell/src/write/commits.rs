@@ -88,9 +88,12 @@ impl Writing<'_> {
                     ShareWrite { role, share, metered_bytes: 0, manner },
                 )?;
             }
-            (_, CommitRequest::Settle { id, verdict, others })
+            (_, CommitRequest::Settle { id, verdict, others, effect })
                 if others.len() <= COMMIT_KEYS_MAX =>
             {
+                if let Some((stamps, effect)) = context.stamps.as_mut().zip(effect) {
+                    stamps.hear_decision(id.commit, effect);
+                }
                 committing.settle(context, (id, verdict, others), asker).map_err(refusal_of)?;
                 self.propose_settles();
             }

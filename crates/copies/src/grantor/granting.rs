@@ -6,6 +6,7 @@ use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::copies::{Granted, GrantorSays};
 use huddle_wire::snapshot::Age;
+use huddle_wire::stamps::Change;
 
 use super::Grantor;
 use super::link::Stage;
@@ -42,11 +43,13 @@ impl Grantor {
     }
 
     /// Answers a wish with the item's value, age and expiry, if it has them. Says how many routers got a copy.
+    /// A server also gets the `changes_after` the version that it had.
     pub fn grant(
         &mut self,
         now: Time,
         wish: Wish,
         found: Option<(Bytes, Age, UnixMillis)>,
+        changes_after: impl Fn(Option<u64>) -> Vec<Change>,
     ) -> usize {
         let (Wish { item, key, askers }, mut routers) = (wish, 0);
         let mut places = self.places_for_servers(item);
@@ -68,20 +71,25 @@ impl Grantor {
             };
             let copy = found.clone().filter(|_| has_room).map(|(value, age, expires_at)| {
                 let (event, bug) = match occasion {
-                    Occasion::Asked(_) => ("cell: a copy was refilled", Bug::ForgetRefill),
+                    Occasion::Asked { .. } => ("cell: a copy was refilled", Bug::ForgetRefill),
                     Occasion::Bought(_) => ("cell: a copy was pushed", Bug::ForgetPush),
                 };
                 probe::hit(event);
                 if !planted::is_on(bug) {
                     self.records.add(now, item, link.tag_for_grant(), expires_at);
                 }
-                let is_unchanged = occasion == Occasion::Asked(Some(age.changed));
-                Granted { value: (!is_unchanged).then_some(value), age, expires_at }
+                let (version, had) = match occasion {
+                    Occasion::Asked { version, revoked } => (version, revoked.or(version)),
+                    Occasion::Bought(_) => (None, None),
+                };
+                let changes = link.server().map(|_| changes_after(had)).unwrap_or_default();
+                let value = (version != Some(age.changed)).then_some(value);
+                Granted { value, age, expires_at, changes }
             });
             routers += usize::from(copy.is_some() && link.server().is_none());
             places -= usize::from(copy.is_some() && link.server().is_some());
             let body = match (occasion, copy) {
-                (Occasion::Asked(_), copy) => GrantorSays::Grant(key.clone(), copy),
+                (Occasion::Asked { .. }, copy) => GrantorSays::Grant(key.clone(), copy),
                 (Occasion::Bought(terms), Some(copy)) => {
                     GrantorSays::Push(key.clone(), copy, terms)
                 }

@@ -173,7 +173,7 @@ impl Grantor {
                     self.wishes.add(
                         KeyHash::of(&it.key),
                         &it.key,
-                        (session, Occasion::Asked(it.version)),
+                        (session, Occasion::Asked { version: it.version, revoked: it.revoked }),
                     );
                 }
             }

@@ -59,7 +59,12 @@ impl Owner {
         });
         changes.into_iter().for_each(|change| self.grantor.handle_applied(now, change));
         for wish in self.grantor.take_wishes(|_| true) {
-            self.grantor.grant(now, wish, Some((Bytes::new(), Age::default(), UnixMillis::NEVER)));
+            self.grantor.grant(
+                now,
+                wish,
+                Some((Bytes::new(), Age::default(), UnixMillis::NEVER)),
+                |_| Vec::new(),
+            );
         }
     }
 
@@ -90,7 +95,7 @@ fn map() -> Map {
 }
 
 fn fill(key: &'static str) -> HolderSays {
-    HolderSays::Fill(vec![Wanted { key: key.into(), version: None }])
+    HolderSays::Fill(vec![Wanted { key: key.into(), version: None, revoked: None }])
 }
 
 #[test]

@@ -30,8 +30,11 @@ impl Wish {
 /// Why a session is to get a copy.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Occasion {
-    /// It has asked, and has this version.
-    Asked(Option<u64>),
+    /// It has asked, and has this version, or had that one.
+    Asked {
+        version: Option<u64>,
+        revoked: Option<u64>,
+    },
     Bought(Terms),
 }
 

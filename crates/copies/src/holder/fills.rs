@@ -57,7 +57,11 @@ impl<K: Keeper> Copies<K> {
         let version = self.earlier_copy(cell, hash, key).map(|(_, version)| version);
         let channel = self.channels.entry(cell).or_default();
         if channel.to_fill.len() < REFILL_KEYS_MAX {
-            channel.to_fill.push(Wanted { key: Bytes::copy_from_slice(key), version });
+            channel.to_fill.push(Wanted {
+                key: Bytes::copy_from_slice(key),
+                version,
+                revoked: None,
+            });
             let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: false };
             channel.refilling.insert(hash, refill);
             self.held.read().awaited.set(hash, refill.until);
@@ -84,7 +88,7 @@ impl<K: Keeper> Copies<K> {
         let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: true };
         let mut wanted = Vec::new();
         for &hash in items {
-            let Some(Copy { key, .. }) = self.forget(hash) else { continue };
+            let Some(Copy { key, origin, .. }) = self.forget(hash) else { continue };
             self.revoked += 1;
             if !self.keeper.wants_refill(hash, items.len()) || wanted.len() >= REFILL_KEYS_MAX {
                 self.keeper.miss_refill(hash);
@@ -92,7 +96,7 @@ impl<K: Keeper> Copies<K> {
                 self.due = self.due.min(refill.until);
                 self.channels.entry(cell).or_default().refilling.insert(hash, refill);
                 self.held.read().awaited.set(hash, refill.until);
-                wanted.push(Wanted { key, version: None });
+                wanted.push(Wanted { key, version: None, revoked: Some(origin.age.changed) });
             }
         }
         (!wanted.is_empty()).then_some(HolderSays::Fill(wanted))
@@ -109,7 +113,7 @@ impl<K: Keeper> Copies<K> {
         let hash = KeyHash::of(key);
         let was_asked = self.channels.entry(cell).or_default().refilling.remove(&hash).is_some();
         let granted = granted.filter(|_| was_asked || terms.is_some());
-        let copy = granted.and_then(|Granted { value, age, expires_at }| {
+        let copy = granted.and_then(|Granted { value, age, expires_at, .. }| {
             let value = value.or_else(|| {
                 probe::hit("holder: a copy was granted again by its version");
                 self.earlier_copy(cell, hash, key).filter(|it| it.1 == age.changed).map(|it| it.0)

@@ -24,7 +24,12 @@ fn tell(copies: &mut Copies, position: u64, body: GrantorSays) -> Vec<HolderSays
 /// The value is the version's number.
 fn grant(copies: &mut Copies, version: u64, has_value: bool) {
     let value = has_value.then(|| Bytes::copy_from_slice(&version.to_le_bytes()));
-    let copy = Granted { value, age: Age { changed: version }, expires_at: UnixMillis::NEVER };
+    let copy = Granted {
+        value,
+        age: Age { changed: version },
+        expires_at: UnixMillis::NEVER,
+        changes: Vec::new(),
+    };
     copies.fill(NOW, CELL, KeyHash::of(&KEY), &KEY);
     copies.take_messages(NOW);
     tell(copies, 2 * version + 1, GrantorSays::Grant(KEY, Some(copy)));
@@ -74,7 +79,10 @@ fn a_new_session_keeps_the_bytes_but_uses_them_only_once_their_version_is_grante
         copies.handle_fence(NOW, copies.session.fence());
         assert_eq!(version(&copies.held()), None);
         let asked = copies.take_messages(NOW).remove(0).body;
-        assert_eq!(asked, HolderSays::Fill(vec![Wanted { key: KEY, version: Some(0) }]));
+        assert_eq!(
+            asked,
+            HolderSays::Fill(vec![Wanted { key: KEY, version: Some(0), revoked: None }])
+        );
         grant(&mut copies, granted, false);
         assert_eq!(version(&copies.held()), usable);
     }

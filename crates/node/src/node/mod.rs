@@ -34,6 +34,7 @@ use rand::{Rng, SeedableRng};
 use self::forwarding::Forwarding;
 use self::generations::Generations;
 use crate::agreed_time::{AgreedTime, Census};
+use crate::counter::Counter;
 use crate::gateways::Gateways;
 use crate::joining::admission::Admission;
 use crate::joining::duplicates::Duplicates;
@@ -79,6 +80,7 @@ pub struct Node {
     advanced_at: Time,
     time_of_day: AgreedTime,
     census: Census,
+    counter: Counter,
     to_self: VecDeque<PeerMessage>,
     outputs: VecDeque<Output>,
 }
@@ -103,6 +105,7 @@ impl Node {
         map.iter().for_each(|map| storage.sync_map(&Arc::new(map.clone())));
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
+        let counter = Counter::new(config.seed);
         let duplicates = Duplicates::default();
         let time_of_day = AgreedTime::new(storage.load_disputed_lead());
         let mut replicas = Replicas::new(config, storage);
@@ -131,6 +134,7 @@ impl Node {
             advanced_at: now,
             time_of_day,
             census: Census::default(),
+            counter,
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         };

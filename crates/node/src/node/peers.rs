@@ -222,6 +222,13 @@ impl Node {
                     seat.cell.handle_holder(now, from, message);
                 }
             }
+            PeerMessage::AskStamps(request) => {
+                let issued = self.counter.issue(request);
+                self.send(from, PeerMessage::Issued(issued));
+            }
+            PeerMessage::Issued(issued) => {
+                self.cell_mut().into_iter().for_each(|it| it.handle_issued(now, from, issued))
+            }
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
             PeerMessage::Generation { map, charter } => {

@@ -18,7 +18,7 @@ use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, KeyHash, Map, RequestId, ServerId, Settings};
 
-use crate::harness::Packet;
+use crate::harness::{Cluster, Packet};
 use crate::holders::{fill, session};
 use crate::seconds;
 use crate::sessions::time_to_write;
@@ -34,7 +34,11 @@ const MOMENT: Duration = Duration::from_millis(50);
 
 /// Its router keeps no copies of its own.
 pub fn open(servers: u32, settings: Settings) -> Shop {
-    let mut shop = Shop::open_with(servers, servers, settings);
+    open_on(Cluster::new(servers, servers, settings))
+}
+
+pub fn open_on(cluster: Cluster) -> Shop {
+    let mut shop = Shop::stock(cluster);
     shop.restart_router(Options { copies: 0, ..Options::default() });
     shop.run(seconds(3));
     shop

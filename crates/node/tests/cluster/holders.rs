@@ -14,7 +14,9 @@ pub fn session(holder: u64, number: u32) -> Session {
 }
 
 pub fn fill(items: Range<u32>) -> HolderSays {
-    HolderSays::Fill(items.map(|item| Wanted { key: key(item), version: None }).collect())
+    HolderSays::Fill(
+        items.map(|item| Wanted { key: key(item), version: None, revoked: None }).collect(),
+    )
 }
 
 /// For that server's cell.

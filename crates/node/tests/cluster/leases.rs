@@ -30,6 +30,7 @@ fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply>
     let read = Read {
         repeat: None,
         borrow: None,
+        as_of: None,
         fences_after: 0,
         mode,
         wants_values: true,
@@ -356,6 +357,7 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
     let read = Read {
         repeat: None,
         borrow: None,
+        as_of: None,
         fences_after: 0,
         mode: ReadMode::Witnessed,
         wants_values: true,

@@ -29,6 +29,7 @@ mod understudy;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
@@ -122,6 +123,8 @@ pub struct Replica {
     late_pings: LatePings,
     read_checks: ReadChecks,
     check_messages: u64,
+    /// The last entry that counts as applied for readers, though this leader has yet to apply it.
+    kept_for: Position,
     lead_proofs: [Option<LeadProof>; 3],
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
@@ -157,6 +160,7 @@ impl Replica {
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
             check_messages: 0,
+            kept_for: Position::default(),
             lead_proofs: [None; 3],
             receiver: Receiver::new(fencing.incarnation()),
             follower_leases: FollowerLeases::new(fencing.incarnation()),
@@ -358,6 +362,7 @@ impl Replica {
         // No replica need wait for its own disk: a committed entry is on two.
         let role_limit = match &self.leader_leases {
             Some(leases) => self.apply_limit(leases),
+            None if planted::is_on(Bug::ApplyBeforeLeader) => u64::MAX,
             None => self.leader_progress.applied_index(),
         };
         let index = self.applied.index + 1;

@@ -50,6 +50,20 @@ impl Replica {
         self.applied.index
     }
 
+    /// The index of the last entry that it knows to be committed.
+    pub fn committed(&self) -> u64 {
+        self.consensus.committed_index()
+    }
+
+    /// If it has won an election, the entry with which it [leads](Replica::leads), or any later one that it has applied.
+    pub fn start_of_lead(&self) -> Option<u64> {
+        if self.leads() {
+            return Some(self.applied.index);
+        }
+        let mut unapplied = self.is_leader().then(|| self.unapplied(0))?;
+        unapplied.find(|it| it.term == self.state.term).map(|it| it.index)
+    }
+
     /// The index of the last entry in the log.
     pub fn last_index(&self) -> u64 {
         self.log().last().index

@@ -42,12 +42,34 @@ impl Replica {
         self.leads() && self.read_checks.has_confirmed_lead(check)
     }
 
+    /// From now on, this leader's readers must wait for the committed entries up to `index`, as if it had applied them.
+    pub fn keep_readers_for(&mut self, index: u64) {
+        self.kept_for = Position { term: self.state.term, index };
+    }
+
+    /// Whether it leads, and its readers need wait for no entry.
+    pub fn leads_with_latest_table(&self) -> bool {
+        self.leads()
+            && (self.in_effect() == self.applied.index || planted::is_on(Bug::LeaderReadsPastStamp))
+    }
+
+    /// The last entry that a leader's readers must see.
+    pub fn in_effect(&self) -> u64 {
+        let is_own = self.kept_for.term == self.state.term;
+        self.applied.index.max(if is_own { self.kept_for.index } else { 0 })
+    }
+
+    /// The same, as it tells others.
+    fn told_in_effect(&self) -> u64 {
+        if planted::is_on(Bug::WordOmitsStamp) { self.applied.index } else { self.in_effect() }
+    }
+
     /// What it would answer a check, for a router to judge. It covers only the table, since a replica knows no keys.
     pub fn word(&self) -> Word {
         let takes_part =
             self.has_known_leader && self.joined() && !self.is_silent() && !self.state.is_forked;
         let accepts = |peer| takes_part && self.exclusions.counts(peer) && !self.is_contested(peer);
-        let own = if self.leads() { 0 } else { self.acknowledged_index };
+        let own = if self.leads() { self.told_in_effect() } else { self.acknowledged_index };
         Word {
             bonds: self.peers().map(|peer| self.fencing.bond(peer).filter(|_| accepts(peer))),
             term: self.state.term,
@@ -72,7 +94,7 @@ impl Replica {
     ) {
         let answer = Answer { check, last, is_from_usual: peer == self.vouchers()[0] };
         if self.leads() && (term <= self.state.term || planted::is_on(Bug::ConfirmDeposedLead)) {
-            return self.read_checks.confirm_lead(self.now, answer, self.applied.index);
+            return self.read_checks.confirm_lead(self.now, answer, self.in_effect());
         }
         self.read_checks.note_answer(answer);
         let is_current = term >= self.state.term || planted::is_on(Bug::BelieveDeposedLeader);
@@ -84,7 +106,8 @@ impl Replica {
     pub(super) fn answer_read_check(&mut self, peer: Seat, check: u64) {
         if self.has_known_leader {
             self.check_messages += 1;
-            let (last, applied) = (self.acknowledged(), self.leads().then_some(self.applied.index));
+            let (last, applied) =
+                (self.acknowledged(), self.leads().then(|| self.told_in_effect()));
             self.send(peer, Body::LogEnd { check, last, applied });
         }
     }

@@ -6,6 +6,7 @@
 //! Invariant: a number here is of an entry that had been applied when it was stored. Logs are cut only
 //! by a recovery, after which routers begin again.
 
+use std::num::NonZeroU64;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, RwLock};
@@ -16,6 +17,7 @@ use huddle_wire::CellId;
 use huddle_wire::commit::Times;
 use huddle_wire::generation::Generation;
 use huddle_wire::snapshot::{CLOCK_WAIT_MAX, Entry};
+use huddle_wire::stamps::Stamp;
 use smallvec::SmallVec;
 
 const POISONED: &str = "nothing panics under it";
@@ -23,8 +25,15 @@ const POISONED: &str = "nothing panics under it";
 #[derive(Default)]
 pub(crate) struct Progress {
     generation: Generation,
-    /// Indexed by cell.
-    indexes: RwLock<Vec<AtomicU64>>,
+    known: RwLock<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// By cell.
+    indexes: Vec<AtomicU64>,
+    /// The counter that was last heard of, and its highest count.
+    stamp: Option<(NonZeroU64, AtomicU64)>,
 }
 
 /// What had been heard at one moment.
@@ -32,6 +41,7 @@ pub(crate) struct Progress {
 pub(crate) struct Heard {
     generation: Generation,
     indexes: Arc<[u64]>,
+    stamp: Option<Stamp>,
 }
 
 /// What shows whether a query's answers held together with those of other queries, or after them.
@@ -152,28 +162,44 @@ impl Progress {
 
     pub fn note(&self, Entry { cell, index }: Entry) {
         let cell = usize::from(cell.0);
-        if let Some(known) = self.indexes.read().expect(POISONED).get(cell) {
+        if let Some(known) = self.known.read().expect(POISONED).indexes.get(cell) {
             if known.load(SeqCst) < index {
                 known.fetch_max(index, SeqCst);
             }
             return;
         }
-        let mut all = self.indexes.write().expect(POISONED);
+        let all = &mut self.known.write().expect(POISONED).indexes;
         let cells = all.len().max(cell + 1);
         all.resize_with(cells, AtomicU64::default);
         all[cell].fetch_max(index, SeqCst);
     }
 
+    /// The stamp has been issued.
+    pub fn note_stamp(&self, Stamp { counter, count }: Stamp) {
+        if let Some((_, known)) =
+            self.known.read().expect(POISONED).stamp.as_ref().filter(|it| it.0 == counter)
+        {
+            known.fetch_max(count, SeqCst);
+            return;
+        }
+        self.known.write().expect(POISONED).stamp = Some((counter, count.into()));
+    }
+
     pub fn heard(&self) -> Heard {
-        let all = self.indexes.read().expect(POISONED);
+        let Known { indexes, stamp } = &*self.known.read().expect(POISONED);
         Heard {
             generation: self.generation,
-            indexes: all.iter().map(|it| it.load(SeqCst)).collect(),
+            indexes: indexes.iter().map(|it| it.load(SeqCst)).collect(),
+            stamp: stamp.as_ref().map(|it| Stamp { counter: it.0, count: it.1.load(SeqCst) }),
         }
     }
 }
 
 impl Heard {
+    pub fn includes_stamp(&self, stamp: Stamp) -> bool {
+        self.stamp.is_some_and(|heard| stamp.is_at_most(heard))
+    }
+
     /// Indexed by cell.
     pub fn indexes(&self) -> &[u64] {
         &self.indexes

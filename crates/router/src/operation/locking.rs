@@ -2,17 +2,20 @@
 //!
 //! It changes nothing that lasts, so any request may be sent again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_wire::RequestId;
 use huddle_wire::commit::shares::{CommitReply, CommitRequest, Outcome, SHARE_KEYS_MAX};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Lock, Locked, Rank, Seen};
 use huddle_wire::data::{Reply, ReplyBody, RequestBody};
+use huddle_wire::{RequestId, ServerId};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::health::outages::Service;
+use crate::health::server::Link;
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
@@ -106,6 +109,19 @@ impl Locking {
 
     pub fn handle_failure(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
         self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
+    }
+
+    /// Ends the locks that `server` has given, without waiting.
+    pub fn release_at(&self, now: Time, server: ServerId, shared: &mut Shared) {
+        let Shared { cluster, in_flight, .. } = shared;
+        if let Some(seat) = cluster.seat_of(server)
+            && cluster.server(server).link == Link::Open
+        {
+            let (rank, hold) = (self.rank, Duration::ZERO);
+            let end = CommitRequest::Lock { keys: Vec::new(), rank, hold, is_bare: true };
+            let end = RequestBody::Commit(end.into());
+            in_flight.send(now, cluster, (seat.cell(), server), Purpose::Lock, end);
+        }
     }
 
     pub fn withhold(&mut self) {

@@ -285,6 +285,11 @@ impl Search {
         }
     }
 
+    /// These servers have been sent its keys by another search.
+    pub fn count_also(&mut self, servers: &[ServerId]) {
+        self.contacted.extend_from_slice(servers);
+    }
+
     /// A request never left this process, so it doesn't count.
     pub fn uncount(&mut self, server: ServerId) {
         if let Some(position) = self.contacted.iter().position(|&contacted| contacted == server) {

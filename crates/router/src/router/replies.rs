@@ -163,6 +163,9 @@ impl Router {
         {
             self.shared.common.progress.note(Entry { cell: sent.cell, index });
         }
+        if let ReplyBody::Read { stamps: Some(stamps), .. } = &reply.body {
+            stamps.highest().into_iter().for_each(|it| self.shared.common.progress.note_stamp(it));
+        }
         if let ReplyBody::Commit(CommitReply { is_logged, .. }) = reply.body
             && (is_logged || planted::is_on(Bug::CountUnloggedCommit))
         {

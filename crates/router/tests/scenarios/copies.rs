@@ -156,7 +156,7 @@ fn awaiting_a_refill() -> (FakeCluster, Bytes) {
 
 fn refill(cluster: &mut FakeCluster, key: &Bytes, position: u64) {
     let (value, expires_at) = (Some("refilled".into()), UnixMillis::NEVER);
-    let copy = Granted { value, age: Default::default(), expires_at };
+    let copy = Granted { value, age: Default::default(), expires_at, changes: Vec::new() };
     tell(cluster, position, GrantorSays::Grant(key.clone(), Some(copy)));
 }
 

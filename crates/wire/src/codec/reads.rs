@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, proofs, sent),
+//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs, sent),
 //!          count: u32, then where each key ends: u32, then all the keys, end to end
-//! reply    1, postcard(id, term, leader, load, waited_millis, news, dates, word, lent),
+//! reply    1, postcard(id, term, leader, load, waited_millis, news, dates, word, lent, stamps),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then the block: all the values, as `framed` describes
@@ -59,6 +59,7 @@ impl Message for Request {
             summary,
             repeat,
             borrow,
+            as_of,
         } = read;
         head.reserve(128 + size_of_val(keys.ends()) + keys.joined().len());
         head.put_u8(READ);
@@ -66,7 +67,7 @@ impl Message for Request {
             head,
             &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
         );
-        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, proofs, self.sent));
+        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, as_of, proofs, self.sent));
         head.put_u32_le(keys.len() as u32);
         keys.ends().iter().for_each(|end| head.extend_from_slice(&end.to_le_bytes()));
         head.extend_from_slice(keys.joined());
@@ -78,7 +79,7 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks, repeat, borrow, proofs, sent) = cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat, borrow, as_of, proofs, sent) = cursor.postcard()?;
         let count = cursor.count()?;
         let ends = cursor.take(count * size_of::<u32>())?.as_chunks().0.iter();
         let keys =
@@ -94,6 +95,7 @@ impl Message for Request {
             summary,
             repeat,
             borrow,
+            as_of,
         };
         Ok(Self { id, cell, history, sent, body: RequestBody::Read(read) })
     }
@@ -101,7 +103,7 @@ impl Message for Request {
 
 impl Message for Reply {
     fn encode_head(&self, head: &mut BytesMut) {
-        let ReplyBody::Read { answers, news, dates, word, lent, .. } = &self.body else {
+        let ReplyBody::Read { answers, news, dates, word, lent, stamps, .. } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
@@ -123,6 +125,7 @@ impl Message for Reply {
                 dates,
                 word,
                 lent,
+                stamps,
             ),
         );
         head.put_u32_le(answers.len() as u32);
@@ -143,7 +146,8 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, waited_millis, news, dates, word, lent) = cursor.postcard()?;
+        let (id, term, leader, load, waited_millis, news, dates, word, lent, stamps) =
+            cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
@@ -183,7 +187,7 @@ impl Message for Reply {
             leader,
             load,
             waited_millis,
-            body: ReplyBody::Read { answers, framed, news, dates, word, lent },
+            body: ReplyBody::Read { answers, framed, news, dates, word, lent, stamps },
         })
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::policy::Terms;
 use crate::snapshot::Age;
+use crate::stamps::Change;
 use crate::{CellId, KeyHash, Map, RouterId, ServerId};
 
 /// How many counters hold all fences. Guessed: among 800 holders, one fence in ten ends a second session,
@@ -125,6 +126,8 @@ pub struct Wanted {
     pub key: Bytes,
     /// The [`Age::changed`] of a value that the holder has from an earlier session.
     pub version: Option<u64>,
+    /// That of the copy which has just been revoked.
+    pub revoked: Option<u64>,
 }
 
 /// From a cell to a holder.
@@ -176,6 +179,8 @@ pub struct Granted {
     pub age: Age,
     /// When the item expires.
     pub expires_at: UnixMillis,
+    /// Its recent changes since [`Wanted::revoked`], oldest first, if the cell takes stamps.
+    pub changes: Vec<Change>,
 }
 
 /// Between two cells' leaders.

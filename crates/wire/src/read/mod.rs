@@ -3,4 +3,5 @@
 pub mod ask;
 pub(crate) mod redirect;
 pub mod snapshot;
+pub mod stamps;
 pub mod word;

@@ -129,6 +129,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         may_make_room: context.state.logged.rules.policy.is_some()
             || matches!(outcome, Outcome::Full { .. })
                 && context.map.settings.placement == huddle_wire::Placement::Adaptive,
+        effect: context.stamps.as_ref().and_then(|it| it.effect_of(&outcome)),
         outcome,
     })
 }

@@ -12,6 +12,7 @@ mod recoveries;
 mod script_times;
 mod silence;
 mod snapshots;
+mod stamps;
 pub mod watches;
 
 use bytes::Bytes;

@@ -13,6 +13,7 @@ use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::commit::shares::{
     CommitId, CommitReply, CommitRequest, Outcome, Prepared, ShareId, Verdict,
 };
+use huddle_wire::stamps::Effect;
 use huddle_wire::{CellId, CellStage, RequestId};
 
 use super::Lanes;
@@ -28,8 +29,9 @@ const CLOSINGS_MAX: usize = 1 << 16;
 /// How an attempt has ended.
 #[derive(Clone, Copy)]
 pub(super) enum Ending {
-    /// It took effect, by this entry of its deciding cell, at this time of day, and having seen this expiry.
-    Decided(u64, UnixMillis, UnixMillis),
+    /// It took effect, by this entry of its deciding cell, at this time of day, having seen this expiry,
+    /// and with this stamp.
+    Decided(u64, UnixMillis, UnixMillis, Option<Effect>),
     Aborted,
     /// The caller with this ticket is owed a [`Resolution`].
     Unknown(Ticket),
@@ -163,7 +165,7 @@ impl Closings {
             (_, &Outcome::Done { index, times, .. }) => {
                 closing.resolve(
                     Resolution::Committed,
-                    Ending::Decided(index, times.from, reply.expiry_seen),
+                    Ending::Decided(index, times.from, reply.expiry_seen, reply.effect),
                     cluster,
                 );
             }
@@ -194,8 +196,9 @@ impl Closing {
         self.shares.retain(|(share, _)| !is_gone(share.cell, cluster));
         let (commit, attempt) = (self.id, self.id.number);
         let mut is_open = false;
+        let effect = if let Ending::Decided(.., effect) = self.ending { effect } else { None };
         let decision = match self.ending {
-            Ending::Decided(index, time, expiry_seen) => Some((index, time, expiry_seen)),
+            Ending::Decided(index, time, expiry_seen, _) => Some((index, time, expiry_seen)),
             Ending::Aborted => None,
             Ending::Unknown(_)
                 if planted::is_on(Bug::AbortUnknownCommit) && !self.shares.is_empty() =>
@@ -227,7 +230,8 @@ impl Closing {
             let verdict =
                 index.zip(decision).filter(|_| !is_loose).map_or(Verdict::Abort, commit_at);
             let others = committed.iter().filter(|it| it.number != number).copied().collect();
-            let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict, others };
+            let request =
+                CommitRequest::Settle { id: ShareId { commit, number }, verdict, others, effect };
             let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
             call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));
         }

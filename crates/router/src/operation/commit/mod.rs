@@ -391,7 +391,8 @@ impl Committing {
                     clock: (reply.time, now),
                 });
                 if is_last {
-                    let ending = Ending::Decided(index, times.from, reply.expiry_seen);
+                    let ending =
+                        Ending::Decided(index, times.from, reply.expiry_seen, reply.effect);
                     let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
                     return;

@@ -8,6 +8,7 @@ use huddle_base::{Time, probe};
 use huddle_wire::RequestId;
 use huddle_wire::bundles::{self, Borrow};
 use huddle_wire::data::{Answer, Read, RequestBody};
+use huddle_wire::stamps::ReplyStamps;
 
 use super::Query;
 use super::loans::{Lent, Loan, Witnesses};
@@ -77,6 +78,7 @@ impl Query {
         now: Time,
         (id, sent, asked): (RequestId, &SentRequest, Round),
         (lent, answers): (Option<Box<bundles::Lent>>, &mut [Answer]),
+        stamps: Option<&ReplyStamps>,
         shared: &mut Shared,
     ) {
         shared.counters.bundle_visits += 1;
@@ -120,7 +122,9 @@ impl Query {
                     shared.common.progress.note(origin.changed());
                 }
                 positions.push(position as u32);
-                loan.add(key_search, Lent { position, value, origin, expires_at });
+                let stamps = stamps.map(|it| (it.of_copy(at), it.past_at(at)));
+                let stamps = stamps.filter(|it| *it != (None, None)).map(Box::new);
+                loan.add(key_search, Lent { position, value, origin, expires_at, stamps });
             }
         }
         shared.counters.bundle_hits += positions.len() as u64;

@@ -69,8 +69,14 @@ impl Query {
         let held = shared.common.held.read();
         let mut loan = Loan::new(held.session());
         copied.retain(|&at| {
-            let at = at as usize;
-            !lend(&held, &mut loan, &mut self.search.per_key[at], (at, &self.keys[at]))
+            let (at, key_search) = (at as usize, &mut self.search.per_key[at as usize]);
+            // Its own copies have no stamps, so a new one would only need a further round.
+            let is_new = || {
+                let copy = held.get(key_search.hash, &self.keys[at]);
+                copy.is_some_and(|it| !self.rounds.has_heard(it.origin.changed()))
+            };
+            self.rounds.has_stamps() && is_new()
+                || !lend(&held, &mut loan, key_search, (at, &self.keys[at]))
         });
         self.borrow(now, loan, self.rounds.latest(), shared);
     }
@@ -167,7 +173,7 @@ fn lend(
     let Some(copy) = held.get(key_search.hash, key) else { return false };
     let (value, origin, expires_at) =
         (Found::Value(copy.value.clone()), copy.origin, copy.expires_at);
-    loan.add(key_search, Lent { position, value, origin, expires_at });
+    loan.add(key_search, Lent { position, value, origin, expires_at, stamps: None });
     true
 }
 

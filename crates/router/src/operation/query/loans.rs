@@ -13,6 +13,7 @@ use huddle_wire::CellId;
 use huddle_wire::copies::Session;
 use huddle_wire::panels::panel_cells;
 use huddle_wire::snapshot::{Age, Origin};
+use huddle_wire::stamps::{Past, Stamp};
 use smallvec::SmallVec;
 
 use super::Query;
@@ -45,6 +46,8 @@ pub(super) struct Lent {
     pub value: Found,
     pub origin: Origin,
     pub expires_at: UnixMillis,
+    /// The latest version's, if it has one, and whether the value is an earlier one.
+    pub stamps: Option<Box<(Option<Stamp>, Option<Past>)>>,
 }
 
 pub(super) struct OpenLoan {
@@ -235,7 +238,7 @@ impl Query {
         }
         let is_undated =
             planted::is_on(if is_own { Bug::MixCopies } else { Bug::MixBundledCopies });
-        for Lent { position, value, origin, expires_at } in loan.copies {
+        for Lent { position, value, origin, expires_at, stamps } in loan.copies {
             let key_search = &mut self.search.per_key[position];
             // Its leader would have revoked it a second before its expiry, unless that was frozen too.
             let is_alive = |&wall_time: &UnixMillis| Grantor::may_copy(0, expires_at, wall_time);
@@ -255,7 +258,11 @@ impl Query {
             (key_search.stage, key_search.reason, key_search.cell) =
                 (Stage::Done, Reason::Copy, origin.cell);
             let age = if is_undated { Age::default() } else { origin.age };
-            self.rounds.take_copy(position, round, Origin { age, ..origin }, expires_at);
+            let ((stamp, past), former) =
+                (stamps.map_or((None, None), |it| *it), self.rounds.known(position));
+            self.rounds.take_copy(position, round, (Origin { age, ..origin }, stamp), expires_at);
+            past.into_iter()
+                .for_each(|it| self.rounds.take_past(position, former, (origin.cell, it)));
             self.unanswered -= 1;
             shared.counters.copy_hits += u64::from(is_own);
             // The router's own copy takes no more memory.

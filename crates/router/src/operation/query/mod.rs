@@ -1,15 +1,17 @@
 //! One query, from its keys to its answer.
 //!
 //! A key starts out unreachable, and only a cell's answer or a live copy changes that, so none can
-//! be dropped silently. The answers that it ends with go together (`rounds`), for which it
-//! may ask again (`repeating`). A cell is sent the query's summary at most once for each key.
+//! be dropped silently. The answers that it ends with go together (`lifetimes`, `rounds`), for which it
+//! may ask again (`repeating`, `attempts`). A cell is sent the query's summary at most once for each key.
 //!
 //! The router's own copies answer first (`copied`), and then holders of bundles may (`bundled`), both by `loans`. The rest is
 //! asked of cells, in `sending` and `receiving`.
 
+mod attempts;
 mod bundled;
 mod copied;
 mod cost;
+mod lifetimes;
 mod loans;
 mod planning;
 mod receiving;
@@ -26,6 +28,7 @@ use huddle_wire::ask::Ask;
 use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
+use self::attempts::Preparation;
 use self::cost::Cost;
 use self::loans::OpenLoan;
 use self::planning::Plan;
@@ -71,6 +74,7 @@ pub(crate) struct Query {
     mark: Option<Mark>,
     rounds: Rounds,
     repeating: Repeating,
+    preparation: Option<Preparation>,
     has_awaited_refill: bool,
     hashed_fanout: u32,
     /// The memory of its values.
@@ -127,6 +131,7 @@ impl Query {
             mark: None,
             rounds,
             repeating: Repeating::new(now, shared.lanes.clock()),
+            preparation: None,
             has_awaited_refill: false,
             hashed_fanout,
             value_bytes: 0,
@@ -263,6 +268,7 @@ impl Query {
         self.search.note_misses(now, Service::Reads, shared);
         self.doubt_signs_of_owners(shared);
         self.end_hold(now, shared);
+        self.unlock(now, shared);
         self.drop_doubtful_answers();
         // Its cell may only have been slow.
         self.too_large |= self.has_given_way && self.can_be_cut();

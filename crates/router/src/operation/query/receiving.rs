@@ -10,6 +10,7 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::item::unshare;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Entry, Origin};
+use huddle_wire::stamps::ReplyStamps;
 
 use super::rounds::Round;
 use super::{Query, asks_of};
@@ -28,10 +29,13 @@ impl Query {
         reply: Reply,
         shared: &mut Shared,
     ) {
+        if let Some(locking) = self.locking(&sent) {
+            return locking.handle_reply(now, sent, reply, shared);
+        }
         self.waits.note_ended(now, &sent);
         self.waited = self.waited.max(reply.waited());
         let round = self.rounds.round_of(reply.id);
-        let ReplyBody::Read { mut answers, framed, dates, lent, .. } = reply.body else {
+        let ReplyBody::Read { mut answers, framed, dates, lent, stamps, .. } = reply.body else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
         self.blocks.extend((!framed.is_empty()).then_some(framed));
@@ -40,15 +44,21 @@ impl Query {
                 if answers.len() == sent.positions.len() && (borrows || lent.is_none()) =>
             {
                 if borrows {
-                    self.take_lent(now, (reply.id, &sent, round), (lent, &mut answers), shared);
+                    self.take_lent(
+                        now,
+                        (reply.id, &sent, round),
+                        (lent, &mut answers),
+                        stamps.as_deref(),
+                        shared,
+                    );
                 }
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
                 shared.lanes.hear_clock(dates.rank_clock);
                 self.repeating.note_answerer(sent.cell, sent.server);
-                self.rounds.begin_reply(round, origin, applied, dates);
-                self.take_answers(now, (&sent, round), answers, shared);
+                self.rounds.begin_reply(round, origin, applied, dates, stamps.as_deref());
+                self.take_answers(now, (&sent, round), answers, stamps.as_deref(), shared);
                 if borrows {
                     self.note_lacks(&sent, shared);
                 }
@@ -98,10 +108,12 @@ impl Query {
         now: Time,
         (sent, round): (&SentRequest, Round),
         answers: Vec<Answer>,
+        stamps: Option<&ReplyStamps>,
         shared: &mut Shared,
     ) {
         let (cell, block) = (sent.cell, self.last_block());
-        for (&position, answer) in sent.positions.iter().zip(answers) {
+        let mut pasts = Vec::new();
+        for (at, (&position, answer)) in sent.positions.iter().zip(answers).enumerate() {
             let position = position as usize;
             let key_search = &mut self.search.per_key[position];
             if key_search.stage == Stage::Done || !self.rounds.wants(position, round) {
@@ -158,6 +170,8 @@ impl Query {
             key_search.note_answer(cell, shared);
             key_search.stage = Stage::Done;
             self.unanswered -= 1;
+            let past = stamps.and_then(|it| it.past_at(at as u16));
+            pasts.extend(past.map(|it| (position, self.rounds.known(position), it)));
             match found {
                 Some((bytes, found)) => {
                     self.rounds.take(position);
@@ -165,6 +179,9 @@ impl Query {
                 }
                 None => self.rounds.take_unchanged(position),
             }
+        }
+        for (position, former, past) in pasts {
+            self.rounds.take_past(position, former, (cell, past));
         }
         self.check_size(shared);
     }
@@ -228,6 +245,13 @@ impl Query {
     ) {
         if failure == Failure::Unsent {
             self.search.uncount(sent.server);
+        }
+        if let Some(locking) = self.locking(sent) {
+            // Only a leader takes a lock, so a late one just waits.
+            if failure != Failure::Late {
+                locking.handle_failure(now, id, sent);
+            }
+            return;
         }
         if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
             self.pass_over_holder(&sent.positions);

@@ -1,14 +1,10 @@
 //! Whether a query's answers all held at one instant, and which to ask for again if that isn't known.
 //!
-//! A query goes in *rounds*, and most need one. Each answer was the latest at some instant after the
-//! start of the round in which it was *asked*. It is *born* by the start of a round if the router had
-//! heard of its entry by then, or had the answer itself. A *part* is answers that held together: one
-//! reply of a cell, or one copy.
+//! A query goes in *rounds*, and most need one. A *part* is answers that held together: one reply of a cell, one
+//! copy, or one earlier version. This file keeps what is known of each, and `lifetimes` has the rule that judges them.
 //!
-//! Two answers held together if they are of one part, or each was born by the round in which the other
-//! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
-//! clock is involved, except that no item may have expired by the latest time of day in any reply, and that
-//! each answer must have every commit from before the expiries that the others show.
+//! The time of day adds two tests: no item may have expired by the latest time in any reply, and each answer must
+//! have every commit from before the expiries that the others show.
 
 use std::time::Duration;
 
@@ -16,8 +12,10 @@ use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::commit::Times;
 use huddle_wire::snapshot::{Dates, Entry, Origin};
+use huddle_wire::stamps::{AsOf, Past, ReplyStamps, Stamp};
 use huddle_wire::{CellId, RequestId};
 
+use super::lifetimes::{Births, Born, Lasted};
 use crate::fresh::progress::{Dating, Heard, copies_close};
 
 /// Counted from zero.
@@ -26,9 +24,13 @@ pub(super) type Round = u32;
 #[derive(Clone, Copy, Debug)]
 struct Part {
     asked: Round,
-    born: Round,
+    /// That of the answers which it brought, and didn't only say to be unchanged.
+    born: Born,
+    lasted: Lasted,
     /// Its answers held at this entry. None for copies.
     held_at: Option<Entry>,
+    /// The same for a copy, unless the router had heard of that before the first round.
+    copied_at: Option<Entry>,
     /// From its cell's time of day to the first expiry of its items.
     times: Times,
     /// As in its reply's dates.
@@ -43,9 +45,15 @@ struct Part {
 
 /// One key's latest answer.
 #[derive(Clone, Copy, Debug, Default)]
-struct Known {
+pub(super) struct Known {
     /// None if it has had none.
     part: Option<u32>,
+    /// The part that first brought it.
+    born_in: u32,
+    /// Whether it was last asked for as of a stamp.
+    goes_back: bool,
+    /// Whether a later round has brought it a new answer that isn't an earlier version.
+    is_restless: bool,
     /// An answer counts only if it was asked in this round, or later.
     wanted_from: Round,
 }
@@ -69,6 +77,12 @@ pub(super) struct Rounds {
     /// The times that all replies so far have in common.
     times: Option<Times>,
     first_copy_expiry: UnixMillis,
+    /// Whether a server that takes stamps has answered.
+    has_stamps: bool,
+    /// The last round in which one has met a gap in what it remembers.
+    gap_in: Round,
+    /// The stamp as of which the latest round asks.
+    target: Option<Stamp>,
 }
 
 impl Rounds {
@@ -78,6 +92,9 @@ impl Rounds {
         let per_key = vec![Known::default(); keys];
         Self {
             has_young_part,
+            has_stamps: false,
+            gap_in: 0,
+            target: None,
             times: None,
             first_copy_expiry: UnixMillis::NEVER,
             at_first: heard,
@@ -198,6 +215,14 @@ impl Rounds {
         self.at_first.includes(entry)
     }
 
+    pub fn has_stamps(&self) -> bool {
+        self.has_stamps
+    }
+
+    pub fn drop_answer(&mut self, position: usize) {
+        self.per_key[position].part = None;
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
@@ -245,13 +270,17 @@ impl Rounds {
     }
 
     #[inline]
-    fn born(&mut self, origin: Origin) -> Round {
-        let changed = origin.changed();
+    fn born(&mut self, changed: Entry, stamp: Option<Stamp>) -> Born {
         self.dating.note_change(changed);
-        match self.at_first.includes(changed) {
-            true => 0,
-            false => 1 + self.at_later.partition_point(|heard| !heard.includes(changed)) as Round,
+        if self.at_first.includes(changed) {
+            return Born::default();
         }
+        let by_entry = 1 + self.at_later.partition_point(|heard| !heard.includes(changed));
+        let mut all = [&self.at_first].into_iter().chain(&self.at_later);
+        let by_stamp = stamp.and_then(|stamp| all.position(|heard| heard.includes_stamp(stamp)));
+        let by_stamp =
+            by_stamp.map(|it| if planted::is_on(Bug::JudgeByLaterStamp) { 0 } else { it });
+        Born { round: by_stamp.map_or(by_entry, |it| it.min(by_entry)) as Round, stamp }
     }
 
     /// Begins the part of a cell's reply, whose answers then go to [`Self::take`].
@@ -261,6 +290,7 @@ impl Rounds {
         origin: Origin,
         held_at: Entry,
         Dates { times, behind_millis, expiries, expired_early, relied, .. }: Dates,
+        stamps: Option<&ReplyStamps>,
     ) {
         let clock = Some(times.from.plus(behind_millis.saturating_neg()));
         self.dating.relied = self.dating.relied.into_iter().chain(relied).min();
@@ -268,11 +298,20 @@ impl Rounds {
         self.dating.expiries = self.dating.expiries.and(expiries);
         self.dating.expired_early = self.dating.expired_early.max(expired_early);
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
-        let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
+        self.has_stamps |= stamps.is_some();
+        if stamps.is_some_and(|it| it.has_gap) {
+            self.gap_in = self.gap_in.max(asked);
+        }
+        let born = match planted::is_on(Bug::MixOwnersAnswers) {
+            true => Born::default(),
+            false => self.born(origin.changed(), stamps.and_then(|it| it.born)),
+        };
         self.begin_part(Part {
             asked,
             born,
+            lasted: Lasted { round: asked, stamp: stamps.and_then(|it| it.through) },
             held_at: Some(held_at),
+            copied_at: None,
             times,
             expiries,
             expired_early,
@@ -283,22 +322,61 @@ impl Rounds {
     }
 
     fn begin_part(&mut self, part: Part) {
-        self.has_young_part |= part.born > 0;
+        self.has_young_part |= part.born.round > 0;
         self.is_in_doubt = self.may_be_mixed();
         self.parts.push(part);
     }
 
     #[inline]
     pub fn take(&mut self, position: usize) {
-        self.per_key[position].part = Some(self.parts.len() as u32 - 1);
+        let (known, last) = (&mut self.per_key[position], self.parts.len() as u32 - 1);
+        (known.part, known.born_in) = (Some(last), last);
+        let Part { asked, born, .. } = self.parts[last as usize];
+        known.is_restless |= asked > 0 && born.round > asked;
     }
 
     /// The reply says that the key's earlier answer still holds.
     pub fn take_unchanged(&mut self, position: usize) {
-        let born = self.part_of(position).map_or(0, |part| part.born);
-        let part = self.parts.last_mut().expect("its reply has begun");
-        part.born = part.born.max(born);
+        if self.has_stamps {
+            self.per_key[position].part = Some(self.parts.len() as u32 - 1);
+            return;
+        }
+        // Without stamps, one birth does for all of a part.
+        let round = self.part_of(position).map_or(0, |part| part.born.round);
+        let born = &mut self.parts.last_mut().expect("its reply has begun").born;
+        born.round = born.round.max(round);
         self.take(position);
+    }
+
+    /// What [`Self::take_past`] needs, from before the key's new answer is taken.
+    #[inline]
+    pub fn known(&self, position: usize) -> Known {
+        self.per_key[position]
+    }
+
+    /// The answer that has been taken in place of the `former` is an earlier version. It gets a part of its own,
+    /// which must pass the latest version's tests of the time too.
+    pub fn take_past(&mut self, position: usize, former: Known, (cell, past): (CellId, Past)) {
+        let (mut part, entry) =
+            (*self.part_of(position).expect("it was taken"), Entry { cell, index: past.index });
+        let before = former.part.map(|it| self.parts[it as usize]);
+        if !planted::is_on(Bug::TakePastForLatest) {
+            let round = before.map_or(0, |it| it.lasted.round);
+            part.lasted = Lasted { round, stamp: Some(past.through) };
+        }
+        (part.held_at, part.copied_at) = (part.held_at.map(|_| entry), Some(entry));
+        (part.times.until, part.has_news) = (part.times.until.min(past.until), true);
+        let mut born_in = self.parts.len() as u32;
+        match before.filter(|_| past.born.is_none()) {
+            Some(same) => {
+                (part.times.until, born_in) =
+                    (part.times.until.min(same.times.until), former.born_in)
+            }
+            None => part.born = self.born(entry, past.born),
+        }
+        self.first_copy_expiry = self.first_copy_expiry.min(past.until);
+        self.per_key[position] = Known { part: Some(self.parts.len() as u32), born_in, ..former };
+        self.begin_part(part);
     }
 
     /// Cells with this time of day have spoken for a copy.
@@ -313,16 +391,19 @@ impl Rounds {
         &mut self,
         position: usize,
         asked: Round,
-        origin: Origin,
+        (origin, stamp): (Origin, Option<Stamp>),
         expires_at: UnixMillis,
     ) {
-        let born = self.born(origin);
-        let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
-        if born > 0 || !self.parts.last().is_some_and(is_alike) {
+        let born = self.born(origin.changed(), stamp);
+        let copied_at = Some(origin.changed()).filter(|&it| !self.at_first.includes(it));
+        let is_alike = |it: &Part| (it.asked, it.held_at, it.copied_at) == (asked, None, None);
+        if copied_at.is_some() || !self.parts.last().is_some_and(is_alike) {
             self.begin_part(Part {
                 asked,
                 born,
+                lasted: Lasted { round: asked, stamp: copied_at.and(stamp) },
                 held_at: None,
+                copied_at,
                 times: Times::default(),
                 expiries: Times::default(),
                 expired_early: UnixMillis(0),
@@ -341,27 +422,91 @@ impl Rounds {
 
     /// The keys whose answers may have ended before another one began. The rest held together.
     pub fn judge(&mut self) -> Vec<usize> {
-        if !std::mem::take(&mut self.is_in_doubt) {
-            return Vec::new();
+        if std::mem::take(&mut self.is_in_doubt) { self.outrun() } else { Vec::new() }
+    }
+
+    /// The same, without ending the doubt.
+    pub fn outrun(&self) -> Vec<usize> {
+        let births = self.births();
+        let mut is_outrun = self.for_each_part(|number, part| {
+            !births.are_met_by(number, part.lasted) || self.fails_by_time(part)
+        });
+        (0..self.per_key.len()).filter(|&at| self.stands(at) && is_outrun(at)).collect()
+    }
+
+    fn fails_by_time(&self, part: &Part) -> bool {
+        self.has_expired(part) || self.may_lack_commits(part) || self.lacks_overdue_commit(part)
+    }
+
+    fn births(&self) -> Births {
+        let standing = (0..self.per_key.len()).filter(|&at| self.stands(at));
+        let born = |it: Known| Some((it.part?, self.parts[it.born_in as usize].born));
+        Births::new(standing.filter_map(|at| born(self.per_key[at])))
+    }
+
+    /// Makes a test of parts into one of keys that have answers. It tests each part once.
+    fn for_each_part(&self, test: impl Fn(u32, &Part) -> bool) -> impl FnMut(usize) -> bool {
+        let mut results = vec![None; self.parts.len()];
+        move |position| {
+            self.per_key[position].part.is_some_and(|number| {
+                let at = number as usize;
+                *results[at].get_or_insert_with(|| test(number, &self.parts[at]))
+            })
         }
-        let standing = || {
-            let with_part =
-                (0..self.per_key.len()).filter_map(|at| Some((at, self.per_key[at].part?)));
-            with_part.filter(|&(position, _)| self.stands(position))
+    }
+
+    /// For each key, whether its answer would go with all others, if it had lasted until their highest stamp.
+    fn would_go_at_target(&self, positions: &[usize]) -> Vec<bool> {
+        let births = self.births();
+        let stamp = births.highest_stamp();
+        let would_go = self
+            .for_each_part(|number, it| births.are_met_by(number, Lasted { stamp, ..it.lasted }));
+        positions.iter().copied().map(would_go).collect()
+    }
+
+    /// Whether the last two rounds have met a gap, or any of the keys must go with an answer that has no stamp, or
+    /// one of another counter.
+    pub fn lacks_stamps(&self, positions: &[usize]) -> bool {
+        self.gap_in + 1 >= self.latest() || self.would_go_at_target(positions).contains(&false)
+    }
+
+    /// Chooses which of the next round's keys are asked for as of a stamp, if any `may_go_back`.
+    pub fn choose_target(&mut self, positions: &[usize], may_go_back: bool) {
+        self.target = self.births().highest_stamp().filter(|_| may_go_back);
+        let goes_back = {
+            let mut is_timely = self.for_each_part(|_, part| !self.fails_by_time(part));
+            let each = positions.iter().zip(self.would_go_at_target(positions));
+            Vec::from_iter(
+                each.map(|(&at, would_go)| (at, may_go_back && would_go && is_timely(at))),
+            )
         };
-        let born = |part: u32| self.parts[part as usize].born;
-        let parts = || standing().map(|(_, part)| part);
-        let Some(youngest) = parts().max_by_key(|&part| born(part)) else { return Vec::new() };
-        let second_born = parts().filter(|&part| part != youngest).map(born).max().unwrap_or(0);
-        let is_outrun = |&(_, part): &(usize, u32)| {
-            let other_born = if part == youngest { second_born } else { born(youngest) };
-            let part = &self.parts[part as usize];
-            part.asked < other_born
-                || self.has_expired(part)
-                || self.may_lack_commits(part)
-                || self.lacks_overdue_commit(part)
+        goes_back.into_iter().for_each(|(at, it)| self.per_key[at].goes_back = it);
+    }
+
+    /// What to add to a request for these keys, each of which is looked for in its `cell_of`.
+    pub fn as_of(&self, positions: &[u32], cell_of: impl Fn(usize) -> CellId) -> Option<Box<AsOf>> {
+        let target = self.target?;
+        let known = |at: usize| {
+            let part = self.part_of(at).filter(|_| self.per_key[at].goes_back)?;
+            // An old copy was the latest version throughout the query's start.
+            let (cell, heard) = (cell_of(at), self.at_first.indexes());
+            let at_first = || Some(Entry { cell, index: *heard.get(usize::from(cell.0))? });
+            part.held_at.or(part.copied_at).or_else(at_first)
         };
-        standing().filter(is_outrun).map(|(position, _)| position).collect()
+        let known = Vec::from_iter(positions.iter().map(|&at| known(at as usize)));
+        known.iter().any(Option::is_some).then(|| Box::new(AsOf { target, known }))
+    }
+
+    /// The keys that have changed between its rounds, and didn't get an earlier version.
+    pub fn restless(&self) -> Vec<usize> {
+        (0..self.per_key.len()).filter(|&at| self.per_key[at].is_restless).collect()
+    }
+
+    /// If the key awaits its cell's clock, how long that will take to reach the query's time.
+    pub fn clock_wait(&self, position: usize) -> Duration {
+        let clock = self.part_of(position).filter(|_| self.awaits_clock(position));
+        let times = clock.and_then(|it| it.clock).zip(self.time());
+        times.map_or(Duration::ZERO, |(clock, time)| time.since(clock))
     }
 
     /// Begins the next round, for these keys. Its requests come after `last_request`.
@@ -403,6 +548,7 @@ mod tests {
             origin(key, changed.unwrap_or(0)),
             applied,
             Default::default(),
+            None,
         );
         match changed {
             Some(_) => rounds.take(key.into()),
@@ -451,7 +597,7 @@ mod tests {
     #[test]
     fn two_new_copies_of_one_cell_did_not_hold_together() {
         let mut query = rounds(2);
-        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11), UnixMillis::NEVER));
+        (0..2).for_each(|key| query.0.take_copy(key, 0, (origin(0, 11), None), UnixMillis::NEVER));
         assert_eq!(next(&mut query), [0, 1]);
     }
 }

@@ -150,7 +150,7 @@ impl Query {
             && cluster.has_idle_leader(now, cell)
     }
 
-    /// A first round's read of these keys, with no summary.
+    /// A read of these keys, with no summary and no [`Repeat`](huddle_wire::snapshot::Repeat).
     pub(super) fn read_of(&self, positions: &[u32]) -> Read {
         let asks = self.asks.iter().flat_map(|all| positions.iter().map(|&at| all.of(at as usize)));
         let proof = |(at, &position): (u32, &u32)| {
@@ -164,6 +164,7 @@ impl Query {
             keys: self.keys.select(positions),
             proofs: (0..).zip(positions).filter_map(proof).collect(),
             asks: asks.collect(),
+            as_of: self.rounds.as_of(positions, |at| self.search.per_key[at].cell),
             reply_bytes_max: room_bytes.try_into().unwrap_or(u32::MAX),
             ..Read::sign_of_life()
         }

@@ -62,6 +62,7 @@ impl FakeCluster {
                         word,
                         dates: Default::default(),
                         lent,
+                        stamps: None,
                     }
                 }
             },
@@ -82,6 +83,7 @@ impl FakeCluster {
                     clock: 0,
                     is_logged: !is_deposed,
                     may_make_room: false,
+                    effect: None,
                     outcome,
                 })
             }
@@ -112,6 +114,7 @@ impl FakeCluster {
                 value,
                 age: Default::default(),
                 expires_at: self.expires_at,
+                changes: Vec::new(),
             });
             let place = self.granting.unwrap_or_default();
             ToHolder { cell, session, place, body: GrantorSays::Grant(key, copy) }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use super::verdict::Verdict;
 use super::{Commit, Committed, Rank, Seen, Times};
+use crate::stamps::Effect;
 use crate::step::Limit;
 use crate::{CellId, MoveId, Redirect, RouterId};
 
@@ -119,7 +120,7 @@ pub enum CommitRequest {
         manner: Manner,
     },
     /// Ends a prepared share. If its commit has taken effect, the `others` may not have heard so yet.
-    Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared> },
+    Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared>, effect: Option<Effect> },
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
     Cancel(CommitId),
     /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
@@ -189,6 +190,8 @@ pub struct CommitReply {
     pub is_logged: bool,
     /// Whether its cell may make room for a pool that doesn't fit, by eviction or by moves.
     pub may_make_room: bool,
+    /// For a decision that has a stamp. The other shares are to be settled with it.
+    pub effect: Option<Effect>,
     /// The result.
     pub outcome: Outcome,
 }

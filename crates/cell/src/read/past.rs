@@ -1,0 +1,87 @@
+//! Answering a read [as of a stamp](huddle_wire::stamps::AsOf), and saying which stamps a reply has.
+//!
+//! Such a read waits like any other, so the server has every change up to that stamp, and the latest version. It goes
+//! back from there. Where it can't, it gives the latest, which the router may then make the others go with.
+
+use huddle_base::{UnixMillis, probe};
+use huddle_commands as commands;
+use huddle_copies::Copy;
+use huddle_state::ItemKey;
+use huddle_wire::CellId;
+use huddle_wire::ask::Ask;
+use huddle_wire::data::{Answer, Read};
+use huddle_wire::snapshot::Entry;
+use huddle_wire::stamps::{Past, ReplyStamps};
+
+use crate::stamps::{PastVersion, Recent};
+
+/// The entry of `cell` as of which the query has its answer for the key at `position`.
+#[inline]
+pub(super) fn known(read: &Read, position: usize, cell: CellId) -> Option<u64> {
+    let entry = (*read.as_of.as_ref()?.known.get(position)?)?;
+    (entry.cell == cell).then_some(entry.index)
+}
+
+/// If the read is as of a stamp, it needs no value that is as old as this entry.
+pub(super) fn least_known(read: &Read, cell: CellId) -> Option<u64> {
+    read.as_of.as_ref()?;
+    (0..read.keys.len()).map(|at| known(read, at, cell).unwrap_or(0)).min()
+}
+
+/// The earlier version that is wanted, if it is known, and is still of use at `time`. A gap is noted in `stamps`.
+#[inline]
+pub(super) fn find(
+    recent: Option<&Recent>,
+    read: &Read,
+    (position, key): (usize, ItemKey<'_>),
+    latest: impl Fn() -> Entry,
+    (time, stamps): (UnixMillis, &mut ReplyStamps),
+) -> Option<(Past, PastVersion)> {
+    let (target, latest) = (read.as_of.as_ref()?.target, latest());
+    let known = known(read, position, latest.cell)?;
+    // What such an ask is told depends on the time of day.
+    let tells_time = read.asks.of(position).iter().any(Ask::needs_leader);
+    let found = recent?.history.as_of(key, (known, latest), target);
+    stamps.has_gap |= found.is_err();
+    let found =
+        found.ok()?.filter(|(past, _)| time <= past.until && !(tells_time && past.born.is_some()));
+    found.inspect(|_| probe::hit("stamps: an earlier version was found"))
+}
+
+/// Completes `stamps`, for answers that no entry after `changed` has changed, from a table that shows those up to `applied`.
+pub(super) fn reply_stamps(
+    Recent { entries, .. }: &Recent,
+    (changed, applied): (u64, u64),
+    stamps: ReplyStamps,
+) -> Box<ReplyStamps> {
+    let (born, through) = (entries.bound_for(changed, applied), entries.last_through(applied));
+    Box::new(ReplyStamps { born, through, ..stamps })
+}
+
+/// Adds what there is to say of a copy to `stamps`. Returns the answer, unless that is the copy's value.
+pub(super) fn lend(
+    recent: &Recent,
+    read: &Read,
+    (position, key): (usize, ItemKey<'_>),
+    copy: &Copy,
+    stamps: &mut ReplyStamps,
+) -> Option<Answer> {
+    let latest = copy.origin.changed();
+    stamps.copies.extend(recent.history.stamp_of(key, latest).map(|it| (position as u16, it)));
+    if known(read, position, latest.cell)? >= latest.index {
+        return Some(Answer::Unchanged);
+    }
+    let (past, version) =
+        find(Some(recent), read, (position, key), || latest, (UnixMillis(0), stamps))?;
+    let answer = match version {
+        PastVersion::Known => Answer::Unchanged,
+        // Only an owner says that a key is absent.
+        PastVersion::Later(item) => item
+            .filter(|it| !commands::is_placeholder(it))
+            .map(commands::answer_string)
+            .filter(|it| matches!(it, Answer::Value { .. }))?,
+    };
+    probe::hit("stamps: an earlier version was lent");
+    stamps.past.push((position as u16, past));
+    Some(answer)
+}

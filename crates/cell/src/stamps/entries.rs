@@ -1,0 +1,62 @@
+//! The stamps of a log's last entries. Along one log they only rise, so a later one stands in for any that is missing.
+
+use std::collections::VecDeque;
+
+use huddle_wire::stamps::{Stamp, StampedEntries};
+
+/// Guessed: about a second of a full leader's requests. Older entries have the oldest stamp as their stand-in.
+const KEPT_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct EntryStamps {
+    /// In the order of the log.
+    kept: VecDeque<StampedEntries>,
+    /// All from this entry on are of one counter.
+    counter_since: u64,
+}
+
+fn stamp_in(entries: &StampedEntries, index: u64) -> Stamp {
+    entries.first.plus(index - entries.first_index)
+}
+
+impl EntryStamps {
+    pub(super) fn add(&mut self, entries: StampedEntries) {
+        let last = self.kept.back();
+        if entries.last_index < entries.first_index
+            || last.is_some_and(|it| entries.first_index <= it.last_index)
+        {
+            return;
+        }
+        if last.is_none_or(|it| it.first.counter != entries.first.counter) {
+            self.counter_since = entries.first_index;
+        }
+        if self.kept.len() >= KEPT_MAX {
+            self.kept.pop_front();
+        }
+        self.kept.push_back(entries);
+    }
+
+    /// The first entry from `index` on that has a stamp.
+    fn first_from(&self, index: u64) -> Option<(u64, Stamp)> {
+        let entries = self.kept.get(self.kept.partition_point(|it| it.last_index < index))?;
+        let index = index.max(entries.first_index);
+        Some((index, stamp_in(entries, index)))
+    }
+
+    /// The entry's own.
+    pub(super) fn of(&self, index: u64) -> Option<Stamp> {
+        self.first_from(index).filter(|it| it.0 == index).map(|it| it.1)
+    }
+
+    /// One of the latest counter by which the entry at `index` had taken effect, among those up to `applied`.
+    pub fn bound_for(&self, index: u64, applied: u64) -> Option<Stamp> {
+        self.first_from(index.max(self.counter_since)).filter(|it| it.0 <= applied).map(|it| it.1)
+    }
+
+    /// The last among those up to `applied`.
+    pub fn last_through(&self, applied: u64) -> Option<Stamp> {
+        let begun = self.kept.partition_point(|it| it.first_index <= applied);
+        let entries = &self.kept[begun.checked_sub(1)?];
+        Some(stamp_in(entries, applied.min(entries.last_index)))
+    }
+}

@@ -1,0 +1,180 @@
+//! A cell's part in [stamps](huddle_wire::stamps).
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `counters` | chooses the counter that a leader asks |
+//! | `asking` | gets committed entries their stamps, before they are applied |
+//! | `entries` | keeps the stamps of the log's last entries |
+//! | `history` | remembers each key's last changes, and finds the version that held at a stamp |
+//! | `refills` | carries those changes to the holders of copies |
+//!
+//! `log/stamping.rs` connects them to the log and the network, and `read/past.rs` answers from them.
+
+mod asking;
+mod counters;
+mod entries;
+mod history;
+mod refills;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis};
+use huddle_copies::Lock;
+use huddle_replica::Replica;
+use huddle_state::{Applied, Command, CommitCommand};
+use huddle_wire::commit::shares::{CommitId, Outcome};
+use huddle_wire::stamps::{AskStamps, Change, Effect, Issued, StampNews};
+use huddle_wire::{CellId, Map, ServerId};
+
+use self::asking::Asking;
+pub use self::counters::counter_candidates;
+use self::entries::EntryStamps;
+use self::history::History;
+pub(crate) use self::history::PastVersion;
+
+/// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
+const DECISIONS_MAX: usize = 4096;
+
+/// What reads need. Reading threads share it, and may see more than their table shows.
+#[derive(Default)]
+pub(crate) struct Recent {
+    pub entries: EntryStamps,
+    pub history: History,
+}
+
+/// A replica has one only if its server takes stamps.
+pub(crate) struct Stamps {
+    pub recent: Arc<Lock<Recent>>,
+    /// There is one while it leads.
+    asking: Option<Asking>,
+    /// When the commits took effect whose shares are about to be settled here, and the same in order of arrival.
+    decisions: BTreeMap<CommitId, Effect>,
+    in_order: VecDeque<CommitId>,
+    /// Those that a leader has yet to tell its followers.
+    untold: Vec<(CommitId, Effect)>,
+}
+
+/// What a leader is to send.
+pub(crate) enum Output {
+    Ask(ServerId, AskStamps),
+    TellFollowers(StampNews),
+}
+
+impl Stamps {
+    pub fn new() -> Self {
+        let (asking, decisions, in_order, untold) = Default::default();
+        Self { recent: Arc::new(Lock::new(Recent::default())), asking, decisions, in_order, untold }
+    }
+
+    /// No later entry may be applied yet.
+    pub fn apply_limit(&self, replica: &Replica) -> u64 {
+        match &self.asking {
+            Some(asking) if asking.term == replica.term() && replica.leads() => asking.cleared(),
+            // It may begin to lead with the entry that it applies next.
+            _ => replica.start_of_lead().unwrap_or(u64::MAX),
+        }
+    }
+
+    /// Call it before entries are applied. `seed` is different in each process.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        (map, seed): (&Map, u64),
+        replica: &mut Replica,
+    ) -> Vec<Output> {
+        self.recent.write().history.forget_old(now);
+        let term = replica.leads().then(|| replica.term());
+        if self.asking.as_ref().map(|it| it.term) != term {
+            self.asking = term.map(|term| Asking::new(term, seed, replica));
+        }
+        let Some(asking) = &mut self.asking else { return Vec::new() };
+        let (term, outputs) = (asking.term, asking.advance(now, map, replica));
+        let pass_on = |output| match output {
+            asking::Output::Ask(counter, request) => Output::Ask(counter, request),
+            asking::Output::Stamped(entries) => {
+                self.recent.write().entries.add(entries);
+                let decisions = std::mem::take(&mut self.untold);
+                Output::TellFollowers(StampNews { term, entries, decisions })
+            }
+        };
+        outputs.into_iter().map(pass_on).collect()
+    }
+
+    pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
+        self.asking.iter_mut().for_each(|asking| asking.handle_issued(now, from, it, replica));
+    }
+
+    /// Takes a leader's news. That of another term may be of a log that has since been cut.
+    pub fn handle_news(
+        &mut self,
+        StampNews { term, entries, decisions }: StampNews,
+        own_term: u64,
+    ) {
+        if term == own_term {
+            self.recent.write().entries.add(entries);
+            decisions.into_iter().for_each(|(commit, effect)| self.keep_decision(commit, effect));
+        }
+    }
+
+    /// Remembers the changes of an entry of `cell` that has just been applied, and has `settled` that commit's shares.
+    pub fn remember(
+        &self,
+        now: Time,
+        (cell, index): (CellId, u64),
+        (settled, applied): (Option<CommitId>, &Applied),
+        changes: impl Iterator<Item = (Bytes, Change)>,
+    ) {
+        let effect = match (settled, applied) {
+            (Some(commit), _) => self.decisions.get(&commit).copied(),
+            (None, Applied::Commit(Some(done @ Outcome::Done { .. }))) => self.effect_of(done),
+            (None, _) => {
+                let stamp = self.recent.read().entries.of(index);
+                stamp.map(|stamp| Effect { stamp, relied: UnixMillis::NEVER })
+            }
+        };
+        let history = &mut self.recent.write().history;
+        changes.for_each(|(key, change)| history.add(now, cell, &key, Change { effect, ..change }));
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.asking.as_ref().map_or(Time::NEVER, Asking::poll_timeout)
+    }
+
+    /// When the commit with this outcome took effect, if this cell has decided it.
+    pub fn effect_of(&self, outcome: &Outcome) -> Option<Effect> {
+        let &Outcome::Done { index, times, .. } = outcome else { return None };
+        let relied =
+            if planted::is_on(Bug::PastOverlooksExpiry) { UnixMillis::NEVER } else { times.until };
+        Some(Effect { stamp: self.recent.read().entries.of(index)?, relied })
+    }
+
+    /// A router has brought a decision's effect, with a share's verdict.
+    pub fn hear_decision(&mut self, commit: CommitId, effect: Effect) {
+        self.keep_decision(commit, effect);
+        if self.untold.len() < DECISIONS_MAX {
+            self.untold.push((commit, effect));
+        }
+    }
+
+    fn keep_decision(&mut self, commit: CommitId, effect: Effect) {
+        if self.decisions.insert(commit, effect).is_none() {
+            self.in_order.push_back(commit);
+        }
+        if self.in_order.len() > DECISIONS_MAX {
+            self.in_order.pop_front().and_then(|oldest| self.decisions.remove(&oldest));
+        }
+    }
+}
+
+/// The commit whose shares the command settles.
+pub(crate) fn settled_by(command: &Command) -> Option<CommitId> {
+    match command {
+        Command::Commit(
+            CommitCommand::Settle { id, .. } | CommitCommand::SettleFirst { id, .. },
+        ) if !planted::is_on(Bug::SettleWithOwnStamp) => Some(id.commit),
+        _ => None,
+    }
+}

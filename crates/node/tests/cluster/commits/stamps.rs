@@ -1,0 +1,369 @@
+//! With stamps, a query ends in a few rounds however often its keys are written, and a lost counter stops no write.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_commands::{Reply, ask};
+use huddle_node::counter_candidates;
+use huddle_router::{Answered, Found, Options, Output, QueryRequest, Reads, Ticket, Want};
+use huddle_wire::ConnectionId;
+use huddle_wire::commit::Commit;
+use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::step::Action;
+
+use super::{is_decide, is_settle, on_all, replies, request_in, step};
+use crate::harness::{Cluster, Packet};
+use crate::seconds;
+use crate::shop::{Shop, hashed};
+
+/// With one spare, which has the counter.
+fn open(cells: u32) -> (Shop, Vec<Bytes>) {
+    let mut shop = Shop::empty(Cluster::with_stamps(3 * cells, 3 * cells, hashed()));
+    shop.servers.push(Default::default());
+    shop.start(3 * cells);
+    shop.run(seconds(3));
+    let keys = shop.spread_keys();
+    (shop, keys)
+}
+
+fn is_request_for_stamps(packet: &Packet) -> bool {
+    matches!(packet, Packet::Peer { message: PeerMessage::AskStamps(it), .. } if it.count > 0)
+}
+
+/// Writes then come between any two rounds, and between any two cells' answers.
+fn delay_of(packet: &Packet) -> Duration {
+    match packet {
+        Packet::Request(_, Request { cell, body: RequestBody::Read(it), .. })
+            if !it.keys.is_empty() =>
+        {
+            Duration::from_millis(6) * u32::from(cell.0 + 1)
+        }
+        _ => Duration::ZERO,
+    }
+}
+
+/// Begins each of the commits in every step, up to 48 at a time, while it makes slow queries one after another.
+fn query_beside(
+    shop: &mut Shop,
+    commits: &[Commit],
+    query: impl Fn() -> QueryRequest,
+) -> Vec<Answered> {
+    let (mut writes, mut open, mut all) = (Vec::<Ticket>::new(), None, Vec::new());
+    let (start, mut next) = (shop.now, commits.iter().cycle());
+    let mut delayed = Vec::new();
+    while all.len() < 20 {
+        writes.retain(|it| match shop.finished.remove(it) {
+            Some(Output::Committed(_, ended, _)) => ended.map(|_| false).expect("writes only wait"),
+            _ => true,
+        });
+        for commit in next.by_ref().take(commits.len().min(48 - writes.len())) {
+            writes.push(shop.begin(commit.clone()));
+        }
+        let now = shop.now;
+        delayed.extend(shop.network.drain(..).map(|it| (now + delay_of(&it), it)));
+        shop.network.extend(delayed.extract_if(.., |it| it.0 <= now).map(|it| it.1));
+        shop.step();
+        match open.and_then(|it| shop.finished.remove(&it)) {
+            Some(Output::Answered(_, answered)) => (open, _) = (None, all.push(answered)),
+            _ if open.is_none() && shop.now - start > seconds(1) => {
+                let now = shop.now;
+                open = shop.router().query(now, query()).ok();
+            }
+            _ => {}
+        }
+    }
+    writes.into_iter().for_each(|it| drop(shop.end(it).unwrap()));
+    all
+}
+
+fn numbers(answered: &Answered) -> Option<Vec<i64>> {
+    let number = |found: &Found| match found {
+        Found::Value(value) => String::from_utf8_lossy(value).parse().ok(),
+        _ => None,
+    };
+    answered.found.iter().map(number).collect()
+}
+
+fn each(name: &str, keys: &[Bytes], words: &[&str]) -> Vec<Commit> {
+    keys.chunks(1).map(|key| on_all(name, key, words)).collect()
+}
+
+fn values_of(keys: &[Bytes]) -> impl Fn() -> QueryRequest {
+    || QueryRequest::new(keys.to_vec(), Want::Values)
+}
+
+fn lengths_of(keys: &[Bytes]) -> impl Fn() -> QueryRequest {
+    let Action::Call(call) = step("llen", &keys[0], &[]).action else { unreachable!() };
+    move || QueryRequest { asks: vec![ask(call.clone(), || 0); keys.len()], ..values_of(keys)() }
+}
+
+#[test]
+fn keys_that_are_written_in_every_millisecond_are_read_in_two_rounds() {
+    let (mut shop, keys) = open(3);
+    let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
+    assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
+    assert!(all.iter().any(|it| it.requests > 3), "no write overtook any");
+    assert_eq!(shop.router().counters().queries_held, 0);
+}
+
+#[test]
+fn they_add_up_beside_transfers_between_cells() {
+    let (mut shop, keys) = open(3);
+    shop.commit(on_all("set", &keys, &["0"])).unwrap();
+    let transfer = |(from, to)| Commit::of(vec![step("decr", from, &[]), step("incr", to, &[])]);
+    let transfers = Vec::from_iter(keys.iter().zip(keys.iter().cycle().skip(1)).map(transfer));
+    for answered in query_beside(&mut shop, &transfers, values_of(&keys)) {
+        assert_eq!(numbers(&answered).map(|all| all.iter().sum()), Some(0), "{answered:?}");
+    }
+    assert_eq!(shop.router().counters().queries_held, 0);
+}
+
+/// Lists of `length` items, which grow and shrink. Says how many queries locked them.
+fn read_lists(cells: u32, length: usize) -> u64 {
+    let (mut shop, keys) = open(cells);
+    let item = "x".repeat(100);
+    shop.commit(on_all("rpush", &keys, &vec![&item[..]; length])).unwrap();
+    let writes = [each("rpush", &keys, &[&item]), each("lpop", &keys, &[])].concat();
+    for answered in query_beside(&mut shop, &writes, lengths_of(&keys)) {
+        assert!(!answered.found.contains(&Found::Unreachable), "{answered:?}");
+    }
+    shop.router().counters().queries_held
+}
+
+#[test]
+fn small_collections_that_are_written_constantly_need_no_lock() {
+    assert_eq!(read_lists(3, 30), 0);
+}
+
+#[test]
+fn large_ones_are_locked_in_the_last_attempt() {
+    assert!(read_lists(2, 2000) > 0 && read_lists(3, 2000) > 0);
+}
+
+#[test]
+fn a_write_takes_two_more_round_trips_and_six_more_messages() {
+    let cost = |cluster| {
+        let mut shop = Shop::empty(cluster);
+        shop.run(seconds(3));
+        // Server 0 has the counter.
+        let write = on_all("set", &shop.keys_of(1, 1), &["1"]);
+        shop.commit(write.clone()).unwrap();
+        shop.run(seconds(1));
+        let (start, ticket, mut messages) = (shop.now, shop.begin(write), 0);
+        while !shop.finished.contains_key(&ticket) {
+            shop.step();
+            messages += shop.network.iter().filter(|it| is_of_stamps(it)).count();
+        }
+        (shop.now - start, messages)
+    };
+    let (without, with) =
+        (cost(Cluster::new(6, 6, hashed())), cost(Cluster::with_stamps(6, 6, hashed())));
+    // Each hop takes a millisecond.
+    assert_eq!((with.0 - without.0, with.1 - without.1), (Duration::from_millis(4), 6));
+}
+
+fn is_of_stamps(packet: &Packet) -> bool {
+    use huddle_wire::replica::{Body, ReplicaMessage};
+    match packet {
+        Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } if cell.0 == 1 => {
+            matches!(
+                message,
+                CellMessage::Stamps(_)
+                    | CellMessage::Replica(ReplicaMessage::Linked {
+                        body: Body::AskLogEnd { .. } | Body::LogEnd { .. },
+                        ..
+                    })
+            )
+        }
+        Packet::Peer { message, .. } => {
+            matches!(message, PeerMessage::AskStamps(_) | PeerMessage::Issued(_))
+        }
+        _ => false,
+    }
+}
+
+#[test]
+fn the_only_cell_asks_no_counter() {
+    let (mut shop, keys) = open(1);
+    shop.loses = Box::new(|it| is_request_for_stamps(it) && panic!("it asked"));
+    let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
+    assert!(all.iter().all(|it| numbers(it).is_some()));
+}
+
+/// The longest that any of a second's writes takes, with one begun in every step.
+fn slowest_write(shop: &mut Shop, keys: &[Bytes]) -> Duration {
+    let (end, mut open, mut slowest) = (shop.now + seconds(1), Vec::new(), Duration::ZERO);
+    let writes = each("incr", keys, &[]);
+    for write in writes.iter().cycle() {
+        if shop.now < end {
+            open.push((shop.now, shop.begin(write.clone())));
+        } else if open.is_empty() {
+            break;
+        }
+        shop.step();
+        for (began, ticket) in
+            Vec::from_iter(open.extract_if(.., |it| shop.finished.contains_key(&it.1)))
+        {
+            slowest = slowest.max(shop.now - began);
+            shop.end(ticket).unwrap();
+        }
+    }
+    slowest
+}
+
+#[test]
+fn the_death_of_the_counter_delays_no_write_by_300_ms_and_the_next_takes_over() {
+    let (mut shop, keys) = open(3);
+    let counter = counter_candidates(&shop.map())[0].0;
+    assert!(counter == 9 && slowest_write(&mut shop, &keys) < Duration::from_millis(20));
+    shop.kill(counter);
+    let slowest = slowest_write(&mut shop, &keys);
+    assert!((200..300).contains(&slowest.as_millis()), "{slowest:?}");
+    let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
+    assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
+}
+
+#[test]
+fn without_any_counter_writes_go_on_and_a_query_that_they_overtake_ends_after_six_rounds() {
+    let (mut shop, keys) = open(3);
+    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Issued(_), .. }));
+    assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(300));
+    assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(20));
+    for answered in query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys)) {
+        assert!(answered.found.contains(&Found::Unreachable), "{answered:?}");
+        assert!(answered.requests <= 6 * 3, "{answered:?}");
+    }
+    assert!(numbers(&shop.query_keys(keys, Want::Values)).is_some());
+}
+
+/// Whether all queries wait for a write whose stamp has been issued, and is still on its way to the leader.
+fn queries_wait_for_a_stamped_write(reads: Reads) -> bool {
+    let (mut shop, keys) = open(2);
+    shop.restart_router(Options { reads, copies: 0, ..Options::default() });
+    shop.commit(on_all("set", &keys[1..], &["0"])).unwrap();
+    shop.run(seconds(1));
+    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Issued(_), .. }));
+    shop.begin(on_all("incr", &keys[1..], &[]));
+    shop.wait_until("it is asked for", |it| it.network.iter().any(is_request_for_stamps));
+    let now = shop.now;
+    let mut begin = |_| shop.router().read(now, keys[1..].to_vec(), Want::Values).unwrap();
+    Vec::from_iter((0..30).map(&mut begin)).into_iter().all(|ticket| {
+        let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+        numbers(&answered) == Some(vec![1])
+    })
+}
+
+#[test]
+fn readers_wait_for_a_write_from_the_request_for_its_stamp() {
+    assert!([Reads::Leader, Reads::AnyReplica].into_iter().all(queries_wait_for_a_stamped_write));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn leaders_and_followers_that_do_not_are_caught() {
+    use huddle_base::planted::{self, Bug};
+    planted::plant(Some(Bug::LeaderReadsPastStamp));
+    assert!(!queries_wait_for_a_stamped_write(Reads::Leader));
+    planted::plant(Some(Bug::WordOmitsStamp));
+    assert!(!queries_wait_for_a_stamped_write(Reads::AnyReplica));
+}
+
+/// Packets that have been taken off the network.
+#[derive(Default)]
+struct Held(Vec<Packet>);
+
+impl Held {
+    /// Runs for so long, and keeps back the packets of some kind. It lets any others go.
+    fn run(&mut self, shop: &mut Shop, millis: u32, keeps: impl Fn(&Packet) -> bool) {
+        for _ in 0..millis {
+            self.0.extend(shop.network.drain(..));
+            shop.network.extend(self.0.extract_if(.., |it| !keeps(it)));
+            shop.step();
+        }
+    }
+
+    /// Lets all go, and gives the query's numbers.
+    fn finish(mut self, shop: &mut Shop, query: Ticket) -> Vec<i64> {
+        self.run(shop, 1, |_| false);
+        let Output::Answered(_, answered) = shop.finish(query) else { unreachable!() };
+        numbers(&answered).expect("it is answered")
+    }
+}
+
+fn reads_in(packet: &Packet, cells: &[u16]) -> bool {
+    !delay_of(packet).is_zero()
+        && matches!(packet, Packet::Request(_, it) if cells.contains(&it.cell.0))
+}
+
+/// Two commits overwrite both keys, and the first one's prepared share is settled last, and so never written. A query
+/// reads that share's key before both, and the other between them.
+fn read_around_an_outdone_share() -> Vec<i64> {
+    let ((mut shop, keys), mut held) = (open(2), Held::default());
+    let first = shop.begin(on_all("set", &keys, &["0"]));
+    shop.wait_until("it is to be decided", |it| it.network.iter().any(is_decide));
+    let decider = shop.network.iter().find(|it| is_decide(it)).and_then(request_in).unwrap().0.0;
+    let other = 1 - decider;
+    shop.end(first).unwrap();
+    shop.values(&keys);
+    let now = shop.now;
+    let query = shop.router().read(now, keys.clone(), Want::Values).unwrap();
+    held.run(&mut shop, 10, |it| reads_in(it, &[decider]));
+    shop.begin(on_all("set", &keys, &["1"]));
+    held.run(&mut shop, 30, |it| reads_in(it, &[0, 1]) || is_settle(it));
+    held.run(&mut shop, 10, |it| reads_in(it, &[other]) || is_settle(it));
+    let late_settle = held.0.iter().position(is_settle).map(|at| held.0.remove(at)).unwrap();
+    shop.begin(on_all("set", &keys, &["2"]));
+    held.run(&mut shop, 40, |it| reads_in(it, &[0, 1]));
+    let Packet::Request(_, late_settle) = late_settle else { unreachable!() };
+    let (now, leader) = (shop.now, shop.leader_of(late_settle.cell).unwrap());
+    shop.node(leader).handle_request(now, ConnectionId(1 << 20), late_settle);
+    held.run(&mut shop, 20, |it| reads_in(it, &[0, 1]));
+    held.finish(&mut shop, query)
+}
+
+/// A commit finds a key alive and writes the second number, but is stamped only after a write of the first, which began
+/// when that key had expired. A query reads the second before both.
+fn read_around_an_expiry() -> Vec<i64> {
+    let ((mut shop, keys), mut held) = (open(2), Held::default());
+    let expiring = shop.keys_of(1, 2).remove(1);
+    shop.commit(on_all("set", &keys, &["0"])).unwrap();
+    shop.values(&keys);
+    shop.commit(Commit::of(vec![step("set", &expiring, &["alive", "px", "120"])])).unwrap();
+    let now = shop.now;
+    let query = shop.router().read(now, keys.clone(), Want::Values).unwrap();
+    held.run(&mut shop, 10, |it| reads_in(it, &[0]));
+    let early =
+        shop.begin(Commit::of(vec![step("get", &expiring, &[]), step("incr", &keys[1], &[])]));
+    // Its first entry only gives notice.
+    while !shop.network.iter().any(is_request_for_stamps) {
+        held.run(&mut shop, 1, |it| reads_in(it, &[0, 1]));
+    }
+    held.run(&mut shop, 1, |it| reads_in(it, &[0, 1]));
+    let is_held = |it: &Packet| {
+        reads_in(it, &[0, 1])
+            || is_request_for_stamps(it) && matches!(it, Packet::Peer { from, .. } if from.0 >= 3)
+    };
+    held.run(&mut shop, 130, is_held);
+    shop.begin(on_all("incr", &keys[..1], &[]));
+    held.run(&mut shop, 20, is_held);
+    held.run(&mut shop, 20, |it| reads_in(it, &[0, 1]));
+    assert_eq!(replies(shop.end(early))[0], Reply::Bulk("alive".into()));
+    held.finish(&mut shop, query)
+}
+
+#[test]
+fn no_earlier_version_lacks_an_outdone_share_or_a_commit_from_before_an_expiry() {
+    assert_eq!(read_around_an_outdone_share(), [2, 2]);
+    assert_eq!(read_around_an_expiry(), [1, 1]);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn those_that_do_are_caught() {
+    use huddle_base::planted::{self, Bug};
+    planted::plant(Some(Bug::OverlookOutdoneShare));
+    assert_eq!(read_around_an_outdone_share().iter().sum::<i64>(), 1);
+    planted::plant(Some(Bug::PastOverlooksExpiry));
+    assert_eq!(read_around_an_expiry(), [1, 0]);
+}

@@ -1,0 +1,217 @@
+//! Stamps put the entries of all cells' logs in one order, which is that of real time.
+//!
+//! A leader takes a [`Stamp`] from a *counter* after an entry is committed, and before anybody sees it. From
+//! its request on, readers of the entry's keys wait. So the entry *takes effect* at the instant at which its stamp is
+//! issued. An entry without one does so when it is first applied, or when a later entry of its log gets a stamp.
+//! A settled share takes effect with its decision.
+//!
+//! Servers remember recent [`Change`]s. A query whose answers may not have held together asks again [`AsOf`] the
+//! highest stamp among them, and is told the [`Past`]. The router then judges those answers like any others.
+//!
+//! No clock is involved, and nothing is stored. A missing stamp costs a query a round, and never makes it wrong.
+
+use std::num::NonZeroU64;
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
+use serde::{Deserialize, Serialize};
+
+use crate::commit::shares::CommitId;
+use crate::snapshot::Entry;
+
+/// One number of a counter, which stands for the instant at which it was issued. It has no `Ord`, because two
+/// counters' stamps can't be compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random, and different in each process.
+    pub counter: NonZeroU64,
+    /// It only rises.
+    pub count: u64,
+}
+
+impl Stamp {
+    /// Whether it was surely issued no later than `other`.
+    #[inline]
+    pub fn is_at_most(self, other: Self) -> bool {
+        (self.counter == other.counter || planted::is_on(Bug::CompareCounters))
+            && self.count <= other.count
+    }
+
+    /// The highest of those that can be compared with the first.
+    pub fn highest(all: impl Iterator<Item = Self>) -> Option<Self> {
+        all.reduce(|highest, it| if it.is_after(highest) { it } else { highest })
+    }
+
+    /// Whether it was surely issued later.
+    #[inline]
+    pub fn is_after(self, other: Self) -> bool {
+        other.is_at_most(self) && self.count != other.count
+    }
+
+    /// The one that its counter issues so many later.
+    #[must_use]
+    pub fn plus(self, more: u64) -> Self {
+        Self { count: self.count.saturating_add(more), ..self }
+    }
+
+    /// The one that its counter issued just before.
+    #[must_use]
+    pub fn previous(self) -> Self {
+        Self { count: self.count.saturating_sub(1), ..self }
+    }
+}
+
+/// From a leader to a counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskStamps {
+    /// Echoed in the answer. No earlier request of any process has had it.
+    pub number: u64,
+    /// How many it wants.
+    pub count: u32,
+}
+
+impl AskStamps {
+    /// Asks only whether the counter answers.
+    pub const CALL: Self = Self { number: 0, count: 0 };
+}
+
+/// The answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    /// From the request.
+    pub number: u64,
+    /// The others follow it.
+    pub first: Stamp,
+}
+
+/// The stamps of some consecutive entries of one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampedEntries {
+    /// The first entry.
+    pub first_index: u64,
+    /// The last.
+    pub last_index: u64,
+    /// The first entry's.
+    pub first: Stamp,
+}
+
+/// From a leader to its followers, before it tells them to apply the entries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StampNews {
+    /// The leader's term.
+    pub term: u64,
+    /// The entries.
+    pub entries: StampedEntries,
+    /// The decisions that the leader has heard of since its last news. Entries are about to settle their shares.
+    pub decisions: Vec<(CommitId, Effect)>,
+}
+
+/// When a change took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effect {
+    /// That of its entry, or of its decision's.
+    pub stamp: Stamp,
+    /// Its commit relies on nothing that expires before this.
+    pub relied: UnixMillis,
+}
+
+/// What one entry did to one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    /// The entry, which is the date of the new version.
+    pub index: u64,
+    /// The date of the version that it replaced. None if another may have come between them, or if that was
+    /// in another cell.
+    pub previous: Option<u64>,
+    /// None if it has no stamp.
+    pub effect: Option<Effect>,
+    /// The new version.
+    pub left: Left,
+}
+
+/// What a change left under its key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Left {
+    /// No item.
+    Nothing,
+    /// This item, as a table stores it.
+    Stored(Bytes),
+    /// It isn't kept, as for a large item.
+    Unknown,
+}
+
+impl Change {
+    /// The bytes of its item.
+    pub fn value_bytes(&self) -> usize {
+        if let Left::Stored(stored) = &self.left { stored.len() } else { 0 }
+    }
+}
+
+/// Asks for the versions that held when a stamp was issued. A server that can't tell gives the latest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AsOf {
+    /// That stamp.
+    pub target: Stamp,
+    /// For each key, the entry as of which the query has its answer. No earlier version will do, since that may have
+    /// ended before the query began. With none, only the latest will.
+    pub known: Vec<Option<Entry>>,
+}
+
+impl AsOf {
+    /// The same for some of its keys.
+    #[must_use]
+    pub fn select(&self, positions: &[usize]) -> Self {
+        let known = positions.iter().map(|&at| self.known.get(at).copied().flatten());
+        Self { target: self.target, known: known.collect() }
+    }
+}
+
+/// What a reply says of stamps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyStamps {
+    /// The cell's own latest answers had all taken effect by this one.
+    pub born: Option<Stamp>,
+    /// They all lasted until this one.
+    pub through: Option<Stamp>,
+    /// The copies that were changed lately, in the order of their positions in the read.
+    pub copies: Vec<(u16, Stamp)>,
+    /// The answers that aren't the latest, in the same order.
+    pub past: Vec<(u16, Past)>,
+    /// Whether an earlier version couldn't be told for want of a change, or of its stamp. That soon passes.
+    pub has_gap: bool,
+}
+
+impl ReplyStamps {
+    /// That of the copy at this position.
+    pub fn of_copy(&self, position: u16) -> Option<Stamp> {
+        at_position(&self.copies, position)
+    }
+
+    /// None if the answer at this position is the latest.
+    pub fn past_at(&self, position: u16) -> Option<Past> {
+        at_position(&self.past, position)
+    }
+
+    /// Every stamp in it has been issued. This is one of the highest.
+    pub fn highest(&self) -> Option<Stamp> {
+        Stamp::highest(self.through.into_iter().chain(self.copies.iter().map(|it| it.1)))
+    }
+}
+
+fn at_position<T: Copy>(all: &[(u16, T)], position: u16) -> Option<T> {
+    all.binary_search_by_key(&position, |it| it.0).ok().map(|at| all[at].1)
+}
+
+/// An answer that has since been replaced. It is the one that the query had, or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// Its date in its cell's log.
+    pub index: u64,
+    /// When it took effect. None if it is the answer that the query had.
+    pub born: Option<Stamp>,
+    /// It lasted until this one.
+    pub through: Stamp,
+    /// After this time of day it has expired, or a commit that it lacks may come before an expiry that has passed.
+    pub until: UnixMillis,
+}

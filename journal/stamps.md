@@ -1,0 +1,182 @@
+# How does a query end in a few rounds, however often its keys are written?
+
+A leader takes a *stamp* from one counter after an entry is committed, and before anybody sees it. Servers remember recent changes, and a query whose answers may not have held together asks again as of the highest stamp among them.
+The promise stays strict, and no clock is trusted. **It is built behind `Config::takes_stamps`, which is off,** and has run only in virtual time. [What is left](#what-is-left) comes last.
+
+## The problem
+
+[0.7 collapsed on 399 servers](runs/0.7-scale.md). To know that two cells' values held together, its router must see one of them survive a round trip. Slow rounds are overtaken by writes and repeated, which makes them slower.
+From the fourth round a query has every owner's leader hold its keys, so servers handled 120 requests for each answer. The node's `convoys` test shows the same on 72 servers.
+
+A study before this work weighed the cures, with a model of two cells and with trials in that test.
+
+| cure | why it lost |
+|---|---|
+| no holds; holds only on keys that changed | 36 to 42%, and 55 to 64%, of the queries were answered after the slow spell |
+| four plain rounds, and then an error | 2 to 5% failed even before the spell |
+| hybrid clocks | two writes can show out of order, if clocks differ by more than the time between them |
+| stamps before the proposal | two queries can order two writes differently, unless every read hears the leader |
+| a counter in the coordinator's Raft | one more round trip, and hot queries would fail with the coordinator |
+
+## The design
+
+| part | where, under `crates/` |
+|---|---|
+| the messages, and what a stamp means | `wire/src/read/stamps.rs` |
+| the counter | `node/src/counter.rs` |
+| a leader's request, and its choice of counter | `cell/src/stamps/{asking,counters}.rs`, `cell/src/log/stamping.rs` |
+| remembered changes | `state/src/written.rs`, `cell/src/stamps/{history,entries,refills}.rs` |
+| answers as of a stamp | `cell/src/read/past.rs` |
+| **the rule for snapshots** | `router/src/operation/query/lifetimes.rs` |
+| the six rounds | `router/src/operation/query/attempts.rs` |
+
+1. Every server has a counter, under a name that is random in each process. Stamps of two names are never compared. A leader asks the first of three candidates that it knows to answer. They follow from the map: spares first, and in different domains.
+2. A leader asks for one stamp for each committed entry, with one request at a time. From then on, readers of those keys wait, at the leader too, and so do scans. A check then confirms its lead. It tells its followers the stamps, and applies the entries.
+3. After 0.2 s it applies all that is committed without stamps, and calls the three candidates. Until one answers, no entry waits. Entries of earlier terms get none.
+4. A settled share takes effect with its decision. The router brings that stamp with the verdict, and the leader passes it to its followers. A share that is settled without its router has none.
+5. Each replica remembers every change for 3 s, within 64 MB: its entry, its stamp, the new item if that has no pages and at most 64 KB, and **the date of the version that it replaced.** A refill brings a holder the changes since its last copy.
+6. A read as of a stamp waits like any other. The server then goes back from the latest version, but never before the one that the query has. Where it can't, it gives the latest.
+7. The router knows by when each answer was *born*, and until when it *lasted*. Each is the start of one of its rounds, or a stamp. **Answers held together if each lasted until every other was born.** Those that fail this, or a test of expiry, are asked for again.
+8. A query has six rounds at most. Before the fifth it pauses for 0.5 s if stamps have been lacking, or else locks the keys that keep changing, as a script does. Keys that are still in doubt after the sixth have no answer.
+
+An entry takes effect when its stamp is issued, or when it is first applied, or when a later entry of its log is stamped, whichever is first. By then a quorum has it, its copies are gone, and every new read of its keys waits. So each version holds for one stretch of real time, and rule 7 only asks whether those stretches meet.
+
+## Where it departs from the study, and why
+
+- **One rule judges all answers, with or without stamps.** The study had a target, parts that "stand", a part that is asked last, and attempts that begin anew. Rule 7 is 0.7's rule with one more kind of instant, so the choice of target can cost a round, but can't make an answer wrong. Two of the model's 19 conditions vanish that way.
+- **There is no answer "can't tell".** The latest version comes in its place. It was asked for after the others, so the next round makes those go with it. A query with one large collection then takes three rounds, and not five.
+- **Changes form a chain, so gaps aren't recorded.** The study listed the events that leave one. Here a move, a restart, a lost refill or a full memory just ends the chain, and a forgotten case fails safely.
+- **A reply is dated by its entries' own stamps,** which rise along a log, and so need no look-up for each key. It also says that its answers lasted until its last applied stamp. Only the way back needs a decision's stamp.
+- **Small collections are kept at once,** since the stored item is put in the latest one's place before the usual code answers.
+- **The only cell of a cluster stamps its own entries,** by their indexes and without waiting. A query that takes several replies of one cell needs stamps too.
+- **A gateway's own copies have no stamps,** since they are to be deleted. If one has changed, the later round asks its owner.
+
+### Two holes in the study's argument
+
+Both are in what it had only argued. We found them by reading, and each has a scripted test and a planted bug. **The simulation caught neither in 100 seeds.**
+
+- **Shares that overwrite may hold a key together, and be settled in any order.** An earlier one that is settled late never writes the key, so no change has its stamp. A query as of that stamp saw the commit's other keys, but not this one. So a change has no link to its predecessor while another share holds the key.
+- **Stamps aren't in the order of expiries.** A commit may find a key alive, and be stamped after a write that began once that key had expired. Going back past it shows the later write without it. So a change carries the first expiry that its commit relied on, also to other cells. An earlier version counts only until 2 s before that, which is how far cells' clocks may differ.
+
+## The simulation
+
+`--stamps` turns the switch on. It also checks each stamp against real time: when it was issued, the entry was committed, and nobody had applied it. In a quarter of the seeds, half of the servers can't reach the first counter. In half of them, stamps are often up to 150 ms on their way.
+
+3,750 new seeds, from 1,000,000 on, gave no wrong answer. They ran in turns of 150, over eleven mixes of `transactions`, `expiries`, `clocks`, `overwrites`, `collections` and `commands` with bundles, freezes, ambushes, panels, reading threads, siblings, stalls, a death and the wide mode.
+
+**One broke another promise:** in seed 1,003,187 of `--stamps --workload transactions --bundles --freezes --ambushes --panels`, a router refused a query under a light load. That seed has slow stamps, and 800 operations a second. We haven't traced it.
+
+It broke no rule of the design. That says less than it seems to: a seed gives only about ten earlier versions, and a holder lends one in every second seed.
+
+| the model's condition | planted bug | caught by |
+|---|---|---|
+| counters aren't compared | `CompareCounters` | the simulation |
+| a stamp follows the quorum | `StampBeforeQuorum` | the simulation |
+| the lead is confirmed after it | `StampWithoutConfirming` | the simulation, in one seed of 80 |
+| a late stamp is dropped | `TakeLateStamp` | the simulation |
+| inherited entries get none | `StampInheritedEntries` | the simulation |
+| followers apply after the leader | `ApplyBeforeLeader` | the simulation |
+| a leader's readers wait | `LeaderReadsPastStamp` | a scripted test, and one seed of 160 |
+| its word covers those entries | `WordOmitsStamp` | a scripted test only |
+| a share takes its decision's stamp | `SettleWithOwnStamp` | the simulation |
+| a locked key waits | `ReadPastLock` | the simulation |
+| a revoked copy waits | `BundleKeepsRevoked` | the simulation, but that bug spoils first rounds too |
+| gaps are noticed | `OverlookGap` | a unit test only |
+| a heard stamp precedes the round | `JudgeByLaterStamp` | the simulation |
+| an unstamped young answer has no place among stamps | `TakeUnstampedForOld` | the simulation |
+| the second round is checked afresh | `GoBackWithoutCheck` | the simulation |
+| an unstamped version is neither later nor earlier | `TakeUnstampedForLater`, `TakeUnstampedForEarlier` | the simulation |
+| the target is the highest stamp; the last part is asked last | none: they are no longer conditions | |
+
+Of our own conditions, the simulation catches `TakePastForLatest`. Scripted tests catch `OverlookOutdoneShare` and `PastOverlooksExpiry`, and a unit test `GoBackBeforeQuery`. The bugs in the second to the sixth row show in the check against real time, before any answer is wrong.
+
+With the switch off, a request, a reply, a grant and a verdict are each a byte or two longer. Nothing that is stored changes. Of 100 seeds in six modes, all but some of `commands` took just as many steps as before.
+There the new rule was more exact than the old, which dates all of a part by its youngest answer. `take_unchanged` now keeps that while there are no stamps.
+
+## The convoys test
+
+`cargo test -p huddle-node --test cluster convoys -- --include-ignored --nocapture`. The counts are from 8 to 10 s after the slow spell.
+
+| | seeds | answered | visits an answer | seeds that pass |
+|---|---|---|---|---|
+| without stamps, in the study | 6 | 18 to 37% | 15 to 83 | 0 |
+| **with stamps** | 6 | **100%, also during the spell** | **3.3 to 3.6** | **6** |
+| the counter's server dies, and there is no spell | 4 | 100% throughout | 3.7 to 4.1 | 4 |
+| **it dies as the spell begins** | 2 | **75 and 90%** | 9.5 and 4.0 | **0** |
+| only its counter falls silent then | 4 | 62 to 73% | 10 to 11 | 0 |
+| another server dies then | 4 | 98 to 100% | 4.1 to 4.3 | 2 |
+
+**So the counter's death still tips it over, if it comes in the spell.** The first best-seller is written more often than any one holder reads it, so it is read at its owner, whose cell is then nearly full. The counter's death keeps those reads waiting for 0.2 s. They are hedged, and a queue forms.
+Stamps are back within half a second, and hardly any query uses its six rounds. One of two things then lasts, and both are in the control of overload.
+
+- Hedges keep that cell full, with 2.4 s of requests in each queue. A query that has waited 1.5 s also gives up its copies at once, and asks 24 owners.
+- Or the queue drains, and routers still refuse a tenth of all queries 8 s later.
+
+| tried, with that death | seeds | answered |
+|---|---|---|
+| holders wait 300 ms for a refill, and not 50 | 1 | 90%, as without |
+| and every read of a revoked copy waits | 1 | 90% |
+| a stamp is given up after 80 ms | 1 | 76% |
+| after 40 ms, but the counter only after 190 ([patch](runs/stamps-short-wait.patch)) | 4 | 68 to 85% |
+| no hedge while the late server answers others | 4 | 94 to 98%, with 3.9 to 4.3 visits, and no jam |
+
+We had guessed that the length of the stall was to blame. A shorter one was no better, since entries without stamps cost rounds at the same cell. None of these was kept. The last is a lead for admission.
+
+We first locked a query's keys whenever two of them couldn't be told as of a stamp. After the counter's death, 200 queries in 8 s then locked the best-sellers. Now a reply says whether it met a gap, and such a query pauses instead.
+
+## The large run, at an eighth of its size
+
+`huddle-large-run --servers 48 --gateways 48 --rates 5:3000,20:3000,25:9000,35:9000,36:3000,45:3000`, once with `--stamps` and once without. Neither collapses at this size, and none of 204,000 answers was wrong in either.
+
+| | without | with stamps |
+|---|---|---|
+| at 3,000 a second, from second 15: requests an answer | 7.3 | 7.2 |
+| a query's p50 and p99, in ms | 28 and 96 | 29 and 99 |
+| a write's p99, in ms | 75 | 96 |
+| messages between servers, a second | 39,500 | 41,500 |
+| at 9,000 a second, from second 25: requests an answer | 5.6 | 5.0 |
+| queries that failed, in 10 s | 1,791 | 1,039 |
+| queries that held or locked keys | 0.8% | under 0.05% |
+| a write's p99, in ms | 110 and 116 | 121 and 133 |
+
+Routers' refusals account for about as many as failed. **The full size hasn't run with stamps.**
+
+## What a stamp adds to a write
+
+`a_write_takes_two_more_round_trips_and_six_more_messages` counts it for a lone write.
+
+| | messages | hops that the write waits for |
+|---|---|---|
+| the request and its answer | 2 | 2 |
+| the check of the lead, which reads may share | 2 | 2 |
+| the news to each follower, sent with the order to apply | 2 | 0 |
+
+There is no further sync. All entries that are committed meanwhile share the next request, so one may wait up to twice as long. A commit across cells waits for that twice, and its keys stay locked for a third. Its entry of notice, if it needs one, waits too.
+The counter's death delayed the slowest write by between 0.2 and 0.3 s, once. CPU and memory weren't measured.
+
+### Ideas to make it smaller
+
+**Stamping only the keys that need it.** That is safe, since a missing stamp is. We tried the nearest thing that needs no news from readers: entries are stamped only while a pending key has changed twice in 3 s ([patch](runs/stamps-only-hot-keys.patch)).
+In two seeds of the convoys test, 8 and 14 queries then failed even before the spell, and an answer took 4.1 and 4.5 visits in place of 3.2 and 3.3.
+The likely reason is that a query's *other* keys need stamps too. One young answer without a stamp can be placed only by a round, so the hot keys must be read anew, and not as of a stamp. Keys that queries have "lately doubted" would be no better, since that answer's key is seldom written.
+A cheaper stamp would do for those, since they need only a bound on their birth. It could be taken after the entry is applied, without a check, and delay no write. That would keep the counter's load, and is the next thing to try.
+
+**Relays.** A relay could merge its leaders' requests into one, and split the answer. That is safe if it sends its own request after theirs have come, and hands out nothing from stock. `Asking` needs no change but the address.
+But it adds a round trip to every write, and a second server whose death stalls them. A counter does almost nothing but send and receive, so its limit is its machine's messages. With one request at a time, 133 leaders send at most 133 for each two round trips, whatever the rate of writes: 17,000 a second at 8 ms. So we would first give the counter a spare, and stamp fewer entries. This is only argued.
+
+**Three hops in place of four.** The counter could send its answer by way of a follower, which adds its term. That confirms the lead after the stamp, and saves one hop and one message. This is only argued too.
+
+## What is left
+
+1. **Admission,** after which `nor_does_it_if_the_counter_dies` must lose its `should_panic`. Rounds from the third on should be admitted as new work. `Rounds::latest` has the number, and the request doesn't yet.
+2. **One query that 0.7 answers fails with the switch on:** `commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_millisecond`. It reads 2,000 keys, of which two expire in every millisecond. We haven't traced it. Holds keep such keys from being swept, and locks don't.
+   Of 288 of the node's tests that ran with the switch on, only those of holds failed besides. The others haven't run so.
+3. Keys that are written constantly, by commits that rely on an expiry within 2 s, can't be told as of a stamp. So two rate limiters in one query are locked, which no test covers. Locks exclude each other, where holds didn't, and nothing has measured many queries that lock the same keys.
+4. **Nothing limits a query's requests to one server to ten.** Its rounds are bounded, but redirects, hedges and retries only by its deadline. A cell that is silent for 0.4 s also costs the other keys a round.
+5. Real processes, and a release build: a write's latency, the counter's CPU, the memory of the changes, and the lock that reading threads share on them. `huddle server` has no way to set the switch.
+6. The simulation: the seed that refuses a light load, 20,000 seeds, a workload with hotter keys and more holders so that it catches the six bugs that only scripted and unit tests do, and `--recoveries`, which `--stamps` refuses since its check takes logs to be never cut. With `--workload scripts` its observer can't tell a query's lock from a script's.
+7. A leader could give its counter up at once when that server's port is closed, and a stopping server could hand over first. Each restart of the first candidate now delays writes by 0.2 s. Leaders that change counters also drop their stand-ins, and nothing tells an operator any of this.
+8. A share that is settled without its router should get its decision's stamp too, in `ShareMessage::Settle`.
+9. **Then delete the switch and the holds:** `Hold` and `Repeat::hold`; in `repeating.rs`, the constants of holds, `end_hold`, `holders`, and all of `review_answers` after `go_on_with_stamps`; `has_stamps` and the second half of `take_unchanged` in `rounds.rs`; `read_holds.rs` but for a backup's pause; `wants_hold` in `reader.rs`; `ENTRY_WAIT`; and `IgnoreHold` with its tests.
+   `Repeat::rank_clock` also ranks a read that waits for a locked key. `queries_held` counts the queries that lock. `data::Stamp` is a request's time of sending, and needs another name.
+10. The promises' paragraph on overtaken queries must then state rule 8, and `ARCHITECTURE.md` needs stamps in its walks and its words.
