@@ -6,6 +6,7 @@ import os
 import re
 import time
 import urllib.request
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -59,7 +60,7 @@ def sample_programs() -> dict[str, Any]:
             _, resident, shared, *_ = map(int, (folder / "statm").read_text().split())
             memory[name] = max(memory[name], (resident - shared) * os.sysconf("SC_PAGE_SIZE"))
     busy = [name for name, seconds in cpu.items() if seconds > 0.2]
-    kinds = {"cpu": cpu, "kernel": kernel, "memory": memory}
+    kinds: dict[str, Mapping[str, float]] = {"cpu": cpu, "kernel": kernel, "memory": memory}
     return {kind: {name: round(of[name], 2) for name in busy} for kind, of in kinds.items()}
 
 
