@@ -105,3 +105,6 @@ Beyond 50 ms, the slower cell must have heard of the faster one's time. It hasn'
 No fix is possible for the first. To each cell the other looks dead, and a dead cell may stop neither the expiry of another's keys nor its transactions. `and_even_if_only_clients_reach_both_cells` is expected to fail.
 
 By reading, a follower could also lack its cell's very first notice for 2 s, while both lack a later entry and elect nobody. Closing that would cost clusters that use no expiry.
+
+Another model compared locks and limiters with 0.7's, and saw no wrong answer and no failed call. But no transaction or script on two keys found a lock of 40 ms alive, where 77 of 78 had, and `RENAME` and a `DEL` of two keys found none either.
+Each waited for the expiry, so a limiter on two keys with such a window took about 60 ms a call, against 13 to 24 ms. Scripts on one key, and locks of 100 ms, worked as before.

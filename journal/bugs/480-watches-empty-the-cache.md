@@ -58,3 +58,6 @@ Those tools first make sure of the room (bug 416), and mostly replace each place
 **Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation catches `WatchMissesAbsentKey` in 3 of 60 seeds, and `ForgetPassingKey` in 18 of 500. It caught `JudgeWatchEarly` in none of 560.
 
 **Cost.** `EXEC` may give nil though an absent key hasn't changed: if its cell has since deleted or staged over 32,768 items, has taken slots, or has deleted any and restarted, or if the key has got or lost a placeholder. A minute's wait no longer causes that.
+
+**Checked** by another model. On real processes, none of 1,100 watches missed a key that came and went, beside expiries, moves, flushes, growth and faults. Deletes of other keys aborted none.
+But a key that has just been deleted away from its home goes back there, and that aborted 14 of 79 transactions which watched it for 50 ms, against none of 81 in 0.7.

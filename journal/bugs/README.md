@@ -500,3 +500,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [500](500-limiters-miss-each-others-expiry.md) | Calls of a rate limiter fail because they share a commit | fixed |
 | [501](501-report-damages-a-streamed-backup.md) | `backup --to -` exits with 0, though its own report has damaged the stream | fixed |
 | [503](503-simulated-hashing-has-a-cache.md) | `simulate --policy hash` reports a small part of hashing's fan-out | fixed |
+| [502](502-stalled-flush-deletes-later-writes.md) | A flush whose deciding cell stalls deletes writes that came long after it | fixed |
+| [505](505-backup-beside-a-flush.md) | A backup beside a flush has only some keys of a transaction | fixed |

@@ -456,6 +456,9 @@ fn every_planted_bug_is_caught() {
             Bug::CommitAcrossFlush
             | Bug::HoldBesideShares
             | Bug::IgnoreDecidingMark
+            | Bug::UndecidedBesideMark
+            | Bug::TrustLateNewsOfHold
+            | Bug::CutBesideFlush
             | Bug::WriteUnderOldHold => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,

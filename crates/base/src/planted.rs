@@ -167,6 +167,12 @@ pub enum Bug {
     IgnoreDecidingMark,
     /// It takes writes under a hold that it has had no news of.
     WriteUnderOldHold,
+    /// The deciding cell calls a flush undecided while its mark is in the log.
+    UndecidedBesideMark,
+    /// A cell dates news of its hold by when that has arrived.
+    TrustLateNewsOfHold,
+    /// A backup's cut is confirmed while a flush is under way.
+    CutBesideFlush,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.
     TrustUnheardCells,
     /// So does a read, which then misses a transaction that is still in the log.
@@ -299,7 +305,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 143] = [
+    pub const ALL: [Self; 146] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -412,6 +418,9 @@ impl Bug {
         Self::HoldBesideShares,
         Self::IgnoreDecidingMark,
         Self::WriteUnderOldHold,
+        Self::UndecidedBesideMark,
+        Self::TrustLateNewsOfHold,
+        Self::CutBesideFlush,
         Self::TrustUnheardCells,
         Self::ReadPastUnheardLead,
         Self::ForgetFormerHolder,

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis};
 use huddle_state::{
     BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, PageReader, Record, State,
@@ -153,6 +154,8 @@ impl BackingUp {
         }
         let is_recovering =
             context.state.totals.recovery.is_under_way() || context.is_reconciling();
+        let is_flushing =
+            !context.state.flushes.open.is_empty() && !planted::is_on(Bug::CutBesideFlush);
         Some(match (&*request, stage) {
             (Request::Standing, _) => BackupReply::Standing(standing(now, context, wall_time)),
             // It may have been deposed.
@@ -181,6 +184,12 @@ impl BackingUp {
             }
             (_, Some(Stage::Ended(lapse))) => BackupReply::Refused(lapse),
             (Request::Still, _) if is_recovering => BackupReply::Refused(Lapse::Recovering),
+            // The first only spares the commits a pause that would be in vain.
+            (Request::Still, None) | (Request::Resume { .. }, Some(Stage::Cut(_)))
+                if is_flushing =>
+            {
+                BackupReply::Refused(Lapse::Flushing)
+            }
             (Request::Still, None) => match context.state.backup.map(|it| it.stage) {
                 Some(Stage::Ended(_)) => BackupReply::NotYet,
                 Some(_) if now - self.heard_at >= SILENCE_MAX => {

@@ -17,6 +17,7 @@ use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, RequestId, Settings};
 
 use crate::commits::{is_decide, is_settle, on_all, step};
+use crate::flushes;
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
@@ -125,6 +126,43 @@ fn it_has_each_transaction_whole_or_not_at_all() {
     assert_eq!(total_beside_open_transfers(), 0);
     planted::plant(Some(Bug::CutBesideShares));
     assert!(total_beside_open_transfers() != 0 || !cfg!(debug_assertions));
+}
+
+/// The first cell is flushed before its cut. The others make theirs before the flush, or in the midst of it.
+fn is_whole_beside_a_flush(others_cut_first: bool) -> bool {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    for cell in CELLS {
+        assert_eq!(ask(&mut shop, cell, BackupRequest::Still), BackupReply::Done);
+    }
+    let cut = |shop: &mut Shop, cell| {
+        let reply = ask(shop, cell, BackupRequest::Cut { until: Time::NEVER });
+        let BackupReply::Cut { index } = reply else { panic!("{reply:?}") };
+        BackupRequest::Resume { index }
+    };
+    let early = others_cut_first.then(|| [1, 2].map(|at| cut(&mut shop, CELLS[at])));
+    let holds = flushes::hold(&mut shop);
+    flushes::mark(&mut shop, &holds[..1]);
+    flushes::end(&mut shop, &holds[..1]);
+    let others = early.unwrap_or_else(|| [1, 2].map(|at| cut(&mut shop, CELLS[at])));
+    let resumes = [cut(&mut shop, CELLS[0])].into_iter().chain(others);
+    let replies = CELLS.into_iter().zip(resumes).map(|(cell, it)| ask(&mut shop, cell, it));
+    if Vec::from_iter(replies).contains(&BackupReply::Refused(Lapse::Flushing)) {
+        CELLS.into_iter().for_each(|cell| _ = ask(&mut shop, cell, BackupRequest::End));
+        shop.run(seconds(1));
+        begin(&mut shop);
+    }
+    let saved = read(&mut shop, |_| {});
+    [0, keys.len()].contains(&keys.iter().filter(|it| saved.contains_key(*it)).count())
+}
+
+/// Bug 505.
+#[test]
+fn so_it_has_beside_a_flush() {
+    assert_eq!([false, true].map(is_whole_beside_a_flush), [true; 2]);
+    planted::plant(Some(Bug::CutBesideFlush));
+    assert!([false, true].map(is_whole_beside_a_flush) == [false; 2] || !cfg!(debug_assertions));
 }
 
 /// Bug 483. The keys expire between their cells' cuts.

@@ -3,7 +3,8 @@
 //! 1. *Still.* Each cell takes no more items in, and lets the moves to it end. Writes go on.
 //! 2. *Cut.* Once all are still, each holds commits back, has its prepared shares settled, and logs
 //!    the *cut*. From that entry on it keeps the old value of whatever it changes or gives away.
-//! 3. *Resume.* Once all have cut, each lets commits go on, and says whether any came since its cut.
+//! 3. *Resume.* Once all have cut, each lets commits go on, and says whether any came since its cut. It refuses
+//!    while it has a flush. No cell deletes for one between its cut and this, so none has missed another's deletes.
 //!
 //! If none did anywhere, and none has given slots to a cell that wasn't asked, there was an instant at which every cell stood as at its cut, with no
 //! transaction and no move half done. Each cell's items are then read by themselves, in any order.
@@ -140,4 +141,7 @@ pub enum Lapse {
     /// To copy them would have stopped the cell's writes.
     #[error("one write replaced too many large values to keep them all")]
     Heavy,
+    /// The backup would have only some keys of the transactions that it deletes.
+    #[error("a flush is under way")]
+    Flushing,
 }

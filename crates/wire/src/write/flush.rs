@@ -15,6 +15,7 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
@@ -67,10 +68,10 @@ pub enum FlushReply {
 /// What a cell that holds and the deciding cell say to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FlushMessage {
-    /// What has become of the flush?
-    Ask,
-    /// Nothing yet.
-    Undecided,
+    /// What has become of the flush? It has the asker's time.
+    Ask(Time),
+    /// Nothing had at that time. A cell that is trying to end its hold doesn't say this, since that may take any time.
+    Undecided(Time),
     /// It has been marked.
     Marked,
     /// It never will be.

@@ -69,7 +69,7 @@ impl Flushing {
             return reply(context, requester, FlushReply::NotYet);
         }
         if let FlushRequest::Hold { .. } = request {
-            self.holds.hear(now, id);
+            self.holds.hear_caller(now, &context.state, id);
         }
         self.waiting.push(Waiting { requester, id, request, until: now + WAIT_MAX });
     }
@@ -81,7 +81,8 @@ impl Flushing {
         from: CellId,
         (id, message): (FlushId, FlushMessage),
     ) {
-        if let Some(command) = self.holds.handle(now, context, from, (id, message)) {
+        let is_in_log = self.proposed.get(&id).is_some_and(|&it| it > context.replica.applied());
+        if let Some(command) = self.holds.handle(now, context, from, (id, message), is_in_log) {
             self.propose(context, id, command);
         }
         self.due = Some(now);

@@ -46,7 +46,7 @@ fn holding(database: Option<Database>) -> FlushRequest {
     FlushRequest::Hold { database, decider: CELLS[0] }
 }
 
-fn hold(shop: &mut Shop) -> [(CellId, u64); 3] {
+pub fn hold(shop: &mut Shop) -> [(CellId, u64); 3] {
     hold_for(shop, Some(Database::default()))
 }
 
@@ -64,7 +64,7 @@ fn hold_for(shop: &mut Shop, database: Option<Database>) -> [(CellId, u64); 3] {
     (0..50).find_map(held).unwrap()
 }
 
-fn mark(shop: &mut Shop, holds: &[(CellId, u64)]) {
+pub fn mark(shop: &mut Shop, holds: &[(CellId, u64)]) {
     for &(cell, held_at) in holds {
         // It may have heard of the deciding cell's mark.
         let reply = insist(shop, cell, FlushRequest::Mark { held_at });
@@ -72,7 +72,7 @@ fn mark(shop: &mut Shop, holds: &[(CellId, u64)]) {
     }
 }
 
-fn end(shop: &mut Shop, holds: &[(CellId, u64)]) {
+pub fn end(shop: &mut Shop, holds: &[(CellId, u64)]) {
     for &(cell, held_at) in holds {
         assert_eq!(insist(shop, cell, FlushRequest::End { held_at }), FlushReply::Swept);
     }

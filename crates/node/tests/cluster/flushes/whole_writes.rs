@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest, HOLD_SPAN};
 use huddle_wire::keyspace::Database;
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::step::Step;
-use huddle_wire::{CellId, RequestId};
+use huddle_wire::{CellId, Group, RequestId};
 
 use super::{CELLS, ask, call, count_left, end, hold, hold_for, holding, insist, mark, moves};
 use crate::commits::{is_decide, on_all, step};
+use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{Shop, hashed};
 
@@ -176,6 +179,80 @@ fn a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one() {
     assert_eq!(count_left(&mut shop, &confirmed), confirmed.len(), "it deleted a new key");
 }
 
+/// Writes a new key of the second cell every 200 ms, and gives those that were confirmed.
+fn keep_writing(shop: &mut Shop, count: usize) -> Vec<Bytes> {
+    let tickets = Vec::from_iter(shop.keys_of(1, count).into_iter().map(|key| {
+        let ticket = shop.begin(on_all("set", std::slice::from_ref(&key), &["1"]));
+        shop.run(seconds(1) / 5);
+        (ticket, key)
+    }));
+    tickets.into_iter().filter_map(|(it, key)| shop.end(it).ok().map(|_| key)).collect()
+}
+
+/// Bug 502. Such a cell keeps its leader and its lease.
+#[test]
+fn a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write() {
+    for (is_marking, writes) in [(true, 10), (true, 50), (false, 50)] {
+        let mut shop = Shop::open(9, 9);
+        let spread = [1, 2].map(|cell| shop.keys_of(cell, 60).remove(59));
+        let set_syncs = |shop: &Shop, at_once| {
+            for server in &shop.servers[..3] {
+                server.folder.borrow().disks[&Group::Cell(CELLS[0])].set_syncs_at_once(at_once);
+            }
+        };
+        let held_at = hold(&mut shop)[0].1;
+        set_syncs(&shop, false);
+        if is_marking {
+            let (leader, request) =
+                (shop.leader_of(CELLS[0]).unwrap(), FlushRequest::Mark { held_at });
+            shop.tell(leader, Control::Flush { id: RequestId(1), flush: FlushId(7), request });
+        }
+        shop.run(seconds(2));
+        let confirmed = keep_writing(&mut shop, writes);
+        let last = (writes == 50).then(|| shop.commit(on_all("set", &spread, &["1"])));
+        set_syncs(&shop, true);
+        shop.run(seconds(3));
+        assert_eq!(count_left(&mut shop, &confirmed), confirmed.len(), "it deleted a new key");
+        assert!(last.is_none_or(|it| it.is_ok() && !confirmed.is_empty()), "they never gave up");
+    }
+}
+
+fn says(packet: &Packet, is_meant: fn(&FlushMessage) -> bool) -> bool {
+    let Packet::Peer { to, message: PeerMessage::Cell { message, .. }, .. } = packet else {
+        return false;
+    };
+    let is_it = |it: &MoveMessage| matches!(it, MoveMessage::Flush(_, it) if is_meant(it));
+    (3..6).contains(&to.0)
+        && matches!(message, CellMessage::Move { messages, .. } if messages.iter().any(is_it))
+}
+
+/// Bug 502. It has waited in a socket while its link was cut, or its cell paused.
+#[test]
+fn nor_does_a_late_word_that_the_flush_is_undecided() {
+    for is_from_caller in [false, true] {
+        let mut shop = Shop::open(9, 9);
+        let holds = hold(&mut shop);
+        let is_undecided = |it: &Packet| says(it, |it| matches!(it, FlushMessage::Undecided(_)));
+        shop.wait_until("it is sent", |shop| shop.network.iter().any(is_undecided));
+        let at = shop.network.iter().position(is_undecided).unwrap();
+        let late = shop.network.remove(at).unwrap();
+        shop.loses = Box::new(|it| says(it, |_| true));
+        mark(&mut shop, &holds[..1]);
+        shop.run(seconds(3));
+        match is_from_caller {
+            true => _ = ask(&mut shop, CELLS[1], holding(Some(Database::default()))),
+            false => _ = shop.deliver(late),
+        }
+        let key = shop.keys_of(1, 1);
+        let ticket = shop.begin(on_all("set", &key, &["1"]));
+        shop.run(seconds(1) / 20);
+        shop.loses = Box::new(|_| false);
+        shop.end(ticket).unwrap();
+        end(&mut shop, &holds);
+        assert_eq!(count_left(&mut shop, &key), 1, "it deleted a new key");
+    }
+}
+
 #[test]
 fn a_deciding_cell_that_stays_down_stops_the_others_only_for_a_while() {
     let mut shop = Shop::open(9, 9);
@@ -256,5 +333,19 @@ mod planted_bugs {
     fn a_write_under_an_old_hold_is_caught() {
         planted::plant(Some(Bug::WriteUnderOldHold));
         a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one();
+    }
+
+    #[test]
+    #[should_panic(expected = "it deleted a new key")]
+    fn a_cell_that_overlooks_the_mark_in_its_log_is_caught() {
+        planted::plant(Some(Bug::UndecidedBesideMark));
+        a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write();
+    }
+
+    #[test]
+    #[should_panic(expected = "it deleted a new key")]
+    fn trust_in_late_news_is_caught() {
+        planted::plant(Some(Bug::TrustLateNewsOfHold));
+        nor_does_a_late_word_that_the_flush_is_undecided();
     }
 }
