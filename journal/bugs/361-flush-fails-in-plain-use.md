@@ -30,3 +30,6 @@ A flush is now [one entry in each cell](../flushes.md), after which a write find
 **Tests.** `crates/node/tests/cluster/flushes.rs`, `a_flush_deletes_the_old_keys_and_succeeds_beside_any_write` in `huddle/tests/cluster/library.rs`, and `transactions/flush_fails_in_plain_use --counter` in `checks/finds`.
 
 **Cost.** A flush needs every cell at its start, and stops its database's moves for a moment.
+
+**A paused gateway, in 0.8.** The case's `--gateway` failed on a crowded machine, in 0.7 too. The gateway took its own pause of 2.2 s for a cell's silence, and two waits of 0.4 s for "not yet" used up the rest of the deadline.
+It now times that silence in ten parts, so a pause counts as one. And the deciding cell's mark and the others' each have a deadline, since each waits for a sync.

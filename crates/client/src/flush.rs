@@ -29,6 +29,8 @@ const HOLDING_DIVISOR: u32 = 2;
 const HOLD_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The pause before a cell that isn't ready is asked again. Guessed.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A cell's silence is timed in this many parts, so that a pause of the caller counts as only one. Guessed.
+const SILENCE_PARTS: u32 = 10;
 /// A hasty flush waits for its holds for one part in this many of a deadline. Guessed: several syncs.
 const HASTE_DIVISOR: u32 = 10;
 
@@ -130,14 +132,15 @@ impl Flush {
             return Err(too_late());
         }
         self.may_be_marked.store(true, Relaxed);
-        let end = Some(Instant::now() + self.client.inner.deadline);
+        // Each round waits for a sync, so each has a deadline of its own.
+        let end = || Some(Instant::now() + self.client.inner.deadline);
         let mark = |held_at| FlushRequest::Mark { held_at };
         let first = vec![(self.decider, mark(self.holds[&self.decider]))];
-        if self.ask_all(first, end).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
+        if self.ask_all(first, end()).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
             self.may_be_marked.store(false, Relaxed);
             return Err(too_late());
         }
-        self.confirm(mark, end).await
+        self.confirm(mark, end()).await
     }
 
     /// After [`Self::mark`], waits until the keys are gone, for as long as every cell answers.
@@ -220,19 +223,32 @@ async fn ask(
     cell: CellId,
     request: FlushRequest,
 ) -> Option<FlushReply> {
-    let (control, mut heard_at) =
-        (Control::Flush { id: REQUEST_ID, flush, request }, Instant::now());
-    // A removed cell has no keys.
-    while !client.is_removed(cell) {
-        let left = client.inner.deadline.checked_sub(heard_at.elapsed())?;
-        match timeout(left, ask_leader(client, cell, &control)).await {
-            Ok(Some(Notice::Flush { reply: FlushReply::NotYet, .. })) => heard_at = Instant::now(),
-            Ok(Some(Notice::Flush { reply, .. })) => return Some(reply),
-            _ => {}
+    let control = Control::Flush { id: REQUEST_ID, flush, request };
+    loop {
+        let answer = async {
+            // A removed cell has no keys.
+            while !client.is_removed(cell) {
+                match ask_leader(client, cell, &control).await {
+                    Some(Notice::Flush { reply, .. }) => return reply,
+                    _ => sleep(ASK_AGAIN_AFTER).await,
+                }
+            }
+            FlushReply::Swept
+        };
+        let silence = async {
+            for _ in 0..SILENCE_PARTS {
+                sleep(client.inner.deadline / SILENCE_PARTS).await;
+            }
+        };
+        let reply = tokio::select! {
+            reply = answer => reply,
+            () = silence => return None,
+        };
+        if reply != FlushReply::NotYet {
+            return Some(reply);
         }
         sleep(ASK_AGAIN_AFTER).await;
     }
-    Some(FlushReply::Swept)
 }
 
 async fn ask_leader(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
