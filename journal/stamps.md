@@ -91,7 +91,7 @@ It broke no rule of the design. That says less than it seems to: a seed gives on
 Of our own conditions, the simulation catches `TakePastForLatest`. Scripted tests catch `OverlookOutdoneShare` and `PastOverlooksExpiry`, and a unit test `GoBackBeforeQuery`. The bugs in the second to the sixth row show in the check against real time, before any answer is wrong.
 
 With the switch off, a request, a reply, a grant and a verdict are each a byte or two longer. Nothing that is stored changes. Of 100 seeds in six modes, all but some of `commands` took just as many steps as before.
-There the new rule was more exact than the old, which dates all of a part by its youngest answer. `take_unchanged` now keeps that while there are no stamps.
+There the new rule was more exact than the old, which dates all of a part by its youngest answer. `take_unchanged` now keeps that while there are no stamps, and 96 seeds in five modes, those among them, then took just as many steps as before.
 
 ## The convoys test
 
@@ -100,6 +100,7 @@ There the new rule was more exact than the old, which dates all of a part by its
 | | seeds | answered | visits an answer | seeds that pass |
 |---|---|---|---|---|
 | without stamps, in the study | 6 | 18 to 37% | 15 to 83 | 0 |
+| without stamps, at this commit | 1 | 34% | 44 | 0 |
 | **with stamps** | 6 | **100%, also during the spell** | **3.3 to 3.6** | **6** |
 | the counter's server dies, and there is no spell | 4 | 100% throughout | 3.7 to 4.1 | 4 |
 | **it dies as the spell begins** | 2 | **75 and 90%** | 9.5 and 4.0 | **0** |
@@ -107,10 +108,12 @@ There the new rule was more exact than the old, which dates all of a part by its
 | another server dies then | 4 | 98 to 100% | 4.1 to 4.3 | 2 |
 
 **So the counter's death still tips it over, if it comes in the spell.** The first best-seller is written more often than any one holder reads it, so it is read at its owner, whose cell is then nearly full. The counter's death keeps those reads waiting for 0.2 s. They are hedged, and a queue forms.
-Stamps are back within half a second, and hardly any query uses its six rounds. One of two things then lasts, and both are in the control of overload.
+Each leader gives up one request and goes on with the next counter, and hardly any query uses its six rounds. One of two things then lasts, and both are in the control of overload.
 
 - Hedges keep that cell full, with 2.4 s of requests in each queue. A query that has waited 1.5 s also gives up its copies at once, and asks 24 owners.
 - Or the queue drains, and routers still refuse a tenth of all queries 8 s later.
+
+Those rows are from before the last change below. After it, the seed that had 90% has 87%.
 
 | tried, with that death | seeds | answered |
 |---|---|---|
@@ -151,7 +154,7 @@ Routers' refusals account for about as many as failed. **The full size hasn't ru
 | the check of the lead, which reads may share | 2 | 2 |
 | the news to each follower, sent with the order to apply | 2 | 0 |
 
-There is no further sync. All entries that are committed meanwhile share the next request, so one may wait up to twice as long. A commit across cells waits for that twice, and its keys stay locked for a third. Its entry of notice, if it needs one, waits too.
+There is no further sync. All entries that are committed meanwhile share the next request, so one may wait up to twice as long. By argument, a commit across cells waits for that twice, and its keys stay locked for a third. Its entry of notice, if it needs one, waits too.
 The counter's death delayed the slowest write by between 0.2 and 0.3 s, once. CPU and memory weren't measured.
 
 ### Ideas to make it smaller
@@ -179,4 +182,5 @@ But it adds a round trip to every write, and a second server whose death stalls 
 8. A share that is settled without its router should get its decision's stamp too, in `ShareMessage::Settle`.
 9. **Then delete the switch and the holds:** `Hold` and `Repeat::hold`; in `repeating.rs`, the constants of holds, `end_hold`, `holders`, and all of `review_answers` after `go_on_with_stamps`; `has_stamps` and the second half of `take_unchanged` in `rounds.rs`; `read_holds.rs` but for a backup's pause; `wants_hold` in `reader.rs`; `ENTRY_WAIT`; and `IgnoreHold` with its tests.
    `Repeat::rank_clock` also ranks a read that waits for a locked key. `queries_held` counts the queries that lock. `data::Stamp` is a request's time of sending, and needs another name.
-10. The promises' paragraph on overtaken queries must then state rule 8, and `ARCHITECTURE.md` needs stamps in its walks and its words.
+10. Nobody else has tried to break it, and the study's model doesn't cover the departures above.
+11. The promises' paragraph on overtaken queries must then state rule 8, and `ARCHITECTURE.md` needs stamps in its walks and its words.
