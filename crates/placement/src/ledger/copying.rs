@@ -4,6 +4,9 @@
 //! of a second. Copied where it lies, it spreads that work over all cells. So an item that turns *hot*
 //! waits for some reads before it may move, and again after each write, or each grant of a copy that has
 //! cooled it. With neither, as for a hash that is only read, it is gathered after all.
+//!
+//! An item that many sets share doesn't move at all. No one cell is right for it, and such items would all gather at
+//! one, whose leader would then revoke all their copies. Measured: `journal/real-proportions.md`.
 
 /// A wait is counted in reads, but in no more than one for this long. Many routers need many reads.
 const COUNTED_GAP_MILLIS: f32 = 8.0;
@@ -14,6 +17,7 @@ const HOT_WAIT_READS: u8 = 255;
 const WAS_HOT: u8 = 1;
 const IS_HOT: u8 = 2;
 const WAS_COPIED: u8 = 4;
+const IS_SHARED: u8 = 8;
 
 /// It is packed, since an entry must fit in a cache line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +36,11 @@ impl Copying {
             (self.flags, self.wait_reads) = (self.flags | WAS_HOT, HOT_WAIT_READS);
         }
         self.flags = if is_hot { self.flags | IS_HOT } else { self.flags & !IS_HOT };
+    }
+
+    #[inline]
+    pub fn set_shared(&mut self, is_shared: bool) {
+        self.flags = if is_shared { self.flags | IS_SHARED } else { self.flags & !IS_SHARED };
     }
 
     pub fn granted(&mut self) {
@@ -57,5 +66,6 @@ impl Copying {
     pub fn should_stay(self) -> bool {
         // Followers' reads arrive in batches, so an item may seem hot only for a moment.
         self.wait_reads > 0 && self.flags & (IS_HOT | WAS_COPIED) != 0
+            || self.flags & IS_SHARED != 0
     }
 }

@@ -299,6 +299,15 @@ impl Entry {
         self.is_shared() && self.streak < if self.anchor == HERE { STREAK_HERE } else { STREAK }
     }
 
+    /// The count of servers that want an item fades once all of them have a rent. So it stays shared until one set
+    /// claims it.
+    #[inline]
+    pub fn note_sharing(&mut self, is_shared: bool) {
+        if is_shared || self.streak >= STREAK_HERE {
+            self.copying.set_shared(is_shared);
+        }
+    }
+
     /// A write would have revoked a copy, so it counts against advising one.
     pub fn written(&mut self) {
         self.unclaimed.add(-SHARED_VISITS);

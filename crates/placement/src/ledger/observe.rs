@@ -91,6 +91,7 @@ impl Ledger {
             let is_due = self.table.is_due(index);
             let entry = self.table.at(index);
             entry.read(&visit);
+            entry.note_sharing(verdict == Some(Verdict::Shared));
             if entry.stage == Stage::Leaving {
                 continue;
             }

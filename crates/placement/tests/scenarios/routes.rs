@@ -59,3 +59,18 @@ fn one_copy_is_used_only_at_a_server_that_is_visited_anyway() {
     assert_eq!(cover(10, &[(200, 5..6)]), []);
     assert_eq!(cover(10, &[(4, 5..6)]), [(SeatId(4), vec![1, 5])]);
 }
+
+#[test]
+fn a_lone_item_with_many_holders_is_read_at_any_of_them_and_now_and_then_at_its_owner() {
+    let asked = |holders: u16| {
+        let signs = signs(false, &Vec::from_iter((200..200 + holders).map(|seat| (seat, 5..6))));
+        let cover = |random| Planner::new(100).cover(&mut Route::new(random), &keys(10), &signs);
+        Vec::from_iter((0..1000).flat_map(cover).map(|(seat, _)| seat))
+    };
+    assert_eq!(asked(15), []);
+    let mut seats = asked(16);
+    assert!((900..975).contains(&seats.len()), "{}", seats.len());
+    seats.sort();
+    seats.dedup();
+    assert_eq!(seats.len(), 16);
+}

@@ -43,3 +43,11 @@ fn a_busy_leader_lets_fewer_servers_hold_what_is_often_written() {
         (revocations("--servers 120 --rate 10"), revocations("--servers 120 --rate 300"));
     assert!(busy < 0.8 * quiet, "{busy} and {quiet}");
 }
+
+#[test]
+fn shared_items_that_are_often_written_make_no_server_busier_than_with_hashing() {
+    let hashing = real("contended", "--servers 120 --policy hash").outcome.busiest_server_work;
+    let run = real("contended", "--servers 120").touches_at_most(4.0);
+    let holds = run.outcome.busiest_server_work <= hashing;
+    run.check(holds, "they have gathered");
+}
