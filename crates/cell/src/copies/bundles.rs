@@ -48,7 +48,9 @@ impl Cell {
 
     /// What the market is to hear of them, with each heartbeat.
     pub fn report_on_bundles(&mut self, now: Time) -> ShelfReport {
-        self.bundles.report(now)
+        let grantor = self.copies.grantor.as_mut();
+        let revocations_sent = grantor.map_or(0, |it| it.take_revocations_sent());
+        ShelfReport { revocations_sent, ..self.bundles.report(now) }
     }
 
     /// Call it after applying entries, so that copies give way in the same turn.

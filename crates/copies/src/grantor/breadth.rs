@@ -27,6 +27,7 @@ pub struct Breadth {
     /// Their items.
     written: Counts,
     holders_max: Option<usize>,
+    unreported: u32,
 }
 
 /// Revocations that went to many servers at once.
@@ -45,10 +46,16 @@ impl Breadth {
 
     /// The items have been revoked at that many servers.
     pub fn count(&mut self, now: Time, items: &[KeyHash], servers: usize) {
+        self.unreported = self.unreported.saturating_add(servers as u32);
         if servers >= HOLDERS_MIN {
             self.written.add(items);
             self.rounds.push_back(Round { at: now, servers, items: items.to_vec() });
         }
+    }
+
+    /// The revocations since the last call.
+    pub fn take_count(&mut self) -> u32 {
+        std::mem::take(&mut self.unreported)
     }
 
     /// Shares the allowance out evenly among the rounds. What a narrow one leaves goes to the wider.

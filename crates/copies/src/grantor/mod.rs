@@ -244,6 +244,11 @@ impl Grantor {
         self.breadth.count(now, items, servers);
     }
 
+    /// The revocations that it has sent to servers since the last call.
+    pub fn take_revocations_sent(&mut self) -> u32 {
+        self.breadth.take_count()
+    }
+
     /// Whether a revocation of any of the items is unanswered.
     pub fn is_revoking(&self, items: &[KeyHash]) -> bool {
         self.revoking.has_any(items)

@@ -28,14 +28,24 @@ struct Seat {
     /// Sums that fade.
     visits: f32,
     items: f32,
+    revocations: f32,
     /// In item reads a second.
     load: f32,
+    /// Its visits, and the revocations that it sent or took, a second.
+    messages: f32,
     space_price: f32,
     silent_seconds: f32,
 }
 
-const UNHEARD: Seat =
-    Seat { visits: 0.0, items: 0.0, load: 0.0, space_price: 0.0, silent_seconds: SILENCE_SECONDS };
+const UNHEARD: Seat = Seat {
+    visits: 0.0,
+    items: 0.0,
+    revocations: 0.0,
+    load: 0.0,
+    messages: 0.0,
+    space_price: 0.0,
+    silent_seconds: SILENCE_SECONDS,
+};
 
 #[derive(Debug, Default)]
 pub(super) struct Seats {
@@ -50,10 +60,11 @@ impl Seats {
         let seat = &mut self.seats[usize::from(id.0)];
         seat.visits += report.visits as f32;
         seat.items += report.items as f32;
+        seat.revocations += report.revocations as f32 + report.revocations_sent as f32;
         (seat.space_price, seat.silent_seconds) = (report.space_price, 0.0);
     }
 
-    /// Lets so many seconds pass, and returns the load of each cell's three servers together.
+    /// Lets so many seconds pass, and returns what each cell's three servers serve together.
     pub fn advance(&mut self, seconds: f32, limit: ReadLimit) -> Vec<f32> {
         self.seconds += seconds;
         let visit_items = if limit == ReadLimit::Auto { VISIT_ITEMS } else { 0.0 };
@@ -62,18 +73,23 @@ impl Seats {
         let most =
             if limit == ReadLimit::Auto { AUTO_WINDOW_SECONDS_MAX } else { WINDOW_SECONDS.1 };
         let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, most));
+        // A cell's limit follows from this and its CPU. Revocations must lower that limit, so they don't count here.
+        let served = |seat: &Seat| (seat.items + visit_items * seat.visits) / self.seconds.max(1.0);
+        let served = self.seats.chunks(3).map(|cell| cell.iter().map(served).sum()).collect();
         for seat in &mut self.seats {
-            seat.load = (seat.items + visit_items * seat.visits) / self.seconds.max(1.0);
+            seat.messages = (seat.visits + seat.revocations) / self.seconds.max(1.0);
+            seat.load = seat.items / self.seconds.max(1.0) + visit_items * seat.messages;
+            seat.revocations *= kept;
             (seat.visits, seat.items) = (seat.visits * kept, seat.items * kept);
             seat.silent_seconds += seconds;
         }
         self.seconds *= kept;
-        self.seats.chunks(3).map(|cell| cell.iter().map(|seat| seat.load).sum()).collect()
+        served
     }
 
-    fn mean_load(&self) -> f32 {
+    fn mean(&self, of: fn(&Seat) -> f32) -> f32 {
         let heard = self.seats.iter().filter(|seat| seat.silent_seconds < SILENCE_SECONDS);
-        heard.clone().map(|seat| seat.load).sum::<f32>() / heard.count().max(1) as f32
+        heard.clone().map(of).sum::<f32>() / heard.count().max(1) as f32
     }
 
     /// There are none until some server has reported. `utilization` is the mean cell's.
@@ -83,7 +99,7 @@ impl Seats {
         utilization: f32,
         cells: &[CellPrices],
     ) -> Vec<SeatPrices> {
-        let mean = self.mean_load();
+        let (mean, mean_messages) = (self.mean(|it| it.load), self.mean(|it| it.messages));
         let least =
             mean * (UTILIZATION_MAX / utilization).clamp(TIMES_MEAN_MIN.0, TIMES_MEAN_MIN.1);
         let describe = |(seat, cell): (&Seat, &CellPrices)| {
@@ -95,12 +111,42 @@ impl Seats {
                 }
                 _ => most,
             };
+            // A multiple of the mean holds for messages as for items, and so for all work, whatever each costs.
+            let load = match limit {
+                ReadLimit::PercentOfMean(_) => seat.load.max(seat.messages / mean_messages * mean),
+                _ => seat.load,
+            };
             SeatPrices {
                 open: cell.open && seat.silent_seconds < SILENCE_SECONDS,
-                load_percent: (100.0 * seat.load / most.max(least)) as u8,
+                load_percent: (100.0 * load / most.max(least)) as u8,
                 space_price: Gain::of(seat.space_price * SPACE_PRICE_SECONDS),
             }
         };
         self.seats.iter().zip(cells.iter().flat_map(|cell| [cell; 3])).map(describe).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The load of one of 30 servers, which serve as many items each, and do that much more.
+    fn load_percent(limit: ReadLimit, visits: u32, revocations_sent: u32) -> u8 {
+        let (mut seats, usual) =
+            (Seats::default(), ShelfReport { visits: 100, items: 5000, ..ShelfReport::default() });
+        (0..30).for_each(|seat| seats.record(SeatId(seat), &usual));
+        seats
+            .record(SeatId(0), &ShelfReport { visits, revocations_sent, ..ShelfReport::default() });
+        seats.advance(1.0, limit);
+        let cells = [CellPrices { open: true, load_limit: 45_000.0, ..CellPrices::default() }; 10];
+        seats.prices(limit, 0.0, &cells)[0].load_percent
+    }
+
+    #[test]
+    fn visits_and_revocations_make_a_server_busy_though_it_serves_no_more_items() {
+        for limit in [ReadLimit::Auto, ReadLimit::PercentOfMean(300)] {
+            assert!(load_percent(limit, 0, 0) < 60);
+            assert!(load_percent(limit, 1000, 0) > 100 && load_percent(limit, 0, 1000) > 100);
+        }
     }
 }

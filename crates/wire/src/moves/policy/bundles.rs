@@ -134,6 +134,8 @@ pub struct ShelfReport {
     pub probed_visits_if_hashed: f32,
     /// Its copies that writes revoked.
     pub revocations: u32,
+    /// The revocations that it sent to servers, as its cell's leader.
+    pub revocations_sent: u32,
     /// The visits a second that a new copy must save to be given space. Zero while there is room.
     pub space_price: f32,
     /// How often its copies were read.
