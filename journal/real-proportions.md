@@ -71,3 +71,71 @@ whether somebody chose that. The status names whichever of the three is short.
   fingerprints. So a gateway sizes it from the map when it starts. One that has outlived much growth needs a restart, and the status says so.
 
 The client library keeps 128 MiB unless its user sets more, since it is a guest in another program.
+
+## 3. Shared items stay apart, and load is judged by all work
+
+Moves gathered the best-sellers at one cell. That cell then took all their writes, revoked all their copies, and was visited by every query that lacked one.
+
+- **Stay.** An item that many servers want doesn't move.
+- **Spread.** If such an item has 16 holders and would cost a visit anyway, it is read at any of them. One read in 16 still goes to its owner.
+- **Work.** A server's load as a holder counts the revocations that it sends and takes. Under a limit such as `3x`, its messages are held to that multiple as its items are.
+
+Each row adds to the one before, unless it says otherwise. These have `hours=1`. Hashing's busiest server on `contended` does 147 visits' work a second.
+
+| | `tallow`: fan-out | busiest over mean, by work | `contended`: fan-out | the busiest's visits a second |
+|---|---|---|---|---|
+| section 2 | 2.30 | 18.0 | 2.39 | 509 |
+| the model asks the replica with least work, not fewest items | 2.32 | 13.2 | 2.42 | 455 |
+| stay | 2.26 | 4.2 | 3.63 | 120 |
+| spread | 2.29 | 6.2 | 3.58 | 123 |
+| a visit counts as 7 items | 2.29 | 2.6 | 3.60 | 126 |
+| the same without spreading | 2.22 | 2.9 | not run | not run |
+| a visit counts as 30 items, with spreading | 2.27 | 2.2 | not run | not run |
+
+The second row changes only the model: a live router goes by the load that servers report. Staying does most. Spreading gains little by itself, and lost in one run; with
+work counted it gave 2.6 and 2.9 on two seeds, against 2.9 and 3.3, and 15 to 19% fewer revocations. Since the weight of a visit mattered, the rule that we kept has none.
+
+**The cost** is `contended`'s fan-out, which rises by half. Its best-sellers are written too often to copy, and are now on several cells.
+
+**What failed.** Staying worked on 399 servers, and not on 120, where the busiest did 1.7 times the work of hashing's. An item counts as shared while *new* servers want it, and
+that count fades once all of them have a rent. So the mark now lasts until one set claims the item. Two reads in a row with one anchor proved no claim, and the
+busiest still did 1.3 and 2.3 times hashing's at two scales. With 16 it does 0.75 and 0.83 times. The first prototype dropped a shared item's entry instead of marking it.
+We didn't keep that, because the advice for gateways' own copies comes from that entry, and runs with 400 gateways have no such copies to show the loss.
+
+## 4. A full shelf asks more for its space
+
+A newcomer must be worth 6 times what it displaces, where it was 1.5. That matters only where memory is short. By itself, with `--bundle-memory 1GiB`, it took `storefront`
+from 12.1 to 8.9, and left `feed` at 13.4, from 13.3.
+
+## The result
+
+| | `tallow` | `bazaar` | `storefront` | `feed` | `contended` |
+|---|---|---|---|---|---|
+| the aim for fan-out | 2.6 | 6.7 | 2.0 | 1.9 | none |
+| fan-out | 2.31 | 6.27 | 1.77 | 1.55 | 3.67 |
+| with `hours=1,seed=12`, which was run only at the end | 2.56 | 6.45 | 1.77 | 1.55 | 3.66 |
+| busiest over mean by work, for both; the aim is 3 | 1.6, 2.0 | 1.5, 1.3 | 1.4, 1.4 | 1.5, 1.6 | 9.9, 9.7 |
+
+`contended`'s busiest server does 115 visits' work a second with both seeds, and hashing's 147.
+
+## Why shelves stayed empty while moves used up the budget
+
+That happened with 20 times `tallow`'s read groups, which last for a day: 12 million at the target's size. [A patch](runs/real-proportions.patch) makes that workload, and counts what
+becomes of each read. The runs have `scale=0.3,hours=4`, 120 servers, `--rate 90 --move-budget 900 --move-price 10`, and only the evidence differs.
+
+| evidence stands for | reads that found no rent | fan-out | moves a query | copies a query | shelves at the end |
+|---|---|---|---|---|---|
+| 64 MiB | 86% | 16.7 | 0.154 | 0.06 | 2% full |
+| 256 MiB | 21% | 5.7 | 0.084 | 0.35 | full |
+| 1 GiB | 10% | 6.4 | 0.095 | 0.34 | full |
+
+**The table of rents forgets a group before it is read again.** Of the reads that did find their rent, only one in 28 was judged worth a copy, and the purse could afford a sixth
+of those, since moves had bid the permits up. Our reading, which we didn't test, is that the forecast for copies takes a forgotten rent for a group that has ended. Moves suffer less,
+because their table admits fewer items when it is crowded, and their forecast comes from a sample that is never dropped while silent.
+
+## What is left
+
+- That workload needs more than 64 MiB, which a leader can't fill in one go, or a table of rents that samples when it is crowded. The status is silent about it, since no setting helps.
+- A cell's own limit under `Nx` or `N` still counts only items, as the manual says. Only a server's load as a holder counts all work.
+- Sections 3 and 4 are measured only in the model. A hot key that is read at its holders also costs messages without keys, which the model lacks.
+- Signs and bundle memory that an operator has fixed change only with a restart.
