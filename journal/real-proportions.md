@@ -76,7 +76,7 @@ The client library keeps 128 MiB unless its user sets more, since it is a guest 
 
 Moves gathered the best-sellers at one cell. That cell then took all their writes, revoked all their copies, and was visited by every query that lacked one.
 
-- **Stay.** An item that many servers want doesn't move.
+- **Stay.** An item that many servers want doesn't move, in a cluster that is large enough to copy whole sets.
 - **Spread.** If such an item has 16 holders and would cost a visit anyway, it is read at any of them. One read in 16 still goes to its owner.
 - **Work.** A server's load as a holder counts the revocations that it sends and takes. Under a limit such as `3x`, its messages are held to that multiple as its items are.
 
@@ -96,6 +96,16 @@ The second row changes only the model: a live router goes by the load that serve
 work counted it gave 2.6 and 2.9 on two seeds, against 2.9 and 3.3, and 15 to 19% fewer revocations. Since the weight of a visit mattered, the rule that we kept has none.
 
 **The cost** is `contended`'s fan-out, which rises by half. Its best-sellers are written too often to copy, and are now on several cells.
+Groups that overlap widely pay too. These runs have 60 servers, `scale=0.05,hours=1,seed=3`, `--rate 15 --move-budget 150`, and compare section 2 with the result below.
+They also differ by the room that gathering leaves since bug 496.
+
+| before, after | `features` | `chain` | `tiles` | `popular` | `skewed` | `merged` | `dashboards` | `overlap` |
+|---|---|---|---|---|---|---|---|---|
+| fan-out | 1.69, **1.98** | 1.71, **1.94** | 1.85, **1.99** | 1.01, 1.06 | 18.2, 18.8 | 19.8, 19.9 | 1.83, 1.83 | 3.13, 2.92 |
+| the busiest's visits a second | 2.6, 2.3 | 2.8, **3.1** | 2.5, 2.6 | 2.3, 2.0 | 8.7, 6.4 | 10.3, 8.4 | 2.9, 2.5 | 4.1, 3.4 |
+
+At first the rule held in every cluster. On 12 servers it took `overlap` from 2.1 to 3.7, and pages that a shared connection merges stopped gathering, which a test on real processes caught.
+Each page looks shared there, and small clusters copy no sets in its place.
 
 **What failed.** Staying worked on 399 servers, and not on 120, where the busiest did 1.7 times the work of hashing's. An item counts as shared while *new* servers want it, and
 that count fades once all of them have a rent. So the mark now lasts until one set claims the item. Two reads in a row with one anchor proved no claim, and the
@@ -136,6 +146,9 @@ because their table admits fewer items when it is crowded, and their forecast co
 ## What is left
 
 - That workload needs more than 64 MiB, which a leader can't fill in one go, or a table of rents that samples when it is crowded. The status is silent about it, since no setting helps.
+- `features`, `chain` and `tiles` lost 8 to 18% of fan-out and gained little. Staying may be needed only for items that are written, or among the most read.
+- Shopping baskets gather far less at real proportions. `online-retail`, padded tenfold and with a write after every tenth query, touches 4.0 servers for unseen baskets with a real
+  cluster's defaults, and 15.2 if it stands for 2 billion items, where hashing touches 22.5. Those runs have `--passes 20 --unseen-every 5`. The report blames the capacity and the read limit.
 - A cell's own limit under `Nx` or `N` still counts only items, as the manual says. Only a server's load as a holder counts all work.
 - Sections 3 and 4 are measured only in the model. A hot key that is read at its holders also costs messages without keys, which the model lacks.
 - Signs and bundle memory that an operator has fixed change only with a restart.
