@@ -502,3 +502,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [503](503-simulated-hashing-has-a-cache.md) | `simulate --policy hash` reports a small part of hashing's fan-out | fixed |
 | [502](502-stalled-flush-deletes-later-writes.md) | A flush whose deciding cell stalls deletes writes that came long after it | fixed |
 | [505](505-backup-beside-a-flush.md) | A backup beside a flush has only some keys of a transaction | fixed |
+| [504](504-busy-guest-keeps-its-room.md) | A write waits in vain for the room of a guest that is written all the time | fixed |

@@ -9,6 +9,7 @@ use huddle_router::{Found, Options, Uncommitted, Want};
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::ReplyBody;
+use huddle_wire::item::Operation;
 use huddle_wire::{CellId, KeyHash, Settings};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -199,6 +200,32 @@ fn so_does_a_write_beside_tiny_guests_whose_pointers_take_as_much() {
     shop.gather(20_000..22_500, CROWDED);
     shop.run(seconds(3));
     shop.change(sets(own.take(1), 48_000));
+}
+
+/// Bug 504.
+#[test]
+fn so_does_a_write_beside_a_guest_that_is_never_left_alone() {
+    let shop = &mut open();
+    let guest = new_keys_of(shop, CellId(0)).next().unwrap();
+    shop.change(sets(guest..guest + 1, 200_000));
+    assert_eq!(shop.gather(guest..guest + 1, CROWDED), 1);
+    let append = Change::run(key(guest), vec![Operation::Append("x".into())]);
+    let large = new_keys_of(shop, CROWDED).take(1);
+    let ticket = shop.begin_write(sets(large, 250_000));
+    let mut appends = Vec::new();
+    while !shop.finished.contains_key(&ticket) {
+        appends.retain(|it| !shop.finished.contains_key(it));
+        while appends.len() < 8 {
+            appends.push(shop.begin_write(vec![append.clone()]));
+        }
+        shop.step();
+    }
+    let written = shop.end_write(ticket);
+    assert!(matches!(written[..], [Written::Applied { .. }]), "{written:?}");
+    for ticket in appends {
+        let written = shop.end_write(ticket);
+        assert!(matches!(written[..], [Written::Ran(_)]), "{written:?}");
+    }
 }
 
 #[test]

@@ -41,6 +41,10 @@ impl Conflicts {
         self.by_item.entry(hash).and_modify(again).or_insert(first);
     }
 
+    pub fn has(&self, hash: KeyHash) -> bool {
+        self.by_item.contains_key(&hash)
+    }
+
     pub fn holds(&self, now: Time, hash: KeyHash) -> bool {
         self.by_item.get(&hash).is_some_and(|conflict| now < conflict.retry_at)
     }

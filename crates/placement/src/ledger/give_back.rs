@@ -85,6 +85,11 @@ impl Ledger {
         self.room.giving_back.level_bytes(now).is_some()
     }
 
+    /// Whether a write waits for room, and one of these guests has lately stayed because it was written.
+    pub fn holds_up_a_write(&self, now: Time, guests: &[KeyHash]) -> bool {
+        self.has_waiting_write(now) && guests.iter().any(|&hash| self.conflicts.has(hash))
+    }
+
     /// The permits that such writes wait for.
     pub fn permits_for_writes(&self, now: Time) -> u64 {
         if self.has_waiting_write(now) { self.evictions.guests_chosen() as u64 } else { 0 }

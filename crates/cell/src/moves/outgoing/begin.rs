@@ -24,8 +24,8 @@ pub(super) const MOVE_BYTES: u64 = 32 << 10;
 /// While some cell is down, moves that need it pile up. At this many, no more begin. Derived: a
 /// move stays open for up to 4 s, and a cell may begin 2,000 a second.
 const OPEN_MOVES_MAX: usize = 8192;
-/// An item that is written all the time never survives a move, and would hold up a drain for ever.
-/// So once a draining cell has failed to move items, it refuses their writes for up to this long.
+/// An item that is written all the time never survives a move, and would hold up a drain for ever, or a write that
+/// waits for its room. So once such a move has failed, the cell refuses the items' writes for up to this long.
 /// Guessed.
 const FREEZE_FIRST: Duration = Duration::from_millis(500);
 /// That time doubles, up to this, while moves outlast it. Derived: within a router's deadline.
@@ -101,10 +101,7 @@ impl Leader {
         route: Route,
         items: Vec<(Bytes, PlacementTag)>,
     ) -> u32 {
-        let blocks_writes =
-            route.reason == Reason::Homing && context.is_draining() && self.homing.has_failed();
         let freeze = FREEZE_FIRST.saturating_mul(2_u32.saturating_pow(self.homing.short_freezes));
-        let frozen_until = if blocks_writes { now + freeze.min(FREEZE_MAX) } else { Time::ZERO };
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
         let mut begun = 0;
         for (items, sizes) in split(context, items) {
@@ -113,6 +110,13 @@ impl Leader {
                 self.stayed(now, route, &hashes, Ending::Refused);
                 continue;
             }
+            let blocks_writes = match route.reason {
+                Reason::Homing => context.is_draining() && self.homing.has_failed(),
+                Reason::GiveBack => self.ledger.holds_up_a_write(now, &hashes),
+                Reason::Gather | Reason::Evict | Reason::Order => false,
+            };
+            let frozen_until =
+                if blocks_writes { now + freeze.min(FREEZE_MAX) } else { Time::ZERO };
             self.in_flight.insert(&hashes, size.bytes, frozen_until);
             let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
             let offer = Offer { route, contents: Contents::Items(items), size };
