@@ -16,4 +16,4 @@
 **Cost.** A read group that is larger than a third of a cell's free room gathers more slowly, since cold items must leave first.
 
 **Review.** Another model tried twelve kinds of large write, a drain, a new cell, a restore, and 40 s of appends beside killed and paused leaders, on real processes. No write was lost or got `FULL`, and moves came to rest. Full clusters and a full tag said `FULL`, mostly within 0.3 s.
-It found [bug 504](504-busy-guest-keeps-its-room.md), and two costs. Writes that need room get `UNAVAILABLE` while the coordinator is down, and 4 of 120 did just after the emptiest cell had stopped. And in four cells that were 80% full, read groups of a tenth of a cell had a fan-out of 1.8 after 2,400 reads, where 0.7 had 1.1 after 1,200.
+Other tries found bugs [504](504-busy-guest-keeps-its-room.md) and [507](507-young-cluster-says-full.md), and two costs. Writes that need room get `UNAVAILABLE` while the coordinator is down, and 4 of 120 did just after the emptiest cell had stopped. And in four cells that were 80% full, read groups of a tenth of a cell had a fan-out of 1.8 after 2,400 reads, where 0.7 had 1.1 after 1,200.

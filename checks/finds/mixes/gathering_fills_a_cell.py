@@ -6,6 +6,7 @@ With `--ordered`, `HUDDLE.MOVE` fills the cell, so that room must be given back.
 
 import random
 import sys
+import time
 
 from case_rig import CONTROL, connect, existing, huddle_up, ok, run, status, until
 
@@ -49,6 +50,7 @@ def check():
     until("the cluster serves", lambda: connect(6400)("DEL", *range(40)) == 0)
     client = connect(6400)
     ok(client, "HUDDLE.ADMIN", "BUDGET", 100_000)
+    time.sleep(3)  # until every cell has heard of the others' room (bug 507)
     for key in KEYS:
         until("it is stored", lambda key=key: client("HSET", key, "id", key, "first", "x" * 6000) in (0, 2))
     (gather_by_orders if "--ordered" in sys.argv and not CONTROL else gather_by_reads)(client)
