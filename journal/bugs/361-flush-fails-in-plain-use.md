@@ -33,3 +33,4 @@ A flush is now [one entry in each cell](../flushes.md), after which a write find
 
 **A paused gateway, in 0.8.** The case's `--gateway` failed on a crowded machine, in 0.7 too. The gateway took its own pause of 2.2 s for a cell's silence, and two waits of 0.4 s for "not yet" used up the rest of the deadline.
 It now times that silence in ten parts, so a pause counts as one. And the deciding cell's mark and the others' each have a deadline, since each waits for a sync.
+Neither has a test of its own. The case still fails if the machine stalls a cell for 3 s. With a load average of about 90 on 32 cores, `--kill` did so for 0.7 and 0.8 side by side, at the same moment.
