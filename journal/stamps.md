@@ -182,5 +182,5 @@ But it adds a round trip to every write, and a second server whose death stalls 
 8. A share that is settled without its router should get its decision's stamp too, in `ShareMessage::Settle`.
 9. **Then delete the switch and the holds:** `Hold` and `Repeat::hold`; in `repeating.rs`, the constants of holds, `end_hold`, `holders`, and all of `review_answers` after `go_on_with_stamps`; `has_stamps` and the second half of `take_unchanged` in `rounds.rs`; `read_holds.rs` but for a backup's pause; `wants_hold` in `reader.rs`; `ENTRY_WAIT`; and `IgnoreHold` with its tests.
    `Repeat::rank_clock` also ranks a read that waits for a locked key. `queries_held` counts the queries that lock. `data::Stamp` is a request's time of sending, and needs another name.
-10. Nobody else has tried to break it, and the study's model doesn't cover the departures above.
+10. Nobody else has tried to break it with the switch on, and the study's model doesn't cover the departures above.
 11. The promises' paragraph on overtaken queries must then state rule 8, and `ARCHITECTURE.md` needs stamps in its walks and its words.

@@ -48,6 +48,9 @@ The drill fails if releases aren't counted (18,192 requests against 19,480), or 
 
 With two servers of one cell of three paused under `huddle bench`, the answered queries' fan-out *fell* to 1.3, since the others failed. The requests for each answer rose from 6 to 39.
 
+A model that didn't write the counts then tried to make the requests differ from a capture, on one, two and four cells, through a gateway of three threads. It used six clients at once, moves, one and two paused servers of a cell, clients that hung up, `MULTI`, and pipelines beside writes.
+The sums agreed exactly each time, except for `WATCH` and scripts, which aren't counted as queries. A query that failed for a cell without a quorum took 60 to 75 requests. Servers waited for were only compared with the definition, and not with the capture. Nor were the figures of `bench --direct`.
+
 ## `tallow` on 48 servers
 
     scripts/many_gateways.py --trace builtin:tallow,scale=0.05,hours=3 --threads 1 --gateways 1 --clients 32 --rate 1500

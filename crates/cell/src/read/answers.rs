@@ -169,7 +169,8 @@ pub(super) fn look_up(
             Ok(stored) => stored,
             Err(answer) => return answer,
         };
-        let since = past::known(read, position, id).or(since);
+        // Of a record that is as old as `since`, only the head was fetched.
+        let since = past::known(read, position, id).max(since);
         let latest = || Entry { cell: id, index: date() };
         let past =
             past::find(recent, read, (position, key), latest, (time.span.latest, &mut stamps));

@@ -1,7 +1,11 @@
 //! Replies that wait in a server must not all be in its memory at once.
 
+use std::num::NonZeroU64;
+
 use huddle_commands::changes::Change;
-use huddle_wire::data::{Read, ReadMode, ReplyBody, Request, RequestBody};
+use huddle_wire::data::{Answer, Read, ReadMode, ReplyBody, Request, RequestBody};
+use huddle_wire::snapshot::{Entry, Repeat};
+use huddle_wire::stamps::{AsOf, Stamp};
 use huddle_wire::{CellId, ConnectionId, RequestId};
 
 use crate::harness::Packet;
@@ -49,4 +53,32 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));
     assert_eq!(counts.iter().sum::<usize>(), REQUESTS);
     assert!(counts.iter().all(|&count| count <= 10), "{counts:?}");
+}
+
+/// No router contradicts itself so. A value that is unchanged `since` isn't fetched, so it mustn't be sent either.
+#[test]
+fn a_read_that_knows_less_of_one_key_than_of_all_gets_no_part_of_a_value() {
+    let mut shop = Shop::open(3, 3);
+    shop.change(vec![Change::set("large", vec![7; 1000])]);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    let target = Stamp { counter: NonZeroU64::MIN, count: 1 };
+    let read = Read {
+        keys: ["large"].iter().collect(),
+        mode: ReadMode::Checked,
+        wants_values: true,
+        repeat: Some(Box::new(Repeat { since: Some(u64::MAX), ..Repeat::default() })),
+        as_of: Some(Box::new(AsOf {
+            target,
+            known: vec![Some(Entry { cell: CellId(0), index: 0 })],
+        })),
+        ..Read::sign_of_life()
+    };
+    request(&mut shop, leader, || RequestBody::Read(read.clone()));
+
+    let counts = replies(&mut shop, 200, |body| {
+        let ReplyBody::Read { answers, .. } = body else { return false };
+        assert_eq!(answers[..], [Answer::Unchanged]);
+        true
+    });
+    assert_eq!(counts.iter().sum::<usize>(), REQUESTS);
 }
