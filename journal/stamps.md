@@ -169,6 +169,11 @@ But it adds a round trip to every write, and a second server whose death stalls 
 
 **Three hops in place of four.** The counter could send its answer by way of a follower, which adds its term. That confirms the lead after the stamp, and saves one hop and one message. This is only argued too.
 
+## A review with the switch off
+
+A model that didn't write this read the changes to the router, cells, replicas and copies. It found the rule for snapshots the same as 0.7's while there are no stamps, and no stored byte changed. It found one flaw, in a read that no router sends ([bug 508](bugs/508-contradictory-read-gets-part-of-a-value.md)).
+Three runs of 80 to 100 s on 24 real servers then recorded four million answers, beside bundles, moves, transactions, expiry, new and drained cells, kills, pauses and emptied disks. All fitted one order in real time. In the run with the hottest keys, on an overloaded machine, 36 of 14,879 reads got an error, which we didn't trace.
+
 ## What is left
 
 1. **Admission,** after which `nor_does_it_if_the_counter_dies` must lose its `should_panic`. Rounds from the third on should be admitted as new work. `Rounds::latest` has the number, and the request doesn't yet.
