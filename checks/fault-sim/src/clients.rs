@@ -213,6 +213,12 @@ impl World {
         Attempt { key, value, condition }
     }
 
+    /// A read has stayed over a cutoff, so it must have sent nothing.
+    pub fn refused(&mut self, router: usize, ticket: Ticket) -> Checked {
+        self.clients.reads.remove(&(router, ticket)).expect("it was begun");
+        self.checks.fanout.ended(router, ticket, 0)
+    }
+
     pub fn answered(&mut self, router: usize, ticket: Ticket, answered: &Answered) -> Checked {
         self.note(format_args!("router {router} answers {ticket:?}: {answered:?}"));
         self.checks.fanout.ended(router, ticket, answered.fanout)?;

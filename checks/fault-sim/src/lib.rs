@@ -147,6 +147,8 @@ pub struct Options {
     pub surges: bool,
     /// Whether entries get stamps, and queries ask again as of those.
     pub stamps: bool,
+    /// Whether servers have cutoffs. Outside a surge, those fall now and then. Only with the workload of strings.
+    pub cutoffs: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.

@@ -60,6 +60,9 @@ struct Args {
     /// Give entries stamps, with which a query takes six rounds at most.
     #[arg(long, conflicts_with = "recoveries")]
     stamps: bool,
+    /// Let servers refuse by cutoffs, as in journal/cutoffs.md.
+    #[arg(long, conflicts_with = "workload")]
+    cutoffs: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         recoveries: args.recoveries,
         surges: args.surges,
         stamps: args.stamps,
+        cutoffs: args.cutoffs,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use huddle_router::Port;
 use huddle_wire::ServerId;
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::cutoff::Heading;
 use huddle_wire::data::{Reply, Request};
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
@@ -50,6 +51,8 @@ pub(crate) enum ToServer {
     Request(Request),
     /// One that has waited too long in its server's queue.
     OldRequest(Request),
+    /// One that is refused unread.
+    OverCutoff(Heading),
     Control(Control),
     Close,
 }
@@ -126,10 +129,15 @@ impl World {
         for what in repeats.then(|| what.clone()).into_iter().chain([what]) {
             let (what, delay) = match what {
                 ToServer::Request(it) => {
-                    let Queued { waited, delay, is_old } =
-                        self.join_queue(self.network.links[link].server);
+                    let Queued { waited, delay, is_old, is_over_cutoff } =
+                        self.join_queue(self.network.links[link].server, it.rank);
                     self.network.links[link].waits.push_back((self.now + delay, waited));
-                    (if is_old { ToServer::OldRequest(it) } else { ToServer::Request(it) }, delay)
+                    let heading = Heading { id: it.id, sent: it.sent, rank: it.rank };
+                    match is_old {
+                        _ if is_over_cutoff => (ToServer::OverCutoff(heading), delay),
+                        true => (ToServer::OldRequest(it), delay),
+                        false => (ToServer::Request(it), delay),
+                    }
                 }
                 other => (other, 0),
             };
@@ -146,6 +154,8 @@ impl World {
                 waits.pop_front();
             }
             reply.waited_millis = waits.front().map_or(0, |it| (it.1 / MILLISECOND) as u32);
+            reply.cutoffs =
+                self.cutoffs.as_ref().map(|all| all[self.network.links[link].server].cutoffs());
         }
         let delay = self.network_delay(matches!(what, ToRouter::Reply(_)));
         self.network.links[link].to_router.push_back(what);

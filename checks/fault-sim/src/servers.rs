@@ -372,6 +372,10 @@ impl World {
             }
             ToServer::Request(request) | ToServer::OldRequest(request) => self
                 .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
+            ToServer::OverCutoff(heading) => {
+                self.send_to_router(link, ToRouter::Reply(heading.refusal()));
+                Ok(())
+            }
             ToServer::Control(control) => {
                 self.step_server(server, |node, now| node.handle_control(now, connection, control))
             }

@@ -6,11 +6,13 @@
 //! answered again, and promptly. Nothing is written meanwhile, so each key has one right answer.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::probe;
+use huddle_base::{Time, probe};
 use huddle_router::{Answered, Found, Ticket, Want};
 use huddle_wire::coordination::Order;
+use huddle_wire::cutoff::Rank;
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, ensure};
@@ -26,6 +28,8 @@ const SERVER_COST: Micros = 4 * MILLISECOND;
 /// A server refuses a read that has waited this long, at this part of the cost, as a real one does.
 const QUEUE_DELAY_MAX: Micros = 100 * MILLISECOND;
 const REFUSAL_COST_DIVISOR: Micros = 10;
+/// While there are faults, each server's cutoffs take it to be full for so long, a quarter of the time.
+const FULL_SPELL: Micros = 500 * MILLISECOND;
 
 const QUERY_KEYS: usize = 200;
 /// So many of those keys are absent and new, so that no copy can answer the whole query.
@@ -49,6 +53,7 @@ pub(crate) struct Queued {
     /// That wait, and the server's work on it.
     pub delay: Micros,
     pub is_old: bool,
+    pub is_over_cutoff: bool,
 }
 
 struct Answer {
@@ -194,14 +199,25 @@ impl World {
         *free_at - self.now
     }
 
-    pub fn join_queue(&mut self, server: usize) -> Queued {
-        let Some(Surge { bottleneck: Bottleneck::Servers(free_at), .. }) = &mut self.surge else {
-            return Queued::default();
+    pub fn join_queue(&mut self, server: usize, rank: Rank) -> Queued {
+        let now = self.now;
+        let mut is_over_cutoff = |turn_at, waited| {
+            let (turn_at, waited) = (Time { micros: turn_at }, Duration::from_micros(waited));
+            self.cutoffs.as_mut().is_some_and(|all| !all[server].admits(turn_at, rank, waited))
         };
-        let waited = free_at[server].saturating_sub(self.now);
-        let is_old = waited > QUEUE_DELAY_MAX;
-        let delay = waited + if is_old { SERVER_COST / REFUSAL_COST_DIVISOR } else { SERVER_COST };
-        free_at[server] = self.now + delay;
-        Queued { waited, delay, is_old }
+        let Some(Surge { bottleneck: Bottleneck::Servers(free_at), .. }) = &mut self.surge else {
+            let seems_full =
+                self.is_fault_phase && (now / FULL_SPELL + server as u64).is_multiple_of(4);
+            let is_over_cutoff = is_over_cutoff(now, if seems_full { FULL_SPELL } else { 0 });
+            return Queued { is_over_cutoff, ..Queued::default() };
+        };
+        let waited = free_at[server].saturating_sub(now);
+        let (is_old, is_over_cutoff) =
+            (waited > QUEUE_DELAY_MAX, is_over_cutoff(now + waited, waited));
+        let is_refused = is_old || is_over_cutoff;
+        let delay =
+            waited + if is_refused { SERVER_COST / REFUSAL_COST_DIVISOR } else { SERVER_COST };
+        free_at[server] = now + delay;
+        Queued { waited, delay, is_old, is_over_cutoff }
     }
 }

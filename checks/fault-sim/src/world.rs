@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use huddle_base::{CLOCK_DRIFT_PERCENT_MAX, Time};
+use huddle_node::CutoffControl;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
@@ -154,6 +155,8 @@ pub(crate) struct World {
     pub foreign_folders: Rc<crate::foreign::Folders>,
     pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
+    /// Each machine's, if they have any.
+    pub cutoffs: Option<Vec<CutoffControl>>,
     events_scheduled: u64,
     pub trace: bool,
 }
@@ -210,6 +213,9 @@ impl World {
             tally: Tally::default(),
             is_fault_phase: true,
             surge: None,
+            cutoffs: options
+                .cutoffs
+                .then(|| (0..servers).map(|_| CutoffControl::default()).collect()),
             seems_busy: seed % 8 == 5,
             ends_with_surge: options.surges
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),

@@ -532,6 +532,7 @@ fn every_planted_bug_is_caught() {
                 || RECOVERY_BUGS.contains(&bug),
             recoveries: RECOVERY_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,
+            cutoffs: false,
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

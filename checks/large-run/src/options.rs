@@ -74,6 +74,11 @@ pub struct Options {
     /// Entries get stamps, with which a query takes six rounds at most
     #[arg(long)]
     pub(crate) stamps: bool,
+    // Gains most of the peak in a surge that fills the servers. Off because servers have it off. Turn it on to compare
+    // the two. See journal/cutoffs.md.
+    /// Servers refuse by cutoffs, and routers drop the older control
+    #[arg(long)]
+    pub(crate) cutoffs: bool,
     /// Seconds in each line
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
     pub(crate) step: u64,

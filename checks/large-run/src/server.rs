@@ -12,11 +12,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, WallClock};
 use huddle_node::memory_folder::{Folder, SharedFolder};
-use huddle_node::{Config, Group, Host, Node};
+use huddle_node::{Config, CutoffControl, Group, Host, Node};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::codec::Message;
 use huddle_wire::control::CellStatus;
-use huddle_wire::data::{Refusal, ReplyBody, Request, RequestBody};
+use huddle_wire::cutoff::Heading;
+use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
 use huddle_wire::usage::{CpuTime, ThreadTime};
 use huddle_wire::{MoveBudget, Port, RequestId, ServerEntry, ServerId};
@@ -62,6 +63,7 @@ pub(crate) struct Server<'a> {
     sources: FxHashMap<Connection, Source>,
     /// The connections that have requests, in turn.
     ready: VecDeque<Connection>,
+    cutoff: Option<CutoffControl>,
     /// When each unanswered read was taken, and its delays until then.
     reads: FxHashMap<(Connection, RequestId), (Time, Delays)>,
     /// When the node is next advanced, or started.
@@ -91,6 +93,7 @@ impl<'a> Server<'a> {
             inbox: VecDeque::new(),
             sources: FxHashMap::default(),
             ready: VecDeque::new(),
+            cutoff: None,
             reads: FxHashMap::default(),
             sync: None,
             reading: Default::default(),
@@ -115,6 +118,7 @@ impl<'a> Server<'a> {
         let mut node = Node::new(config, Box::new(storage), self.core.now);
         node.set_wall_clock(WALL_CLOCK);
         self.node = Some(node);
+        self.cutoff = options.cutoffs.then(CutoffControl::default);
     }
 
     fn node(&mut self) -> &mut Node {
@@ -192,6 +196,12 @@ impl<'a> Server<'a> {
             let Packet { frame, at, mut delays, .. } = source.requests.pop_front().expect("some");
             let is_old = now - *source.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
             source.waited = now - at;
+            let heading = Heading::of(&frame).expect("it was encoded by this build");
+            if self.cutoff.as_mut().is_some_and(|it| !it.admits(now, heading.rank, now - at)) {
+                self.pay_for(&frame);
+                self.send_reply(connection, heading.refusal(), network);
+                continue;
+            }
             delays.server_queue += micros(now - at);
             delays.computing += self.pay_for(&frame);
             let (now, request) = (self.core.now, decode::<Request>(frame));
@@ -248,17 +258,7 @@ impl<'a> Server<'a> {
                     self.counts.peer_messages += 1;
                     self.send(network, to.0, kind, message.to_bytes(), None);
                 }
-                Output::Reply(id, mut reply) => {
-                    let (now, to) = (self.core.now, Connection(id));
-                    let Some(source) = self.sources.get(&to) else { continue };
-                    reply.waited_millis += source.waited.as_millis() as u32;
-                    self.counts.refusals +=
-                        u64::from(reply.body == ReplyBody::Refused(Refusal::Overloaded));
-                    let read = self.reads.remove(&(to, reply.id));
-                    let delays =
-                        read.map(|(taken, it)| Delays { in_server: micros(now - taken), ..it });
-                    self.send(network, to.gateway(), Kind::Frame(to), reply.to_bytes(), delays);
-                }
+                Output::Reply(id, reply) => self.send_reply(Connection(id), reply, network),
                 Output::Notice(id, notice) => {
                     let to = Connection(id);
                     self.counts.notices += 1;
@@ -266,6 +266,19 @@ impl<'a> Server<'a> {
                 }
             }
         }
+    }
+
+    fn send_reply(&mut self, to: Connection, mut reply: Reply, network: &mut Network) {
+        let Some(source) = self.sources.get(&to) else { return };
+        reply.waited_millis += source.waited.as_millis() as u32;
+        reply.cutoffs = self.cutoff.as_ref().map(CutoffControl::cutoffs);
+        self.counts.refusals += u64::from(matches!(
+            reply.body,
+            ReplyBody::Refused(Refusal::Overloaded | Refusal::OverCutoff)
+        ));
+        let (now, read) = (self.core.now, self.reads.remove(&(to, reply.id)));
+        let delays = read.map(|(taken, it)| Delays { in_server: micros(now - taken), ..it });
+        self.send(network, to.gateway(), Kind::Frame(to), reply.to_bytes(), delays);
     }
 
     /// Receives or sends it, and says how many microseconds that took.

@@ -292,6 +292,7 @@ mod tests {
             cell: CellId(0),
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body,
         });
     }
@@ -327,6 +328,7 @@ mod tests {
             cell: CellId(0),
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body,
         });
     }

@@ -33,6 +33,7 @@
 mod agreed_time;
 mod config;
 mod counter;
+mod cutoff;
 mod gateways;
 mod joining;
 mod last_writes;
@@ -45,6 +46,7 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Storage};
+pub use cutoff::CutoffControl;
 pub use huddle_cell::{
     Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts, counter_candidates,
 };

@@ -5,7 +5,8 @@
 //! on, so replies may overtake each other. Writes are never parked, and stay in order.
 //!
 //! A read is refused if it is old, or if too many are parked. Its router then asks elsewhere. Every reply says how long
-//! requests wait here, and routers send less while that is long.
+//! requests wait here, and routers send less while that is long. With cutoffs, a read is also refused for its rank,
+//! before it is decoded.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -18,9 +19,11 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_net::{Connection, Error, FrameReader, clock};
+use huddle_node::CutoffControl;
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
+use huddle_wire::cutoff::Heading;
 use huddle_wire::data::Request;
 use huddle_wire::generation::Generation;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -109,6 +112,13 @@ struct Arrival {
     fetches: u8,
 }
 
+/// What a connection has next.
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
+enum Next {
+    Request(Arrival),
+    OverCutoff(Heading),
+}
+
 impl<A: RequestHandler> DataPort<A> {
     /// Needs a runtime.
     pub fn start(handler: Rc<RefCell<A>>) -> Rc<Self> {
@@ -176,14 +186,27 @@ impl<A: RequestHandler> DataPort<A> {
             if std::mem::take(&mut source.is_backed_up) {
                 source.arrivals.note_no_wait(began);
             }
-            let Poll::Ready(arrival) = source.poll_arrival(context)? else {
+            let Poll::Ready(next) = source.poll_next(context, &mut handler.inbound().cutoff)?
+            else {
                 source.arrivals.note_no_wait(began);
                 return Poll::Pending;
             };
-            handler.inbound().set_waited(source.id, arrival.waited);
-            let totals = &handler.inbound().totals;
-            totals.requests.fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
-            self.try_request(handler, source, arrival);
+            let inbound = handler.inbound();
+            match next {
+                Next::Request(arrival) => {
+                    inbound.set_waited(source.id, arrival.waited);
+                    inbound
+                        .totals
+                        .requests
+                        .fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
+                    self.try_request(handler, source, arrival);
+                }
+                Next::OverCutoff(heading) => {
+                    inbound.totals.requests.fetch_add(1, Ordering::Relaxed);
+                    inbound.totals.requests_old.fetch_add(1, Ordering::Relaxed);
+                    inbound.push_reply(source.id, heading.refusal());
+                }
+            }
             let has_more = source.reader.has_frame() || !source.parked.is_empty();
             if has_more && clock::now() >= began + TURN {
                 break;
@@ -212,11 +235,15 @@ impl<A: RequestHandler> DataPort<A> {
 
 impl Source {
     /// Reads whose fetch has ended come before new requests.
-    fn poll_arrival(&mut self, context: &mut Context) -> Poll<Result<Arrival, Error>> {
+    fn poll_next(
+        &mut self,
+        context: &mut Context,
+        cutoff: &mut Option<CutoffControl>,
+    ) -> Poll<Result<Next, Error>> {
         if let Poll::Ready(Some(fetched)) = self.parked.poll_join_next(context) {
             let arrival = fetched.map_err(|_| Error::Closed)?;
             self.parked_bytes -= arrival.frame_bytes;
-            return Poll::Ready(Ok(arrival));
+            return Poll::Ready(Ok(Next::Request(arrival)));
         }
         let needs_read = !self.reader.has_frame();
         let Poll::Ready(frame) = self.reader.poll_frame(context)? else {
@@ -225,12 +252,16 @@ impl Source {
         };
         let (now, frame_bytes) = (clock::now(), frame.len());
         let is_old = now - *self.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
-        let request = Request::decode(frame)?;
+        let heading = Heading::of(&frame)?;
         if needs_read {
-            self.arrivals.note_read(now, request.sent, || self.reader.quiet_for());
+            self.arrivals.note_read(now, heading.sent, || self.reader.quiet_for());
         }
-        let waited = self.arrivals.wait_of(now, request.sent, self.reader.arrived_bytes() == 0);
-        Poll::Ready(Ok(Arrival { request, frame_bytes, waited, is_old, fetches: 0 }))
+        let waited = self.arrivals.wait_of(now, heading.sent, self.reader.arrived_bytes() == 0);
+        if cutoff.as_mut().is_some_and(|it| !it.admits(now, heading.rank, waited)) {
+            return Poll::Ready(Ok(Next::OverCutoff(heading)));
+        }
+        let request = Request::decode(frame)?;
+        Poll::Ready(Ok(Next::Request(Arrival { request, frame_bytes, waited, is_old, fetches: 0 })))
     }
 
     fn park(&mut self, mut arrival: Arrival, fetch: Fetch, place: OwnedSemaphorePermit) {
@@ -302,8 +333,14 @@ mod tests {
                 RequestId(1),
                 RequestBody::Commit(huddle_wire::commit::shares::CommitRequest::Mark.into()),
             );
-            let request =
-                Request { id, cell: CellId(0), history: 0, sent: Default::default(), body };
+            let request = Request {
+                id,
+                cell: CellId(0),
+                history: 0,
+                sent: Default::default(),
+                rank: Default::default(),
+                body,
+            };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
             spawn_local(port.clone().serve(served, Generation::FIRST));

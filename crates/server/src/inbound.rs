@@ -17,6 +17,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use huddle_net::{FrameWriter, LossProbe};
+use huddle_node::CutoffControl;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -78,6 +79,8 @@ pub struct Totals {
     pub unsent: Unsent,
     /// The node's generation. No connection outlasts the one in which it was admitted.
     pub generation: watch::Sender<Generation>,
+    /// Whether each thread refuses by cutoffs of its own.
+    has_cutoffs: bool,
     /// The threads that have had clients.
     threads: AtomicUsize,
     /// One for each connection to the data port.
@@ -85,6 +88,10 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub fn new(has_cutoffs: bool) -> Self {
+        Self { has_cutoffs, ..Self::default() }
+    }
+
     /// Ends once the node has left `generation`.
     pub fn end_of(&self, generation: Generation) -> impl Future<Output = ()> + use<> {
         let mut present = self.generation.subscribe();
@@ -108,6 +115,7 @@ pub struct Inbound {
     unflushed: Vec<ConnectionId>,
     last_id: u64,
     held_bytes: usize,
+    pub cutoff: Option<CutoffControl>,
     /// Shared with the other threads.
     pub totals: Arc<Totals>,
 }
@@ -117,7 +125,15 @@ impl Inbound {
     pub fn new(thread: usize, totals: Arc<Totals>) -> Self {
         totals.threads.fetch_add(1, Relaxed);
         let (open, unflushed) = Default::default();
-        Self { open, unflushed, last_id: (thread as u64) << THREAD_SHIFT, held_bytes: 0, totals }
+        let cutoff = totals.has_cutoffs.then(CutoffControl::default);
+        Self {
+            open,
+            unflushed,
+            cutoff,
+            last_id: (thread as u64) << THREAD_SHIFT,
+            held_bytes: 0,
+            totals,
+        }
     }
 
     /// The number of the thread that has a connection.
@@ -219,6 +235,7 @@ impl Inbound {
             }
         }
         reply.waited_millis += self.open.get(&id).map_or(0, |it| it.waited.as_millis() as u32);
+        reply.cutoffs = self.cutoff.as_ref().map(CutoffControl::cutoffs);
         self.push_with(id, &reply, Precedence::Unordered);
     }
 

@@ -11,6 +11,7 @@ use crate::ask::{AskLists, Told};
 use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::copies::FenceNews;
+use crate::cutoff::{Cutoffs, Rank};
 use crate::framed::Span;
 pub use crate::item::Condition;
 use crate::keys::Keys;
@@ -33,6 +34,8 @@ pub struct Request {
     pub history: u64,
     /// When it was written to its connection, so that the server can tell how long it has waited.
     pub sent: Stamp,
+    /// A server refuses it if this is over its cutoff. Only reads have any but the first.
+    pub rank: Rank,
     /// What is asked.
     pub body: RequestBody,
 }
@@ -146,6 +149,8 @@ pub struct Reply {
     pub load: u32,
     /// How long the latest request of this connection had been on the server's machine before the server looked at it.
     pub waited_millis: u32,
+    /// None if the server has none.
+    pub cutoffs: Option<Cutoffs>,
     /// The result.
     pub body: ReplyBody,
 }
@@ -238,6 +243,8 @@ pub enum Refusal {
     },
     /// The server has room, but the request can't wait any longer for something else, such as a lock, a peer or a drain.
     Blocked,
+    /// The request's rank is over the server's cutoff.
+    OverCutoff,
 }
 
 /// A cell's answer for one key.

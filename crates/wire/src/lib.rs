@@ -12,6 +12,7 @@
 pub mod codec;
 pub mod control;
 pub mod copies;
+pub mod cutoff;
 pub mod data;
 mod ids;
 pub mod keys;

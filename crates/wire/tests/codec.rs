@@ -8,6 +8,7 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::copies::{Fence, FenceNews};
+use huddle_wire::cutoff::{Cutoffs, Heading, Rank};
 use huddle_wire::data::*;
 use huddle_wire::framed::Span;
 use huddle_wire::snapshot::{Age, Dates, Entry, Origin, Repeat};
@@ -46,6 +47,7 @@ fn read_request() -> Request {
         cell: CellId(2),
         history: 5,
         sent: Default::default(),
+        rank: Rank::ONE,
         body: RequestBody::Read(read),
     }
 }
@@ -57,6 +59,7 @@ fn reply(body: ReplyBody) -> Reply {
         leader: Some(ServerId(5)),
         load: 900,
         waited_millis: 300,
+        cutoffs: Some(Cutoffs { reads: Rank::ONE, ..Cutoffs::OPEN }),
         body,
     }
 }
@@ -131,6 +134,16 @@ fn data_frames_round_trip_and_reject_any_other_length() {
     check(read_request());
     check(read_reply());
     check(reply(ReplyBody::Refused(Refusal::NotLeader)));
+}
+
+#[test]
+fn a_heading_is_read_without_the_keys_and_only_a_read_has_a_rank() {
+    let read = read_request();
+    let heading = Heading { id: read.id, sent: read.sent, rank: read.rank };
+    assert_eq!(Heading::of(&read.to_bytes()[..20]), Ok(heading));
+    assert!(Heading::of(&read.to_bytes()[..10]).is_err());
+    let commit = Request { body: RequestBody::Commit(CommitRequest::Mark.into()), ..read };
+    assert_eq!(Heading::of(&commit.to_bytes()), Ok(Heading { rank: Rank::FIRST, ..heading }));
 }
 
 #[test]

@@ -62,6 +62,7 @@ async fn flood_without_reading(mode: ReadMode) {
             cell: CellId(0),
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body: RequestBody::Read(read),
         });
     }

@@ -241,8 +241,15 @@ impl Context {
 
     pub fn reply(&mut self, requester: Requester, body: ReplyBody) {
         let (term, leader) = (self.replica.term(), self.replica.leader());
-        let reply =
-            Reply { id: requester.id, term, leader, load: self.load, waited_millis: 0, body };
+        let reply = Reply {
+            id: requester.id,
+            term,
+            leader,
+            load: self.load,
+            waited_millis: 0,
+            cutoffs: None,
+            body,
+        };
         self.outputs.push_back(Output::Reply(requester.connection, reply));
     }
 

@@ -321,7 +321,7 @@ impl Reader {
 
     fn reply(&self, id: RequestId, body: ReplyBody) -> Reply {
         let &Self { term, leader, load, .. } = self;
-        Reply { id, term, leader, load, waited_millis: 0, body }
+        Reply { id, term, leader, load, waited_millis: 0, cutoffs: None, body }
     }
 
     fn advise(&self, read: &Read, answers: &mut [Answer]) {

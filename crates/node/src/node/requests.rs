@@ -50,8 +50,15 @@ impl Node {
             Refusal::NotReady
         };
         let body = ReplyBody::Refused(refusal);
-        let reply =
-            Reply { id: request.id, term: 0, leader: None, load: 0, waited_millis: 0, body };
+        let reply = Reply {
+            id: request.id,
+            term: 0,
+            leader: None,
+            load: 0,
+            waited_millis: 0,
+            cutoffs: None,
+            body,
+        };
         self.outputs.push_back(Output::Reply(connection, reply));
     }
 

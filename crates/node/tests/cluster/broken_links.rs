@@ -53,6 +53,7 @@ fn a_router_goes_on_complaining_of_a_leader_that_must_wait_before_it_hands_over_
                 cell: CELL,
                 history: 0,
                 sent: Default::default(),
+                rank: Default::default(),
                 body,
             };
             shop.node(leader).handle_request(now, ConnectionId(0), other_routers);

@@ -205,6 +205,7 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
             cell: CellId(0),
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body,
         };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);

@@ -255,7 +255,14 @@ fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
                 write_request(CellId(0), &Vec::from_iter(items.by_ref().take(100).map(write)));
             let (now, request) = (
                 shop.now,
-                Request { id, cell: CellId(0), history: 0, sent: Default::default(), body },
+                Request {
+                    id,
+                    cell: CellId(0),
+                    history: 0,
+                    sent: Default::default(),
+                    rank: Default::default(),
+                    body,
+                },
             );
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }

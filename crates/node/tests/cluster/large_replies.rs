@@ -17,8 +17,14 @@ const LARGE_BYTES: usize = 1 << 20;
 fn request(shop: &mut Shop, server: u32, body: impl Fn() -> RequestBody) {
     let now = shop.now;
     for id in (1..).map(RequestId).take(REQUESTS) {
-        let request =
-            Request { id, cell: CellId(0), history: 0, sent: Default::default(), body: body() };
+        let request = Request {
+            id,
+            cell: CellId(0),
+            history: 0,
+            sent: Default::default(),
+            rank: Default::default(),
+            body: body(),
+        };
         shop.node(server).handle_request(now, ConnectionId(0), request);
     }
 }

@@ -45,6 +45,7 @@ fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply>
         cell: CELL,
         history: 0,
         sent: Default::default(),
+        rank: Default::default(),
         body: RequestBody::Read(read),
     };
     let (now, node) = (shop.now, shop.node(server));
@@ -372,6 +373,7 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         cell: CELL,
         history: 0,
         sent: Default::default(),
+        rank: Default::default(),
         body: RequestBody::Read(read),
     };
     let (now, node) = (shop.now, shop.node(leader));

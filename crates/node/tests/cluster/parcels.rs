@@ -88,6 +88,7 @@ fn a_long_request_that_a_short_one_has_overtaken_is_no_repeat() {
             cell,
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body: write_request(cell, &[change]),
         };
         shop.node(leader).handle_request(now, ConnectionId(u64::MAX), request);

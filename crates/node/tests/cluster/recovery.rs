@@ -375,6 +375,7 @@ fn a_write_that_was_refused_during_a_start_is_not_applied_if_its_frame_is_repeat
     let request = Request {
         history: 0,
         sent: Default::default(),
+        rank: Default::default(),
         id: ID,
         cell: CellId(0),
         body: write_request(CellId(0), &[Change::delete(key(item))]),

@@ -145,8 +145,14 @@ fn lose_one_routers_replies(large_writes_a_second: usize) {
             shop.begin_write(vec![Change::set("small", "")]);
         }
         for (body, id) in bodies.into_iter().zip(&mut ids) {
-            let other_routers =
-                Request { id, cell: CellId(0), history: 0, sent: Default::default(), body };
+            let other_routers = Request {
+                id,
+                cell: CellId(0),
+                history: 0,
+                sent: Default::default(),
+                rank: Default::default(),
+                body,
+            };
             shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         }
         shop.step();
@@ -162,8 +168,14 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
     shop.begin_write(write);
     while shop.leader_of(CELL).is_none_or(|it| it == leader) {
         let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
-        let other_routers =
-            Request { id: RequestId(1), cell: CELL, history: 0, sent: Default::default(), body };
+        let other_routers = Request {
+            id: RequestId(1),
+            cell: CELL,
+            history: 0,
+            sent: Default::default(),
+            rank: Default::default(),
+            body,
+        };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         if does_router_see_it {
             shop.router().handle_lost_packets(now, ServerId(leader));
@@ -353,6 +365,7 @@ fn assert_few_are_applied(item: Operation, run: Vec<Operation>) {
             cell: CellId(0),
             history: 0,
             sent: Default::default(),
+            rank: Default::default(),
             body: write_request(CellId(0), &changes),
         };
         shop.node(leader).handle_request(began, ConnectionId(0), request);

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_placement::Workload;
+use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, CellStage, KeyHash, Map, RequestId, ServerId, Slot};
@@ -23,7 +24,7 @@ use crate::common::Common;
 use crate::health::server::{InCell, Link, Need, Server};
 use crate::health::silence::Silences;
 use crate::health::slowness::MedianLatency;
-use crate::overload::{MANY_CELLS, Starvation, UsualWait};
+use crate::overload::{HeardCutoffs, MANY_CELLS, Starvation, UsualWait};
 use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache. Guessed.
@@ -55,6 +56,16 @@ pub(crate) struct Leadership {
     leader: Option<ServerId>,
 }
 
+/// Whom a request is for, before a server has been picked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    AnyReplica(CellId),
+    Leader(CellId),
+    Holder(SeatId),
+    /// The leader, for a commit.
+    Log(CellId),
+}
+
 pub(crate) struct Cluster {
     map: Arc<Map>,
     domain: Option<String>,
@@ -79,6 +90,7 @@ pub(crate) struct Cluster {
     pub silences: Silences,
     pub median_latency: MedianLatency,
     usual_wait: UsualWait,
+    pub cutoffs: HeardCutoffs,
     pub random: SmallRng,
     /// Cells whose leader should be looked for again.
     pub leaders_to_check: Vec<CellId>,
@@ -97,6 +109,7 @@ impl Cluster {
             domain,
             median_latency: MedianLatency::default(),
             usual_wait: UsualWait::default(),
+            cutoffs: HeardCutoffs::default(),
             homes: Vec::new(),
             seat_ids: FxHashMap::default(),
             live_cells: 0,
@@ -133,18 +146,22 @@ impl Cluster {
         self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
     }
 
+    fn is_paced(&self) -> bool {
+        self.is_in_crowd() && !self.cutoffs.are_in_use()
+    }
+
     /// Whether most of that cluster has lately been too slow for it.
     pub fn is_starved(&self, now: Time) -> bool {
-        self.is_in_crowd() && self.common.starvation.read().is_starved(now)
+        self.is_paced() && self.common.starvation.read().is_starved(now)
     }
 
     fn starvation(&self) -> Option<impl DerefMut<Target = Starvation>> {
-        self.is_in_crowd().then(|| self.common.starvation.write())
+        self.is_paced().then(|| self.common.starvation.write())
     }
 
     /// False if a query must be refused, for the sake of starved servers.
     pub fn admits_query(&mut self, now: Time) -> bool {
-        !self.is_in_crowd() || self.common.starvation.write().admits(now, self.random.random())
+        !self.is_paced() || self.common.starvation.write().admits(now, self.random.random())
     }
 
     pub fn note_answer(&self, now: Time, asked_at: Time, server: ServerId) {
@@ -163,9 +180,38 @@ impl Cluster {
     /// No request is late before this.
     pub fn patience(&self, now: Time) -> Duration {
         match self.is_in_crowd() {
+            _ if self.cutoffs.are_in_use() => Duration::ZERO,
             true => self.common.starvation.read().patience(now),
             false => self.usual_wait.patience(now),
         }
+    }
+
+    /// The lowest of their cutoffs, and its cell. None if there is no target.
+    pub fn lowest_cutoff(&self, now: Time, targets: &[Target]) -> Option<(Rank, CellId)> {
+        let of = |server| self.cutoffs.of(now, server);
+        let cutoffs = targets.iter().map(|&target| match target {
+            Target::AnyReplica(cell) => {
+                let is_usable = |id: &ServerId| {
+                    self.servers
+                        .get(id)
+                        .is_some_and(|it| it.link == Link::Open && !it.is_stalled(now))
+                };
+                let usable = self.seats(cell).into_iter().flatten().filter(is_usable);
+                (usable.map(|it| of(it).reads).max(), cell)
+            }
+            Target::Leader(cell) => (self.leader(cell).map(|it| of(it).reads), cell),
+            Target::Holder(seat) => {
+                (self.seats(seat.cell()).map(|it| of(it[seat.seat()]).reads), seat.cell())
+            }
+            Target::Log(cell) => (self.leader(cell).map(|it| of(it).commits), cell),
+        });
+        cutoffs.map(|(cutoff, cell)| (cutoff.unwrap_or(Rank::LAST), cell)).min()
+    }
+
+    /// Ranks new work. If that is over a cutoff, it gives the cell with the lowest.
+    pub fn draw_rank(&mut self, now: Time, targets: &[Target]) -> Result<Rank, CellId> {
+        let rank = Rank::new(self.random.random(), targets.len());
+        self.lowest_cutoff(now, targets).filter(|it| rank > it.0).map_or(Ok(rank), |it| Err(it.1))
     }
 
     /// How busy the cluster is, by what its servers' replies have said.
@@ -262,7 +308,19 @@ impl Cluster {
     }
 
     /// Queues a request, which only a server of the map's history will take.
-    pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, mut body: RequestBody) {
+    pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, body: RequestBody) {
+        self.send_ranked(server, id, cell, Rank::FIRST, body);
+    }
+
+    /// The same for one that a cutoff may refuse.
+    pub fn send_ranked(
+        &mut self,
+        server: ServerId,
+        id: RequestId,
+        cell: CellId,
+        rank: Rank,
+        mut body: RequestBody,
+    ) {
         if let RequestBody::Read(read) = &mut body {
             read.fences_after = self.common.fences.through(cell);
         }
@@ -271,7 +329,7 @@ impl Cluster {
             true => self.map.history_and(true),
             false => self.common.user_news.history(&self.map),
         };
-        let request = Request { id, cell, history, sent: Default::default(), body };
+        let request = Request { id, cell, history, sent: Default::default(), rank, body };
         self.outputs.push_back(Output::Request(server, request));
     }
 
@@ -351,6 +409,18 @@ impl Cluster {
         need: Need,
         except: Option<ServerId>,
     ) -> Option<ServerId> {
+        self.pick_for(now, cell, need, except, Rank::FIRST)
+    }
+
+    /// The same, but it takes a replica whose cutoff admits `rank` before any other.
+    pub fn pick_for(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        need: Need,
+        except: Option<ServerId>,
+        rank: Rank,
+    ) -> Option<ServerId> {
         let seats = self.seats(cell)?;
         if need == Need::Leader
             && let Some(leader) = self.leader(cell).filter(|&leader| Some(leader) != except)
@@ -379,9 +449,10 @@ impl Cluster {
             } else {
                 self.random.random()
             };
-            Some((self.connect(now, id).rank(now, need, in_cell, chance)?, id))
+            let is_over = rank > self.cutoffs.of(now, id).reads;
+            Some((is_over, self.connect(now, id).rank(now, need, in_cell, chance)?, id))
         });
-        ranked.min().map(|(_, id)| id)
+        ranked.min().map(|(.., id)| id)
     }
 
     /// A draw that is the same for all siblings, for a while.

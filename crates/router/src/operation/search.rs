@@ -14,6 +14,7 @@ use super::key_search::{KeySearch, Reason, Stage};
 use crate::Ticket;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::health::outages::Service;
+use crate::overload::Ranking;
 use crate::shared::Shared;
 
 /// An operation ends one part in this many before its deadline, so that its error reaches the
@@ -42,6 +43,7 @@ pub(super) struct Search {
     pub found_router_idle: bool,
     /// Whether witnesses have failed it.
     pub needs_checks: bool,
+    pub ranking: Ranking,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -92,6 +94,7 @@ impl Search {
             is_hasty,
             found_router_idle: false,
             needs_checks: false,
+            ranking: Ranking::default(),
             fall_back_at,
             contacted,
         }
@@ -266,7 +269,7 @@ impl Search {
                 key_search.stage = Stage::Sent(id);
             }
         }
-        shared.cluster.send(server, id, cell, body);
+        shared.cluster.send_ranked(server, id, cell, self.ranking.rank(), body);
         id
     }
 

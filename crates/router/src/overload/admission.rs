@@ -18,7 +18,9 @@ use huddle_base::Time;
 use huddle_wire::CellId;
 
 use super::limit::Limit;
-use super::{Rule, Shedding, Turn, Turns};
+use super::shedding::Shedder;
+use super::{Held, Ranking, Rule, Shedding, Turn, Turns, Unsent};
+use crate::health::cluster::{Cluster, Target};
 use crate::{Options, QueryRequest, Ticket};
 
 /// What a query counts as beside its keys, and each key beside its value. Guessed: the bytes that
@@ -36,9 +38,6 @@ const VALUE_BYTES_DIVISOR: usize = 8;
 const MEMORY_DIVISOR: usize = 4;
 /// How long after a server's refusal queries are taken to wait for busy servers. Guessed.
 const OVERLOAD_REMEMBERED_FOR: Duration = Duration::from_millis(500);
-/// A spell of shedding ends early once nothing has been shed for this long, or any stumble just after
-/// a surge would cost queries. Guessed: lasting overload sheds many times a second.
-const SPELL_ENDS_AFTER: Duration = Duration::from_millis(500);
 
 /// A query as it was asked.
 pub(crate) struct WaitingQuery {
@@ -46,6 +45,8 @@ pub(crate) struct WaitingQuery {
     pub arrived_at: Time,
     pub request: QueryRequest,
     pub is_hasty: bool,
+    /// None unless it has been held for a cutoff, and has drawn a rank under it.
+    pub ranking: Option<Ranking>,
 }
 
 /// What a query that servers have answered shows of the load.
@@ -55,6 +56,8 @@ pub(crate) struct Sample {
     pub latency: Duration,
     /// The longest wait that its servers reported.
     pub waited: Duration,
+    /// Whether servers hold back queries by their own cutoffs.
+    pub has_cutoffs: bool,
     pub mean_value_bytes: usize,
 }
 
@@ -78,11 +81,10 @@ pub(crate) struct Admission {
     counted_bytes: usize,
     usual_value_bytes: usize,
     limit: Limit,
-    /// None if the caller sheds its own backlog.
-    shedding: Option<Shedding>,
-    /// Whether a query has been shed since none was waiting.
-    has_shed: bool,
-    shed_at: Time,
+    shedder: Shedder,
+    /// Those that are over a cutoff. They are shed apart, so that a slow cell costs no other query its place.
+    unsent: Unsent<WaitingQuery>,
+    unsent_shedder: Shedder,
     wait_max: Duration,
 }
 
@@ -100,9 +102,9 @@ impl Admission {
             counted_bytes: 0,
             usual_value_bytes: FIRST_VALUE_BYTES,
             limit: Limit::new(options.value_bytes_max / MEMORY_DIVISOR),
-            shedding: options.sheds_backlog.then(Shedding::default),
-            has_shed: false,
-            shed_at: Time::ZERO,
+            shedder: Shedder::new(options.sheds_backlog),
+            unsent: Unsent::new(options.keys_in_flight_max),
+            unsent_shedder: Shedder::new(options.sheds_backlog),
             // The rest is enough for an election.
             wait_max: options.deadline * 2 / 3,
         }
@@ -115,6 +117,11 @@ impl Admission {
 
     /// Changes the query that was pushed last, if it has this ticket and still waits.
     pub fn change_newest(&mut self, ticket: Ticket, change: impl FnOnce(&mut WaitingQuery)) {
+        if let Some(held) = self.unsent.get_mut(ticket) {
+            change(&mut held.operation);
+            held.begins_by = held.begins_by.min(held.operation.request.ends_by);
+            return;
+        }
         match self.waiting.back_mut().filter(|it| it.ticket == ticket) {
             Some(query) => change(query),
             None => self.turns.change_newest(ticket, |turn| {
@@ -129,7 +136,7 @@ impl Admission {
         let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
         let firsts = [in_line, self.waiting.front()]
             .map(|first| first.map(|it| (it.arrived_at, self.begins_by(it))));
-        self.has_shed &= firsts != [None; 2];
+        self.shedder.has_shed &= firsts != [None; 2];
         if firsts[0].is_some_and(|times| self.refuses(now, times)) {
             return self.turns.take_most_urgent().map(|turn| turn.operation);
         }
@@ -141,20 +148,40 @@ impl Admission {
     }
 
     fn refuses(&mut self, now: Time, (arrived_at, begins_by): (Time, Time)) -> bool {
-        // Callers who have been refused are known not to wait for their answers.
-        let lag = if self.has_shed { now } else { self.latest_arrival } - arrived_at;
-        let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
-            if Shedding::shows_overload(lag) {
-                shedding.begin(now);
-            } else if now - self.shed_at > SPELL_ENDS_AFTER {
-                *shedding = Shedding::default();
-            }
-            shedding.is_in_spell(now) && Shedding::is_too_old(lag)
-        });
-        if is_shed {
-            (self.has_shed, self.shed_at) = (true, now);
+        self.shedder.sheds(now, arrived_at, self.latest_arrival) || now >= begins_by
+    }
+
+    /// Takes back an admitted query whose rank is over the cutoff of `cell`. Gives it back if it must be refused.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        query: WaitingQuery,
+        targets: Vec<Target>,
+        cell: CellId,
+    ) -> Option<WaitingQuery> {
+        let (ticket, keys, begins_by) =
+            (query.ticket, query.request.keys.len(), self.begins_by(&query));
+        self.finish(now, ticket, None);
+        self.unsent.hold(ticket, Held { targets, cell, keys, begins_by, operation: query })
+    }
+
+    /// Ranks those again. The ones that may begin go first among the waiting, and the ones to refuse are given.
+    pub fn rank_held(&mut self, now: Time, cluster: &mut Cluster) -> Vec<WaitingQuery> {
+        let mut refused = Vec::new();
+        while let Some((ticket, oldest)) = self.unsent.oldest()
+            && self.unsent_shedder.sheds(now, oldest.arrived_at, self.latest_arrival)
+        {
+            refused.extend(self.unsent.take(ticket).map(|it| it.operation));
         }
-        is_shed || now >= begins_by
+        self.unsent_shedder.has_shed &= self.unsent.len() > 0;
+        for (_, rank, held) in self.unsent.draw(now, cluster).into_iter().rev() {
+            let ranking = rank.map(|rank| Ranking::drawn(now, rank, held.targets.len()));
+            match ranking {
+                Some(_) => self.waiting.push_front(WaitingQuery { ranking, ..held.operation }),
+                None => refused.push(held.operation),
+            }
+        }
+        refused
     }
 
     fn has_room(&mut self) -> bool {
@@ -259,10 +286,10 @@ impl Admission {
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
         self.turns.finish(ticket, sample.is_some());
-        if let Some(Sample { latency, waited, mean_value_bytes }) = sample {
+        if let Some(Sample { latency, waited, has_cutoffs, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
-            let latency = self.limit.excuse(latency, waited);
+            let latency = self.limit.excuse(latency, waited, has_cutoffs);
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
             }
@@ -278,7 +305,7 @@ impl Admission {
     /// Whether queries have long been waiting, so that any extra request is at the cost of one.
     pub fn is_crowded(&self, now: Time) -> bool {
         let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
-        self.has_shed
+        self.shedder.has_shed
             || in_line
                 .into_iter()
                 .chain(self.waiting.front())
@@ -290,7 +317,7 @@ impl Admission {
     }
 
     pub fn waiting_queries(&self) -> usize {
-        self.waiting.len() + self.turns.waiting()
+        self.waiting.len() + self.turns.waiting() + self.unsent.len()
     }
 
     pub fn limit_bytes(&self) -> usize {

@@ -126,13 +126,13 @@ impl Limit {
     }
 
     /// What is left of a query's `latency` once its servers' wait is allowed for. Windows hold queries back only for the
-    /// cells that they ask first, so a jam counts here too.
-    pub fn excuse(&mut self, latency: Duration, waited: Duration) -> Duration {
+    /// cells that they ask first, so a jam counts here too, unless servers have cutoffs.
+    pub fn excuse(&mut self, latency: Duration, waited: Duration, has_cutoffs: bool) -> Duration {
         self.pinned.take_if(|_| waited >= QUEUE_DELAY);
         if waited >= WAIT_NONE && self.round.latencies.len() < SAMPLES_MAX {
             self.round.beside_queues.push(latency.saturating_sub(waited));
         }
-        let excused = QUEUES_IN_TURN * waited.min(WAIT_JAM / 2);
+        let excused = QUEUES_IN_TURN * if has_cutoffs { waited } else { waited.min(WAIT_JAM / 2) };
         latency.saturating_sub(excused).max(latency.min(self.unloaded_latency))
     }
 

@@ -12,22 +12,31 @@
 //! - `starvation` spaces out queries while most of a large cluster is too slow for a crowd of routers;
 //! - `budget` keeps hedges and look-ups at homes to a small share of all requests.
 //!
+//! If servers report cutoffs, these two take the place of `window`, `turns`, `usual_wait` and `starvation`:
+//!
+//! - `cutoffs` remembers them, and ranks the steps of queries;
+//! - `unsent` keeps the operations whose first step is over one (`journal/cutoffs.md`).
+//!
 //! None of this can change an answer. `journal/overload.md` and `journal/measured-waits.md` have the measurements.
 
 mod admission;
 mod budget;
+mod cutoffs;
 mod limit;
 mod shedding;
 mod starvation;
 mod turns;
+mod unsent;
 mod usual_wait;
 mod window;
 pub(crate) mod write_windows;
 
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
+pub(crate) use cutoffs::{HeardCutoffs, Ranking};
 pub use shedding::Shedding;
 pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, Starvation};
 pub(crate) use turns::{Turn, Turns};
+pub(crate) use unsent::{Held, Unsent};
 pub(crate) use usual_wait::UsualWait;
 pub(crate) use window::{Rule, WAIT_JAM};

@@ -18,6 +18,9 @@ const LAG_MAX: Duration = Duration::from_millis(600);
 const LAG_MAX_IN_SPELL: Duration = Duration::from_millis(100);
 /// Guessed: several times as long as it takes overload to begin the next spell.
 const SPELL: Duration = Duration::from_secs(5);
+/// A spell of shedding ends early once nothing has been shed for this long, or any stumble just after
+/// a surge would cost queries. Guessed: lasting overload sheds many times a second.
+const SPELL_ENDS_AFTER: Duration = Duration::from_millis(500);
 
 /// Whether overload is being shed. See the module's text.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,5 +49,39 @@ impl Shedding {
     /// Whether old work is to be refused now.
     pub fn is_in_spell(&self, now: Time) -> bool {
         now < self.spell_ends_at
+    }
+}
+
+/// Sheds the oldest queries of one of a router's queues.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shedder {
+    /// None if the router's caller sheds its own backlog.
+    shedding: Option<Shedding>,
+    /// Whether a query has been shed since the queue was empty.
+    pub has_shed: bool,
+    shed_at: Time,
+}
+
+impl Shedder {
+    pub fn new(is_on: bool) -> Self {
+        Self { shedding: is_on.then(Shedding::default), has_shed: false, shed_at: Time::ZERO }
+    }
+
+    /// Whether to refuse the oldest query, which came at `arrived_at`.
+    pub fn sheds(&mut self, now: Time, arrived_at: Time, latest_arrival: Time) -> bool {
+        // Callers who have been refused are known not to wait for their answers.
+        let lag = if self.has_shed { now } else { latest_arrival } - arrived_at;
+        let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
+            if Shedding::shows_overload(lag) {
+                shedding.begin(now);
+            } else if now - self.shed_at > SPELL_ENDS_AFTER {
+                *shedding = Shedding::default();
+            }
+            shedding.is_in_spell(now) && Shedding::is_too_old(lag)
+        });
+        if is_shed {
+            (self.has_shed, self.shed_at) = (true, now);
+        }
+        is_shed
     }
 }

@@ -23,7 +23,7 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId};
 use crate::background::Background;
 use crate::common::Common;
 use crate::operation::Operation;
-use crate::overload::{Admission, Turns};
+use crate::overload::{Admission, Turn, Turns, Unsent};
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
 
@@ -44,6 +44,8 @@ pub struct Router {
     background: Option<Background>,
     admission: Admission,
     turns: Turns<Operation>,
+    /// Commits that are over a cutoff.
+    unsent: Unsent<Turn<Operation>>,
     /// Late reads that wait for the budget to allow a hedge, the oldest first.
     unhedged: VecDeque<RequestId>,
     /// The last few servers that queries have found silent, the latest first.
@@ -97,6 +99,7 @@ impl Router {
             background,
             admission: Admission::new(&shared.options),
             turns: Turns::new(COMMITS_MAX),
+            unsent: Unsent::new(shared.options.keys_in_flight_max),
             unhedged: VecDeque::new(),
             found_silent: Vec::new(),
             shared,
@@ -159,8 +162,9 @@ impl Router {
         if sweeping {
             self.shared.outages.note_sweep(now);
             self.shared.in_flight.patience = self.shared.cluster.patience(now);
-            self.shared.cluster.has_queues =
-                !(self.admission.are_all_windows_open(now) && self.turns.are_all_open(now));
+            self.shared.cluster.has_queues = !(self.admission.are_all_windows_open(now)
+                && self.turns.are_all_open(now)
+                && self.shared.cluster.cutoffs.are_all_open(now));
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
@@ -198,7 +202,7 @@ impl Router {
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
             let idle = self.operations.is_empty()
-                && self.admission.waiting_queries() + self.turns.waiting() == 0
+                && self.admission.waiting_queries() + self.turns.waiting() + self.unsent.len() == 0
                 && !self.shared.write_windows.has_sent()
                 && self.shared.closings.is_empty();
             let interval = (self.shared.in_flight.patience / SWEEPS_PER_PATIENCE)
@@ -289,7 +293,7 @@ impl Router {
         self.shared.guard.end(ticket);
         self.held.forget(ticket);
         if let Operation::Query(query) = &operation {
-            self.admission.finish(now, ticket, query.sample());
+            self.admission.finish(now, ticket, query.sample(&self.shared));
         }
         let output = operation.end(now, &mut self.shared);
         if let Output::Committed(_, result, _) = &output {

@@ -98,6 +98,10 @@ impl Router {
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
         let Shared { cluster, in_flight, common, .. } = &mut self.shared;
+        reply.cutoffs.into_iter().for_each(|it| cluster.cutoffs.hear(now, server, it));
+        if reply.body == ReplyBody::Refused(Refusal::OverCutoff) {
+            return self.handle_over_cutoff(now, server, reply.id);
+        }
         cluster.server(server).replied(now, reply.load);
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
@@ -112,6 +116,7 @@ impl Router {
         }
         let request = (sent.cell, sent.sent_at);
         match sent.is_read() {
+            _ if cluster.cutoffs.are_in_use() => {}
             true => self.admission.note_wait(now, request, waited, Rule::QUERIES),
             false => self.turns.observe(now, request, waited, 0, Rule::COMMITS),
         }
@@ -220,6 +225,23 @@ impl Router {
             self.give_reply(now, sent, reply);
         } else if self.operations.contains_key(&sent.ticket) {
             self.held.add(sent, reply, now + self.shared.in_flight.read_timeout());
+        }
+    }
+
+    /// That is no failure of the server's, and says nothing of its cell.
+    fn handle_over_cutoff(&mut self, now: Time, server: ServerId, id: RequestId) {
+        let known = self.shared.cluster.server(server);
+        known.replied(now, known.last_report().1);
+        let is_ranked =
+            |it: &SentRequest| it.server == server && matches!(it.purpose, Purpose::Read { .. });
+        if self.shared.in_flight.get(id).is_some_and(is_ranked)
+            && let Some(sent) = self.take_in_flight(now, id, true)
+            && let Some(Operation::Query(query)) = self.operations.get_mut(&sent.ticket)
+        {
+            probe::hit("router: a read was over its server's cutoff");
+            self.shared.counters.retries += 1;
+            self.to_advance.push(sent.ticket);
+            query.handle_over_cutoff(id, &sent, &self.shared);
         }
     }
 

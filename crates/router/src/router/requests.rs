@@ -13,8 +13,9 @@ use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
 use super::{Router, SWEEP_INTERVAL};
+use crate::health::cluster::Target;
 use crate::operation::{Committing, Listing, Locking, Operation, Query};
-use crate::overload::{Turn, WaitingQuery};
+use crate::overload::{Held, Ranking, Turn, WaitingQuery};
 use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Terms, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
@@ -36,7 +37,13 @@ impl Router {
         if self.map().places_by_tag {
             keyspace::mark_tags(&mut request.keys);
         }
-        self.admission.push(WaitingQuery { ticket, arrived_at: now, request, is_hasty: false });
+        self.admission.push(WaitingQuery {
+            ticket,
+            arrived_at: now,
+            request,
+            is_hasty: false,
+            ranking: None,
+        });
         self.begin_waiting_queries(now);
         Ok(ticket)
     }
@@ -88,6 +95,10 @@ impl Router {
 
     /// Refuses the queries that have waited too long, and begins those for which there is room.
     pub(super) fn begin_waiting_queries(&mut self, now: Time) {
+        for query in self.admission.rank_held(now, &mut self.shared.cluster) {
+            probe::hit("router: refused a query that stayed over a cutoff");
+            self.refuse(query.ticket, query.request.keys.len());
+        }
         while let Some(query) = self.admission.pop_refused(now) {
             probe::hit("router: refused a query that had waited");
             self.refuse(query.ticket, query.request.keys.len());
@@ -102,7 +113,7 @@ impl Router {
 
     /// Only its plan shows which cells a query needs. If it must wait for one, it is planned again later.
     fn begin_query(&mut self, now: Time, waiting: WaitingQuery, needs_turn: bool) {
-        let WaitingQuery { ticket, arrived_at, request, is_hasty } = waiting;
+        let WaitingQuery { ticket, arrived_at, request, is_hasty, ranking } = waiting;
         let (shared, ends_by) = (&mut self.shared, request.ends_by);
         if !shared.cluster.admits_query(now) {
             probe::hit("router: refused a query, for the sake of starved servers");
@@ -110,14 +121,31 @@ impl Router {
             return self.refuse(ticket, request.keys.len());
         }
         let mut query = Query::new(now, ticket, request, shared);
-        if needs_turn {
+        if let Some(ranking) = ranking {
+            query.set_ranking(ranking);
+        } else if !shared.cluster.cutoffs.are_all_open(now) {
+            let targets = query.first_targets(now, shared);
+            match shared.cluster.draw_rank(now, &targets) {
+                Ok(rank) => query.set_ranking(Ranking::drawn(now, rank, targets.len())),
+                Err(cell) => {
+                    probe::hit("router: a query waits for a cutoff");
+                    let request = QueryRequest { ends_by, ..query.put_off(shared) };
+                    let waiting = WaitingQuery { ticket, arrived_at, request, is_hasty, ranking };
+                    if let Some(refused) = self.admission.hold(now, waiting, targets, cell) {
+                        self.refuse(ticket, refused.request.keys.len());
+                    }
+                    self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+                    return;
+                }
+            }
+        } else if needs_turn {
             let cells = query.first_cells(now, shared);
             if !self.admission.try_turn(now, ticket, &cells, query.len()) {
                 probe::hit("router: a query waits for a cell's window");
                 let request = QueryRequest { ends_by, ..query.put_off(shared) };
                 self.admission.line_up(
                     now,
-                    WaitingQuery { ticket, arrived_at, request, is_hasty },
+                    WaitingQuery { ticket, arrived_at, request, is_hasty, ranking },
                     cells,
                 );
                 self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
@@ -169,14 +197,45 @@ impl Router {
             weight: 1,
             operation: Operation::Commit(commit.into()),
         };
-        match now > begins_by || self.turns.try_begin(now, ticket, &turn.cells, turn.weight) {
-            true => self.take_turn(now, turn),
-            false => self.turns.line_up(now, turn),
+        match self.shared.cluster.cutoffs.are_all_open(now) {
+            true => self.seek_turn(now, turn),
+            false => self.rank_commit(now, turn),
         }
         Ok(ticket)
     }
 
+    fn rank_commit(&mut self, now: Time, turn: Turn<Operation>) {
+        let targets = Vec::from_iter(turn.cells.iter().copied().map(Target::Log));
+        let Err(cell) = self.shared.cluster.draw_rank(now, &targets) else {
+            return self.seek_turn(now, turn);
+        };
+        probe::hit("router: a commit waits for a cutoff");
+        let Turn { ticket, begins_by, .. } = turn;
+        let held = Held { targets, cell, keys: turn.operation.len(), begins_by, operation: turn };
+        if let Some(turn) = self.unsent.hold(ticket, held) {
+            self.end(now, ticket, turn.operation);
+        }
+        self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+    }
+
+    fn seek_turn(&mut self, now: Time, turn: Turn<Operation>) {
+        match now > turn.begins_by
+            || self.turns.try_begin(now, turn.ticket, &turn.cells, turn.weight)
+        {
+            true => self.take_turn(now, turn),
+            false => self.turns.line_up(now, turn),
+        }
+    }
+
     pub(super) fn begin_waiting_commits(&mut self, now: Time) {
+        for (ticket, rank, Held { operation: turn, .. }) in
+            self.unsent.draw(now, &mut self.shared.cluster)
+        {
+            match rank {
+                Some(_) => self.seek_turn(now, turn),
+                None => self.end(now, ticket, turn.operation),
+            }
+        }
         while let Some(turn) = self.turns.take_due(now) {
             self.take_turn(now, turn);
         }

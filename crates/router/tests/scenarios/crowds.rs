@@ -23,12 +23,12 @@ fn crowd_on(cells: u16) -> FakeCluster {
     cluster
 }
 
-fn all_servers() -> impl Iterator<Item = ServerId> {
+pub fn all_servers() -> impl Iterator<Item = ServerId> {
     (0..CELLS).flat_map(|cell| seats(CellId(cell)))
 }
 
 /// Two queries a second, for so many seconds. Gives how many were refused.
-fn offer(cluster: &mut FakeCluster, keys_each: usize, seconds: usize) -> usize {
+pub fn offer(cluster: &mut FakeCluster, keys_each: usize, seconds: usize) -> usize {
     let all = keys("key", 100);
     cluster.refused.clear();
     cluster.requests.clear();
@@ -58,7 +58,7 @@ fn a_router_asks_little_of_a_starved_cluster_and_everything_once_that_has_recove
 }
 
 /// A hundred wide queries a second, while every server takes so long. Gives how many were refused.
-fn flood(cluster: &mut FakeCluster, delay_millis: u64, seconds: usize) -> usize {
+pub fn flood(cluster: &mut FakeCluster, delay_millis: u64, seconds: usize) -> usize {
     cluster.delays.extend(all_servers().map(|it| (it, millis(delay_millis))));
     cluster.refused.clear();
     for _ in 0..100 * seconds {

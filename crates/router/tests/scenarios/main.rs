@@ -4,6 +4,7 @@ mod bundles;
 mod copies;
 mod costs;
 mod crowds;
+mod cutoffs;
 mod failover;
 mod fake_cluster;
 mod finding;

@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs, sent),
+//! request  1, postcard(id, cell, history, fences_after, mode, sent, rank, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs),
 //!          count: u32, then where each key ends: u32, then all the keys, end to end
-//! reply    1, postcard(id, term, leader, load, waited_millis, news, dates, word, lent, stamps),
+//! reply    1, postcard(id, term, leader, load, waited_millis, cutoffs, news, dates, word, lent, stamps),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then the block: all the values, as `framed` describes
@@ -13,8 +13,10 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
 use super::{Malformed, Message, from_postcard, put_postcard};
+use crate::CellId;
 use crate::ask::Told;
-use crate::data::{Answer, CopyOffer, Read, Reply, ReplyBody, Request, RequestBody};
+use crate::cutoff::Heading;
+use crate::data::{Answer, CopyOffer, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use crate::keys::Keys;
 
@@ -42,6 +44,21 @@ const COUNT_MAX: usize = 1 << 16;
 /// enough of the buffer that it was received in. Derived: a quarter of the most that is read ahead.
 const UNCOPIED_HEAD_BYTES_MIN: usize = 128 << 10;
 
+impl Heading {
+    /// That of a request's frame. It looks at only the first few bytes.
+    pub fn of(frame: &[u8]) -> Result<Self, Malformed> {
+        let mut cursor = Cursor(frame);
+        let is_read = cursor.is_read()?;
+        let (id, _, _): (_, CellId, u64) = cursor.postcard()?;
+        if is_read {
+            cursor.postcard::<(u64, ReadMode)>()?;
+        }
+        let (sent, rank) = cursor.postcard()?;
+        // No cutoff refuses anything else, since an earlier copy of a commit may have been applied.
+        Ok(Self { id, sent, rank: if is_read { rank } else { Default::default() } })
+    }
+}
+
 impl Message for Request {
     fn encode_head(&self, head: &mut BytesMut) {
         let RequestBody::Read(read) = &self.body else {
@@ -65,9 +82,19 @@ impl Message for Request {
         head.put_u8(READ);
         put_postcard(
             head,
-            &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
+            &(
+                self.id,
+                self.cell,
+                self.history,
+                fences_after,
+                mode,
+                self.sent,
+                self.rank,
+                wants_values,
+                summary,
+            ),
         );
-        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, as_of, proofs, self.sent));
+        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, as_of, proofs));
         head.put_u32_le(keys.len() as u32);
         keys.ends().iter().for_each(|end| head.extend_from_slice(&end.to_le_bytes()));
         head.extend_from_slice(keys.joined());
@@ -78,8 +105,9 @@ impl Message for Request {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks, repeat, borrow, as_of, proofs, sent) = cursor.postcard()?;
+        let (id, cell, history, fences_after, mode, sent, rank, wants_values, summary) =
+            cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat, borrow, as_of, proofs) = cursor.postcard()?;
         let count = cursor.count()?;
         let ends = cursor.take(count * size_of::<u32>())?.as_chunks().0.iter();
         let keys =
@@ -97,7 +125,7 @@ impl Message for Request {
             borrow,
             as_of,
         };
-        Ok(Self { id, cell, history, sent, body: RequestBody::Read(read) })
+        Ok(Self { id, cell, history, sent, rank, body: RequestBody::Read(read) })
     }
 }
 
@@ -121,6 +149,7 @@ impl Message for Reply {
                 self.leader,
                 self.load,
                 self.waited_millis,
+                self.cutoffs,
                 news,
                 dates,
                 word,
@@ -146,7 +175,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, waited_millis, news, dates, word, lent, stamps) =
+        let (id, term, leader, load, waited_millis, cutoffs, news, dates, word, lent, stamps) =
             cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
@@ -187,6 +216,7 @@ impl Message for Reply {
             leader,
             load,
             waited_millis,
+            cutoffs,
             body: ReplyBody::Read { answers, framed, news, dates, word, lent, stamps },
         })
     }

@@ -427,6 +427,7 @@ fn the_entry_for_a_held_read_deletes_nothing_that_outlives_the_querys_time() {
         cell: CellId(0),
         history: 0,
         sent: Default::default(),
+        rank: Default::default(),
         body: RequestBody::Read(read),
     };
     let (now, connection) = (shop.now, ConnectionId(0));

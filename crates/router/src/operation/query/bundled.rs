@@ -178,6 +178,14 @@ impl Query {
         }
     }
 
+    /// The same for a request that was refused unread.
+    pub(super) fn ask_holder_again(&mut self, sent: &SentRequest, shared: &Shared) {
+        if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
+            self.leave_holder(&sent.positions);
+            self.return_to_holder(sent, shared);
+        }
+    }
+
     /// Sets aside those of the keys that would now be asked of their cells.
     fn revisit(&mut self, (seat, mut positions): Visit) {
         positions.retain(|&at| self.search.per_key[at as usize].stage == Stage::NOW);

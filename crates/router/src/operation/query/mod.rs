@@ -14,6 +14,7 @@ mod cost;
 mod lifetimes;
 mod loans;
 mod planning;
+mod ranking;
 mod receiving;
 mod repeating;
 mod rounds;
@@ -76,6 +77,8 @@ pub(crate) struct Query {
     repeating: Repeating,
     preparation: Option<Preparation>,
     has_awaited_refill: bool,
+    /// The latest round of which a step has been ranked.
+    ranked_round: rounds::Round,
     hashed_fanout: u32,
     /// The memory of its values.
     value_bytes: usize,
@@ -133,6 +136,7 @@ impl Query {
             repeating: Repeating::new(now, shared.lanes.clock()),
             preparation: None,
             has_awaited_refill: false,
+            ranked_round: 0,
             hashed_fanout,
             value_bytes: 0,
             value_bytes_max,
@@ -174,12 +178,13 @@ impl Query {
     }
 
     /// None if it failed, needed no server, or waited for a copy: it then says nothing of the load.
-    pub fn sample(&self) -> Option<Sample> {
+    pub fn sample(&self, shared: &Shared) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
         let latency = self.waits.longest().filter(|_| shows_load)?;
         Some(Sample {
             latency,
             waited: self.waited,
+            has_cutoffs: shared.cluster.cutoffs.are_in_use(),
             mean_value_bytes: self.value_bytes / self.keys.len(),
         })
     }

@@ -121,6 +121,9 @@ impl Query {
     /// Plans the next step once the last probe has ended, and sends what it can to holders.
     pub(super) fn follow_signs(&mut self, now: Time, shared: &mut Shared) {
         loop {
+            if !self.plan.unsent.is_empty() && !self.is_step_admitted(now, shared) {
+                return;
+            }
             for visit in std::mem::take(&mut self.plan.unsent) {
                 self.ask_holder(now, visit, shared);
             }
@@ -143,7 +146,7 @@ impl Query {
         cells
     }
 
-    fn plan_step(&mut self, now: Time, shared: &mut Shared) {
+    pub(super) fn plan_step(&mut self, now: Time, shared: &mut Shared) {
         if !self.choose_holders(now, Step::Probe, shared) {
             self.plan.is_complete = true;
             if self.plan.route.is_some() {

@@ -33,6 +33,7 @@ impl Query {
             return locking.handle_reply(now, sent, reply, shared);
         }
         self.waits.note_ended(now, &sent);
+        self.search.ranking.note_answer();
         self.waited = self.waited.max(reply.waited());
         let round = self.rounds.round_of(reply.id);
         let ReplyBody::Read { mut answers, framed, dates, lent, stamps, .. } = reply.body else {

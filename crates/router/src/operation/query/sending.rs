@@ -42,6 +42,9 @@ impl Query {
         }
         self.redirects.advance(now, &mut self.search.per_key);
         self.given_up += self.search.give_up(now, Service::Reads, shared).len();
+        if !self.is_step_admitted(now, shared) {
+            return;
+        }
         let mut summary = None;
         let mut ready = self.search.ready(now, shared);
         self.sampling.iter_mut().for_each(|it| it.add_guesses(&self.search.per_key, &mut ready));
@@ -106,9 +109,15 @@ impl Query {
         };
         let may_choose = need != Need::Leader && slow.is_none();
         let answerer = may_choose.then(|| self.take_answerer(cell, shared)).flatten();
-        let Some(server) = answerer.or_else(|| shared.cluster.pick(now, cell, need, slow)) else {
+        let rank = self.search.ranking.rank();
+        let Some(server) =
+            answerer.or_else(|| shared.cluster.pick_for(now, cell, need, slow, rank))
+        else {
             return;
         };
+        if !self.is_admitted_by(now, server, shared) {
+            return;
+        }
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }

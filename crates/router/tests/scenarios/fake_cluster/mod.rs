@@ -16,6 +16,7 @@ use huddle_commands::changes::{Change, Written, commit_of, written};
 use huddle_router::{Answered, Options, Output, Port, Resolution, Router, Ticket, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::copies::*;
+use huddle_wire::cutoff::Cutoffs;
 use huddle_wire::data::*;
 use huddle_wire::*;
 
@@ -64,6 +65,8 @@ pub struct FakeCluster {
     pub delays: BTreeMap<ServerId, Duration>,
     /// The same, for time that they measure as a wait.
     pub queues: BTreeMap<ServerId, Duration>,
+    /// None if servers have no cutoffs. Those that aren't listed are open.
+    pub cutoffs: Option<BTreeMap<ServerId, Cutoffs>>,
     /// Leaders that refuse every write as overloaded.
     pub busy: BTreeSet<ServerId>,
     /// Servers whose sockets take nothing.
@@ -156,6 +159,7 @@ impl FakeCluster {
             delays: BTreeMap::new(),
             queues: BTreeMap::new(),
             requested_at: BTreeMap::new(),
+            cutoffs: None,
             busy: BTreeSet::new(),
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),

@@ -42,7 +42,11 @@ impl FakeCluster {
         let is_deposed = self.deposed.contains_key(&server);
         let has_missed_recovery = self.given_up.contains(&cell)
             || is_deposed && matches!(request.body, RequestBody::Commit(_));
+        let cutoffs = self.cutoffs.as_ref().map(|all| *all.get(&server).unwrap_or(&Cutoffs::OPEN));
         let body = match request.body {
+            _ if cutoffs.is_some_and(|it| request.rank > it.reads) => {
+                ReplyBody::Refused(Refusal::OverCutoff)
+            }
             _ if request.history != self.map.history() && !has_missed_recovery => {
                 ReplyBody::Refused(Refusal::WrongCell)
             }
@@ -90,7 +94,7 @@ impl FakeCluster {
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
         let waited_millis = self.queues.get(&server).map_or(0, |it| it.as_millis() as u32);
-        Reply { id: request.id, term, leader, load, waited_millis, body }
+        Reply { id: request.id, term, leader, load, waited_millis, cutoffs, body }
     }
 
     fn look_up(&self, server: ServerId, key: &[u8], wants_value: bool) -> Answer {

@@ -1,0 +1,21 @@
+//! Servers that refuse by cutoffs, beside faults and in surges.
+
+use huddle_fault_sim::{Options, run_all};
+
+#[test]
+#[ignore = "long"]
+fn cutoffs_change_no_answer_and_survive_surges() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let tally =
+        run_all(0..24, threads, Options { cutoffs: true, surges: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "router: a query waits for a cutoff",
+        "router: a query's step waits for a cutoff",
+        "router: a commit waits for a cutoff",
+        "router: a read was over its server's cutoff",
+        "router: refused a query that stayed over a cutoff",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
