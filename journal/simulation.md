@@ -147,6 +147,48 @@ Such a write must be applied before the next operation on its key, or never. Tha
 It catches the planted `ProposeFencedWrite` in one seed of four, and `RepeatFenceAtOnce` in most. A late write seldom meets a server that leads *again*, so `crates/node/tests/cluster/fences.rs` tests that.
 Over 10,000 seeds with `--stalls` broke no promise: alone, and beside mirrors, freezes, the other workloads, `--wide`, repairs and write-offs.
 
+## Flushes and races
+
+The fixes of bugs 426, 480 and 492 brought rules whose planted bugs no seed caught. Two workloads were added for them, so older seeds draw what they did.
+
+With `--workload flushes`, routers flush one database or all. Each write appends its number to its keys, so a value names every write since its key was last deleted. Then the judge needs no search:
+
+- A confirmed flush leaves no write that had ended before it began, and takes none that began after it ended. A refused one takes none.
+- One whose outcome is unknown takes none that began after it had settled, or 10 s after it had failed.
+- No transaction finds a write in part, nor does a query outside a flush. That is excused only if a cell has asked the deciding one 80 times in vain, and the flush wasn't confirmed.
+- Once faults stop, queries, transactions and a flush must succeed.
+
+It runs the client library's own driver, which is generic over its clock and network for that (`FlushCaller`). Only the search for a leader is the simulation's.
+A copy of the driver would have hidden `AskForHoldsOnce`. A paused tokio runtime needs a feature that a build of the workspace would also have turned on in the product. Neither was built.
+
+With `--workload races`, purchases race an expiry while one cell is 15 to 48 ms ahead, and watched transactions race a key that comes and goes.
+
+Chance caught few of the planted bugs, so most have an ambush.
+
+| planted bug | what it takes | seeds that catch it |
+|---|---|---|
+| `CommitAcrossFlush` | nothing | 16 of 32 |
+| `IgnoreDecidingMark` | the caller dies or pauses at the first mark | 14 of 32 |
+| `HoldBesideShares` | another router pauses in mid commit as the flush begins | 4 of 64; 1 of 48 without |
+| `WriteUnderOldHold` | a cell is away for 17 s from the first mark, and routers then reach it before the deciding cell does | 7 of 64; 1 of 48 without that order |
+| `TrustLateNewsOfHold` | the same, and a request for its hold comes again | 2 of 96; 0 of 64 without |
+| `UndecidedBesideMark` | the deciding cell's disks hang for 17 s with the mark | 3 of 64 |
+| `AskForHoldsOnce` | a cell is added while one is slow to hold and can't reach it, the caller's map is old, and writes use just those two | 3 of 64; 0 of 64 beside the usual faults |
+| `JudgeWatchEarly` | each change of the watched key is counted in another | 37 of 40 |
+| `TrustUnheardCells` | the offer's cell steps ahead, and isn't heard | 6 of 40 |
+| `ReadPastUnheardLead` | also, the purchase's disks stall | 12 of 40; 0 of 32 without |
+
+Each count is from when that ambush was added. The four rarest are caught only by the quarter of the seeds that has their ambush, so the tests try only those, and up to 200.
+
+Before [bug 502's fix](bugs/502-stalled-flush-deletes-later-writes.md), 4 of 264 seeds lost a later write, once the hang of the disks was an ambush. One of them showed its second form, after a pause. Three other failures were the workloads' own:
+
+- Two of 400 seeds of races had a read miss a purchase. A cell with two servers had doubted a step of its clocks and kept its old time, so the next step put another cell 96 ms or more ahead of that. This is outside the promises, and no cell now steps until all have caught up.
+  A read's margin runs from the earliest time of a doubt. Running it from the latest would have covered these, by reading.
+- A write was left in part after a cell had asked in vain for 8 s. The judge had counted an answer to an earlier leader, which cells ignore.
+- The last transaction, on 32 keys, didn't fit under a capacity that the operator had lowered. It tried until its deadline and ended as unreachable, not as full, which we didn't trace. The capacity is now raised again first.
+
+It leaves out the gateway, backups and recoveries beside a flush, and freezes of over 3 s ([bug 506](bugs/506-frozen-cell-deletes-later-writes.md)).
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four
@@ -199,6 +241,8 @@ These bugs can be planted in a debug or `checked` build. In a release build thei
 | reading or scanning past a prepared share, or moving its item (three bugs) | `Latest` |
 | dropping a prepared share on a timeout, or without cancelling its commit (two bugs) | `Latest` |
 | deciding a commit that was cancelled | `Latest` |
+| breaking any rule of a flush (seven bugs) | `Serializable` or `Latest`, with `--workload flushes` |
+| trusting that an unheard cell isn't ahead, or judging a watch early (three bugs) | `Serializable`, with `--workload races` |
 | preparing a share without room | `Capacity` |
 | running a commit whose outcome is forgotten, settling a late copy or out of order, or handing a locked key's slot over (four bugs) | a wrong value, by the model |
 | leaving a new log file without its header | a sound disk called damaged, by the store's crash test |

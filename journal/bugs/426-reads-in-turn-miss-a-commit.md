@@ -64,7 +64,7 @@ Their writes rest on other keys, which is what the promise is about. Showing exp
 
 A transaction on several keys also can't renew a life of under 50 ms, since it first waits for that to end.
 
-The tests are `a_cell_that_is_only_a_little_ahead_needs_to_tell_nobody`, the four after it, and their two planted bugs. The seeded simulation steps no clock by so little.
+The tests are `a_cell_that_is_only_a_little_ahead_needs_to_tell_nobody`, the four after it, and their two planted bugs. The workload of races in [the simulation](../simulation.md#flushes-and-races) catches both too.
 
 The commands were `taskset -c 0-3 huddle up --servers 9 --port 20100`, and this with `20100` on the same cores:
 

@@ -55,7 +55,7 @@ Two watches of an absent key now give different versions, which a restore compar
 But it then gave up whenever the key's slot had got another home, since a cell's deletes don't go along (`a_move_beside_a_write_in_doubt_neither_hides_its_loss_nor_repeats_it`). So the watches of restores and imports still ask for placeholders (`Commit::keeps_places`).
 Those tools first make sure of the room (bug 416), and mostly replace each placeholder at once.
 
-**Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation catches `WatchMissesAbsentKey` in 3 of 60 seeds, and `ForgetPassingKey` in 18 of 500. It caught `JudgeWatchEarly` in none of 560.
+**Tests.** `watches_evict_nothing_after_a_restart` and its neighbours in the node's `needless_eviction::`, and `commits::watches::`, which catches the two new planted bugs. The seeded simulation catches `WatchMissesAbsentKey` in 3 of 60 seeds, and `ForgetPassingKey` in 18 of 500. It caught `JudgeWatchEarly` in none of 560, until it got [a workload](../simulation.md#flushes-and-races) that counts each key that comes and goes.
 
 **Cost.** `EXEC` may give nil though an absent key hasn't changed: if its cell has since deleted or staged over 32,768 items, has taken slots, or has deleted any and restarted, or if the key has got or lost a placeholder. A minute's wait no longer causes that.
 

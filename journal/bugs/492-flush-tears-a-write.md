@@ -12,7 +12,7 @@ There was a second way. If the gateway died between two marks, or a cell was dow
 - Between its hold and its mark, a cell answers `Busy` to any share of a commit that has several. It says that it holds only once it has no prepared share with a key of that database. So each such commit is decided before the first mark, or has all its shares after their marks.
 - One cell decides. It marks first, or gives up after 1.5 s without a word from the gateway. The others ask it every 100 ms, and follow. No cell holds one flush twice, so a late request or answer can't revive a hold.
 - A cell that was down follows a mark that may be hours old. So it takes no write to that database while it has had no news of its hold for 1.5 s, or none under its present leader.
-- Once all cells hold, the gateway asks them again, since one may have given slots to a cell that it doesn't know. This rule is only argued, and has no test.
+- Once all cells hold, the gateway asks them again, since one may have given slots to a cell that it doesn't know. Without that (`AskForHoldsOnce`), the simulation finds writes left in part.
 - The gateway releases the holds after half of its deadline, pauses for 100 ms, and begins anew. Otherwise a flush beside a dead cell would fail the other cells' commits.
 - After half a second of flushes that follow each other closely, the deciding cell lets none begin until it has held none for 100 ms. Without that, four clients that kept flushing failed 3 of 8 `MSET`s in 8 s. With it none of 335 failed, and the slowest took 0.56 s.
 
@@ -27,7 +27,7 @@ There was a second way. If the gateway died between two marks, or a cell was dow
 
 The others were only argued.
 
-**Tests.** `crates/node/tests/cluster/flushes/whole_writes.rs`, with four planted bugs. The seeded simulation has no flushes. On real processes, `checks/finds/transactions/flush_tears_a_write.py`.
+**Tests.** `crates/node/tests/cluster/flushes/whole_writes.rs`, with four planted bugs. The workload of flushes in [the simulation](../simulation.md#flushes-and-races) catches them too. On real processes, `checks/finds/transactions/flush_tears_a_write.py`.
 
 **Cost.** A flush takes two more round trips, and one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
 A flush now fails while a key of its database is locked for a cell that is down.

@@ -24,3 +24,4 @@ These were only argued.
 **Cost.** While the deciding cell's disks hang in mid flush, the others take no writes to that database for 6.5 s. If the mark then gets through after 8 s, only that cell's keys go, as bug 492 describes for a cell that is out of reach.
 
 **Tests.** `a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write` and `nor_does_a_late_word_that_the_flush_is_undecided`, each with a planted bug, and the case `transactions/stalled_flush_deletes_later_writes`.
+The workload of flushes in [the simulation](../simulation.md#flushes-and-races) showed both forms before the fix, and catches both planted bugs. A cell that is frozen with its clocks is [bug 506](506-frozen-cell-deletes-later-writes.md).

@@ -5,7 +5,7 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 9] = [
+const WORKLOADS: [&str; 11] = [
     "--workload strings",
     "--workload commands",
     "--workload scripts",
@@ -14,6 +14,8 @@ const WORKLOADS: [&str; 9] = [
     "--workload clocks",
     "--workload overwrites",
     "--workload collections",
+    "--workload flushes",
+    "--workload races",
     "--workload commands --evicts",
 ];
 const MODES: [&str; 11] = [

@@ -25,12 +25,14 @@ mod clients;
 mod commands;
 mod death;
 mod faults;
+mod flushes;
 mod folder;
 mod foreign;
 mod founding;
 mod freezes;
 mod network;
 mod operator;
+mod races;
 mod reading_threads;
 mod rollbacks;
 mod routers;
@@ -114,6 +116,10 @@ pub enum Workload {
     Clocks,
     /// Most transactions only overwrite their keys, or change nothing.
     Overwrites,
+    /// They append to keys of any cells, and flush databases.
+    Flushes,
+    /// Transactions race an expiry beside a cell that is a little ahead, or a key that comes and goes.
+    Races,
 }
 
 /// How to run seeds.

@@ -78,6 +78,8 @@ impl World {
             self.send_to_server(link, ToServer::Close);
         }
         self.abandon_operations(router);
+        self.races.iter_mut().for_each(|it| it.abandon(router));
+        self.flushes.iter_mut().for_each(|it| it.abandon(router, self.now));
         self.transactions.iter_mut().for_each(|it| it.abandon(router));
         self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
     }
@@ -179,6 +181,16 @@ impl World {
                 if self.transactions.is_some() =>
             {
                 self.transaction_ended(router, output)?;
+            }
+            Output::Answered(..) | Output::Committed(..) | Output::Resolved(..)
+                if self.flushes.is_some() =>
+            {
+                self.call_beside_flushes_ended(router, output)?;
+            }
+            Output::Answered(..) | Output::Committed(..) | Output::Resolved(..)
+                if self.races.is_some() =>
+            {
+                self.race_ended(router, output)?;
             }
             Output::Answered(ticket, answered) if self.surge.is_some() => {
                 self.end_surge_query(router, ticket, Some(answered))?;

@@ -166,13 +166,15 @@ impl World {
         let now = self.servers[server].clock.read(self.now);
         if let Some(commands) = &self.commands {
             Some(commands.wall_clocks.of(server, self.now, now))
+        } else if let Some(races) = &self.races {
+            Some(races.offers.wall_clock(server, self.now, now))
         } else if let Some(lives) = self.transactions.as_ref().and_then(|it| it.lives.as_ref()) {
             Some(lives.wrong_clock.of(server, self.now, now))
         } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
             Some(crate::transactions::wall_clock(all.seed, server, self.now, now))
         } else {
             let offset_micros = self.now as i64 - now.micros as i64;
-            self.wide.is_some().then_some(WallClock { offset_micros })
+            (self.wide.is_some() || self.flushes.is_some()).then_some(WallClock { offset_micros })
         }
     }
 
@@ -221,6 +223,7 @@ impl World {
 
     fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {
         self.ambush(server, &output);
+        let Some(output) = self.take_flush_answer(server, sender, output) else { return };
         let (connection, what) = match output {
             Output::Peer(to, message) => {
                 self.checks.note_sent(self.now, &message);
@@ -330,6 +333,7 @@ impl World {
         self.note(format_args!("server {} -> server {to}: {message:?}", from.server));
         self.note_message_for_survival(from.server.0 as usize, to, &message);
         self.note_message_for_revivals(from.server.0 as usize, to, &message);
+        self.flushes.iter_mut().for_each(|it| it.silences.note_received(to, &message));
         self.step_server(to, |node, now| node.handle_peer(now, from, *message))
     }
 

@@ -21,8 +21,10 @@ use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
 use crate::death::Death;
+use crate::flushes::{self, Flushes};
 use crate::foreign::ForeignServer;
 use crate::network::{Network, Process};
+use crate::races::{self, Races};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
@@ -120,6 +122,7 @@ pub(crate) enum Event {
     /// Of a server of this group, or of any.
     Death(Option<Group>),
     StaleExclusion(StaleExclusion),
+    Flush(flushes::Event),
 }
 
 pub(crate) struct World {
@@ -134,6 +137,10 @@ pub(crate) struct World {
     pub commands: Option<Commands>,
     /// Those of the workload of transactions, likewise.
     pub transactions: Option<Transactions>,
+    /// And those of the workload of flushes.
+    pub flushes: Option<Flushes>,
+    /// And of races.
+    pub races: Option<Races>,
     pub checks: Checks,
     pub tally: Tally,
     pub is_fault_phase: bool,
@@ -166,6 +173,10 @@ impl World {
         let Options { workload, trace, .. } = options;
         let mut random = SmallRng::seed_from_u64(seed);
         let mut scenario = Scenario::choose(&mut random);
+        if workload == Workload::Flushes {
+            flushes::plan(&mut scenario, seed);
+        }
+        let races = (workload == Workload::Races).then(|| races::plan(&mut scenario));
         if options.freezes {
             crate::freezes::plan(&mut scenario);
         }
@@ -190,6 +201,8 @@ impl World {
             crate::bundles::plan(&mut scenario, seed);
         }
         let mut clients = Clients::new(seed, scenario.keys);
+        let flushes =
+            (workload == Workload::Flushes).then(|| Flushes::new(seed, &mut clients.keys));
         let commands =
             matches!(workload, Workload::Commands | Workload::Scripts | Workload::Collections)
                 .then(|| Commands::new(&mut random, servers, &mut clients.keys, options));
@@ -209,6 +222,8 @@ impl World {
             clients,
             commands,
             transactions,
+            flushes,
+            races,
             checks,
             tally: Tally::default(),
             is_fault_phase: true,
@@ -294,6 +309,12 @@ impl World {
         if self.transactions.is_some() {
             return self.conclude_transactions();
         }
+        if self.flushes.is_some() {
+            return self.conclude_flushes();
+        }
+        if self.races.is_some() {
+            return self.conclude_races();
+        }
         self.read_everything()?;
         if self.scenario.empties_first_hosts {
             self.empty_first_hosts()?;
@@ -350,7 +371,15 @@ impl World {
                 self.remove_foreign_folder();
                 return Ok(());
             }
+            Event::Flush(event) => return self.handle_flush_event(event),
             _ if !self.is_fault_phase => return Ok(()),
+            Event::FollowUpRead(_) | Event::ReadAll(_) if self.flushes.is_some() => {
+                return self.operate_beside_flushes();
+            }
+            Event::FollowUpRead(key) if self.races.is_some() => return self.look_at(key),
+            Event::ReadAll(_) if self.races.is_some() => return self.race(),
+            Event::Operation if self.races.is_some() => self.race()?,
+            Event::Operation if self.flushes.is_some() => self.operate_beside_flushes()?,
             Event::FollowUpRead(_) if self.transactions.is_some() => return self.transact(),
             Event::FollowUpRead(key) => return self.follow_up_read(key),
             Event::ReadAll(router) => return self.read_all_at(router),

@@ -13,9 +13,18 @@ fn check(options: Options) {
 #[test]
 fn each_workload_keeps_every_promise() {
     use Workload::*;
-    for workload in
-        [Strings, Commands, Scripts, Transactions, Expiries, Clocks, Overwrites, Collections]
-    {
+    for workload in [
+        Strings,
+        Commands,
+        Scripts,
+        Transactions,
+        Expiries,
+        Clocks,
+        Overwrites,
+        Collections,
+        Flushes,
+        Races,
+    ] {
         check(Options { workload, ..Options::default() });
     }
 }

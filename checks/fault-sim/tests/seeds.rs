@@ -448,20 +448,18 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetAnswerersReach
             | Bug::OverlookLastChanges
             | Bug::CountEarlierWitness => continue,
-            // No run steps clocks by so little. `commits::last_moment::` in the node's tests catches these.
-            Bug::TrustUnheardCells | Bug::ReadPastUnheardLead => continue,
-            // No run's client can tell that a key has come and gone in the log. `commits::watches::` there catches it.
-            Bug::JudgeWatchEarly => continue,
-            // No run flushes. `flushes::` in the node's tests catches these.
+            // `flushes.rs` catches these with the workload of races,
+            Bug::TrustUnheardCells | Bug::ReadPastUnheardLead | Bug::JudgeWatchEarly => continue,
+            // and these with its own.
             Bug::CommitAcrossFlush
             | Bug::HoldBesideShares
             | Bug::IgnoreDecidingMark
             | Bug::UndecidedBesideMark
             | Bug::TrustLateNewsOfHold
-            | Bug::CutBesideFlush
+            | Bug::AskForHoldsOnce
             | Bug::WriteUnderOldHold => continue,
-            // `backups::` in the node's tests catches this one.
-            Bug::CutBesideShares => continue,
+            // `backups::` in the node's tests catches these.
+            Bug::CutBesideShares | Bug::CutBesideFlush => continue,
             // Only `commits::panics::` in the node's tests has that key.
             Bug::PanicInCommand => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],

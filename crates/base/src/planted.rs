@@ -167,6 +167,8 @@ pub enum Bug {
     IgnoreDecidingMark,
     /// It takes writes under a hold that it has had no news of.
     WriteUnderOldHold,
+    /// A flush's caller doesn't ask the cells again for new ones, once all hold.
+    AskForHoldsOnce,
     /// The deciding cell calls a flush undecided while its mark is in the log.
     UndecidedBesideMark,
     /// A cell dates news of its hold by when that has arrived.
@@ -305,7 +307,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 146] = [
+    pub const ALL: [Self; 147] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -418,6 +420,7 @@ impl Bug {
         Self::HoldBesideShares,
         Self::IgnoreDecidingMark,
         Self::WriteUnderOldHold,
+        Self::AskForHoldsOnce,
         Self::UndecidedBesideMark,
         Self::TrustLateNewsOfHold,
         Self::CutBesideFlush,

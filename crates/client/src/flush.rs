@@ -4,20 +4,20 @@
 //! deletes nothing that is written much later.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, TryStreamExt};
+use huddle_base::planted::{self, Bug};
 use huddle_wire::CellId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
-use tokio::runtime::Handle;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::Instant;
 
-use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
+use crate::flush_caller::FlushCaller;
+use crate::peer_calls::REQUEST_ID;
 use crate::{Client, Error};
 
 /// The deciding cell hears from a caller that waits for others this often. Derived: two may be late.
@@ -36,8 +36,8 @@ const HASTE_DIVISOR: u32 = 10;
 
 /// A flush for which every cell is ready. Commits on several cells wait for [`Self::mark`], so call that at once. If
 /// this is dropped before then, nothing is deleted.
-pub struct Flush {
-    client: Client,
+pub struct Flush<C: FlushCaller = Client> {
+    client: C,
     id: FlushId,
     decider: CellId,
     /// Those that have been asked to hold.
@@ -48,53 +48,52 @@ pub struct Flush {
     may_be_marked: AtomicBool,
 }
 
-impl Flush {
-    pub(crate) async fn prepare(
-        client: &Client,
-        database: Option<Database>,
-    ) -> Result<Self, Error> {
-        let divisor = if client.patience.is_hasty { HASTE_DIVISOR } else { 1 };
-        let end = Instant::now() + client.inner.deadline / divisor;
+impl<C: FlushCaller> Flush<C> {
+    #[doc(hidden)]
+    pub async fn prepare(client: &C, database: Option<Database>) -> Result<Self, Error> {
+        let divisor = if client.is_hasty() { HASTE_DIVISOR } else { 1 };
+        let end = client.now() + client.deadline() / divisor;
         client.pass_guard().await?;
         loop {
             let mut flush = Self::new(client)?;
             let begin = vec![(flush.decider, FlushRequest::Begin)];
             flush.ask_all(begin, Some(end)).await.map_err(Error::Unavailable)?;
-            let released_at = end.min(Instant::now() + client.inner.deadline / HOLDING_DIVISOR);
+            let released_at = end.min(client.now() + client.deadline() / HOLDING_DIVISOR);
             let (id, decider) = (flush.id, flush.decider);
             let request = FlushRequest::Hold { database, decider };
             let reminding = async {
                 loop {
-                    sleep(REMINDER_INTERVAL).await;
+                    client.sleep(REMINDER_INTERVAL).await;
                     ask(client, id, decider, request).await;
                 }
             };
             let held = tokio::select! {
+                biased;
                 held = flush.hold(request, released_at) => held,
                 never = reminding => never,
             };
             match held {
                 Ok(()) => return Ok(flush),
-                Err(reason) if end <= Instant::now() + HOLD_AGAIN_AFTER => {
+                Err(reason) if end <= client.now() + HOLD_AGAIN_AFTER => {
                     return Err(Error::Unavailable(reason));
                 }
                 Err(_) => drop(flush),
             }
-            sleep(HOLD_AGAIN_AFTER).await;
+            client.sleep(HOLD_AGAIN_AFTER).await;
         }
     }
 
-    fn new(client: &Client) -> Result<Self, Error> {
-        let cells = BTreeSet::from_iter(client.stocked_cells());
+    fn new(client: &C) -> Result<Self, Error> {
+        let cells = BTreeSet::from_iter(client.map().stocked_cells());
         Ok(Self {
             client: client.clone(),
-            id: FlushId(RandomState::new().hash_one(())),
+            id: client.new_id(),
             decider: *cells
                 .first()
                 .ok_or_else(|| Error::Unavailable("there is no cell yet".into()))?,
             cells,
             holds: BTreeMap::new(),
-            held_at: Instant::now(),
+            held_at: client.now(),
             may_be_marked: AtomicBool::new(false),
         })
     }
@@ -117,23 +116,28 @@ impl Flush {
                     _ => return Err(given_up_by(cell)),
                 }
             }
-            self.cells.extend(self.client.stocked_cells());
+            self.cells.extend(self.client.map().stocked_cells());
             self.cells
                 .retain(|cell| self.holds.contains_key(cell) || !self.client.is_removed(*cell));
+            if planted::is_on(Bug::AskForHoldsOnce) {
+                held_before = self.holds.len();
+            }
         }
-        self.held_at = Instant::now();
+        self.held_at = self.client.now();
         Ok(())
     }
 
     /// Dooms every key that exists. The cells then delete those, whatever the caller does, and no later write.
     pub async fn mark(&self) -> Result<(), Error> {
         let too_late = || Error::Unavailable("the flush was held up for too long".into());
-        if self.held_at.elapsed() > CALLER_SILENCE_MAX && !self.may_be_marked.load(Relaxed) {
+        if self.client.now() - self.held_at > CALLER_SILENCE_MAX
+            && !self.may_be_marked.load(Relaxed)
+        {
             return Err(too_late());
         }
         self.may_be_marked.store(true, Relaxed);
         // Each round waits for a sync, so each has a deadline of its own.
-        let end = || Some(Instant::now() + self.client.inner.deadline);
+        let end = || Some(self.client.now() + self.client.deadline());
         let mark = |held_at| FlushRequest::Mark { held_at };
         let first = vec![(self.decider, mark(self.holds[&self.decider]))];
         if self.ask_all(first, end()).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
@@ -181,36 +185,31 @@ impl Flush {
         requests: Vec<(CellId, FlushRequest)>,
         end: Option<Instant>,
     ) -> Result<Vec<(CellId, FlushReply)>, String> {
-        let (mut asking, mut replies) = (JoinSet::new(), Vec::new());
-        for (cell, request) in requests {
-            let (client, id) = (self.client.clone(), self.id);
-            asking.spawn(async move {
-                let reply = ask(&client, id, cell, request);
-                match end {
-                    Some(end) if end <= Instant::now() => (cell, None),
-                    Some(end) => (cell, timeout_at(end, reply).await.ok().flatten()),
-                    None => (cell, reply.await),
-                }
-            });
-        }
-        while let Some(asked) = asking.join_next().await {
-            let (cell, reply) = asked.map_err(|error| error.to_string())?;
+        let (client, id) = (&self.client, self.id);
+        let ask_one = |(cell, request)| async move {
+            let reply = ask(client, id, cell, request);
+            let reply = match end.map(|end| end.saturating_duration_since(client.now())) {
+                Some(Duration::ZERO) => None,
+                Some(left) => within(client, left, reply).await,
+                None => reply.await,
+            };
             let silence = || format!("cell {cell} has no leader that answers in time");
-            replies.push((cell, reply.ok_or_else(silence)?));
-        }
-        Ok(replies)
+            reply.map(|reply| (cell, reply)).ok_or_else(silence)
+        };
+        FuturesUnordered::from_iter(requests.into_iter().map(ask_one)).try_collect().await
     }
 }
 
-impl Drop for Flush {
-    /// Without a runtime the cells wait until its silence is too long.
+impl<C: FlushCaller> Drop for Flush<C> {
     fn drop(&mut self) {
-        let runtime = Handle::try_current().ok().filter(|_| !*self.may_be_marked.get_mut());
-        let Some(runtime) = runtime else { return };
+        if *self.may_be_marked.get_mut() {
+            return;
+        }
         for &cell in &self.cells {
             let (client, id) = (self.client.clone(), self.id);
-            runtime.spawn(async move {
-                timeout(client.inner.deadline, ask(&client, id, cell, FlushRequest::Release)).await
+            self.client.detach(async move {
+                within(&client, client.deadline(), ask(&client, id, cell, FlushRequest::Release))
+                    .await;
             });
         }
     }
@@ -218,7 +217,7 @@ impl Drop for Flush {
 
 /// Asks until the cell is ready. None if it has been silent for a deadline.
 async fn ask(
-    client: &Client,
+    client: &impl FlushCaller,
     flush: FlushId,
     cell: CellId,
     request: FlushRequest,
@@ -228,32 +227,39 @@ async fn ask(
         let answer = async {
             // A removed cell has no keys.
             while !client.is_removed(cell) {
-                match ask_leader(client, cell, &control).await {
+                match client.ask_cell(cell, &control).await {
                     Some(Notice::Flush { reply, .. }) => return reply,
-                    _ => sleep(ASK_AGAIN_AFTER).await,
+                    _ => client.sleep(ASK_AGAIN_AFTER).await,
                 }
             }
             FlushReply::Swept
         };
         let silence = async {
             for _ in 0..SILENCE_PARTS {
-                sleep(client.inner.deadline / SILENCE_PARTS).await;
+                client.sleep(client.deadline() / SILENCE_PARTS).await;
             }
         };
         let reply = tokio::select! {
+            biased;
             reply = answer => reply,
             () = silence => return None,
         };
         if reply != FlushReply::NotYet {
             return Some(reply);
         }
-        sleep(ASK_AGAIN_AFTER).await;
+        client.sleep(ASK_AGAIN_AFTER).await;
     }
 }
 
-async fn ask_leader(client: &Client, cell: CellId, control: &Control) -> Option<Notice> {
+async fn within<T>(
+    client: &impl FlushCaller,
+    span: Duration,
+    answer: impl Future<Output = Option<T>>,
+) -> Option<T> {
     tokio::select! {
-        notice = client.ask_needed_leader(cell, control, ANSWER_TIMEOUT) => notice.ok(),
+        biased;
+        answer = answer => answer,
+        () = client.sleep(span) => None,
     }
 }
 

@@ -11,6 +11,7 @@ mod dialer;
 mod driver;
 mod dump;
 mod flush;
+mod flush_caller;
 mod generation;
 mod heavy;
 mod keyspace;
@@ -41,6 +42,8 @@ pub use commit::{CommitError, Pending};
 pub use contacts::Contacts;
 pub use dump::DumpPage;
 pub use flush::Flush;
+#[doc(hidden)]
+pub use flush_caller::FlushCaller;
 pub use huddle_base::Time;
 pub use huddle_base::UnixMillis;
 pub use huddle_commands::changes::{Change, Edit, Written};

@@ -15,6 +15,8 @@ impl World {
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
         let is_idle = self.clients.is_idle()
             && self.transactions.as_ref().is_none_or(Transactions::is_idle)
+            && self.flushes.as_ref().is_none_or(crate::flushes::Flushes::is_idle)
+            && self.races.as_ref().is_none_or(crate::races::Races::is_idle)
             && self.commands.as_ref().is_none_or(Commands::is_idle);
         if !(processes_awake && routers_up && is_idle) {
             return Some("a router is down, or an operation has no answer".into());

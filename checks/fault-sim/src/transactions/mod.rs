@@ -184,11 +184,11 @@ impl Transactions {
     }
 }
 
-fn numbers_in(list: &[u8]) -> Vec<usize> {
+pub(crate) fn numbers_in(list: &[u8]) -> Vec<usize> {
     list.as_chunks().0.iter().map(|&number| u16::from_le_bytes(number).into()).collect()
 }
 
-fn step(name: &str, key: &Bytes, words: impl IntoIterator<Item = Vec<u8>>) -> Step {
+pub(crate) fn step(name: &str, key: &Bytes, words: impl IntoIterator<Item = Vec<u8>>) -> Step {
     let row = huddle_commands::find(name.as_bytes()).expect("it is a command");
     let words = [key.clone()].into_iter().chain(words.into_iter().map(Bytes::from)).collect();
     Command::new(row, Database::default(), words)

@@ -1,5 +1,6 @@
 //! A flush deletes every key that is older than its marks, and no other, whatever happens meanwhile.
 
+mod frozen_cell;
 mod whole_writes;
 
 use bytes::Bytes;
