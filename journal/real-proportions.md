@@ -143,6 +143,18 @@ becomes of each read. The runs have `scale=0.3,hours=4`, 120 servers, `--rate 90
 of those, since moves had bid the permits up. Our reading, which we didn't test, is that the forecast for copies takes a forgotten rent for a group that has ended. Moves suffer less,
 because their table admits fewer items when it is crowded, and their forecast comes from a sample that is never dropped while silent.
 
+## A second model's check on real processes
+
+These are single runs of a debug build, on four cores of a busy machine. They found one bug, [509](bugs/509-start-needs-proc-meminfo.md).
+
+- **Reads at any holder.** On 33 servers, lone `GET`s of four shared keys went to 21 or 22 servers each, and all 160 reported fan-outs matched a packet capture. Beside writes, transactions, expiry,
+  ordered moves, three pauses and two kills, 64,000 reads gave no old or torn value and no error. The slowest took 0.1 s. The cluster didn't grow meanwhile.
+- **`admin evidence-bytes`** worked on a folder of 0.7 and just after a coordinator was killed, refused bad values, and outlasted a restart and a recovery.
+- **Growing the evidence** in cells of 300,000 items took about 52 MiB more on each leader. The slowest query took 133 ms in those seconds, and 18 to 89 ms in the others.
+- **Gathering on 24 servers,** over the last 1,000 of 5,000 queries: groups with three written shared items touched 1.06 servers, and 1.02 with 0.7. Overlapping groups touched 1.25, and 1.10 with 0.7,
+  which agrees with section 3's cost. `huddle demo` ended its seasons at 1.06, and 0.7's at 1.02.
+- By its code, `sysinfo` reads only the limit of the topmost control group in sight. That is a container's, but not a systemd unit's `MemoryMax`. We ran under neither limit.
+
 ## What is left
 
 - That workload needs more than 64 MiB, which a leader can't fill in one go, or a table of rents that samples when it is crowded. The status is silent about it, since no setting helps.
