@@ -5,7 +5,7 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 11] = [
+const WORKLOADS: [&str; 10] = [
     "--workload strings",
     "--workload commands",
     "--workload scripts",
@@ -15,7 +15,6 @@ const WORKLOADS: [&str; 11] = [
     "--workload overwrites",
     "--workload collections",
     "--workload flushes",
-    "--workload races",
     "--workload commands --evicts",
 ];
 const MODES: [&str; 11] = [
@@ -37,6 +36,9 @@ const RECOVERY_MODES: [&str; 3] = [
     "--wide --recoveries --freezes",
     "--wide --recoveries --freezes --bundles",
 ];
+/// Races need their own keys, and cells whose servers stay.
+const RACES: [&str; 3] =
+    ["--workload races", "--workload races --stalls", "--workload races --siblings --freezes"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,7 +56,7 @@ pub struct Args {
 pub fn run(Args { first, seeds, more }: &Args) -> anyhow::Result<()> {
     let mut replays = Vec::new();
     let usual = WORKLOADS.into_iter().flat_map(|it| MODES.map(|mode| format!("{it}{mode}")));
-    for options in usual.chain(RECOVERY_MODES.map(String::from)) {
+    for options in usual.chain(RECOVERY_MODES.into_iter().chain(RACES).map(String::from)) {
         println!("== {options}");
         let line = format!("{SIMULATION} {options}");
         let mut command = shell::command(&format!("{line} --first {first} --seeds {seeds}"));

@@ -93,6 +93,10 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if args.workload == Workload::Races && (args.wide || args.ambushes) {
+        eprintln!("the workload of races can't be combined with --wide or --ambushes");
+        return ExitCode::FAILURE;
+    }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let options = Options {
         workload: args.workload,
