@@ -209,6 +209,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [full-network](full-network.md) | Why do answers collapse when the network is offered more than it carries? |
 | [overload](overload.md) | How do gateways and routers stay useful when they are offered too much? |
 | [measured-waits](measured-waits.md) | Can routers steer by the waits that servers measure? |
+| [cutoffs](cutoffs.md) | Can servers decide what to refuse? |
 | [checks-in-a-surge](checks-in-a-surge.md) | Should a router with a backlog use witnesses or checks? |
 
 ## Checks and bugs

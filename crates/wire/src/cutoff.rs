@@ -7,9 +7,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RequestId;
-use crate::data::{Refusal, Reply, ReplyBody, Stamp};
-
 /// A random number between 0 and 1, times the number of servers that are asked. Lower goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(u32);
@@ -54,22 +51,5 @@ impl Cutoffs {
     pub fn risen(self, span: Duration) -> Self {
         let factor = Self::RISE.powi(span.div_duration_f32(Self::INTERVAL) as i32);
         Self { reads: self.reads.times(factor), commits: self.commits.times(factor) }
-    }
-}
-
-/// What a server reads of a request before it decides to decode the rest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "they are as in the request")]
-pub struct Heading {
-    pub id: RequestId,
-    pub sent: Stamp,
-    pub rank: Rank,
-}
-
-impl Heading {
-    /// The reply if it is over the cutoff. That says nothing of the server's cell.
-    pub fn refusal(self) -> Reply {
-        let body = ReplyBody::Refused(Refusal::OverCutoff);
-        Reply { id: self.id, term: 0, leader: None, load: 0, waited_millis: 0, cutoffs: None, body }
     }
 }

@@ -40,6 +40,23 @@ pub struct Request {
     pub body: RequestBody,
 }
 
+/// What a server reads of a request before it decides to decode the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are as in the request")]
+pub struct Heading {
+    pub id: RequestId,
+    pub sent: Stamp,
+    pub rank: Rank,
+}
+
+impl Heading {
+    /// The reply if it is over the cutoff. That says nothing of the server's cell.
+    pub fn refusal(self) -> Reply {
+        let body = ReplyBody::Refused(Refusal::OverCutoff);
+        Reply { id: self.id, term: 0, leader: None, load: 0, waited_millis: 0, cutoffs: None, body }
+    }
+}
+
 /// The last bits of the milliseconds on one process's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp(u16);

@@ -8,7 +8,7 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::copies::{Fence, FenceNews};
-use huddle_wire::cutoff::{Cutoffs, Heading, Rank};
+use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::*;
 use huddle_wire::framed::Span;
 use huddle_wire::snapshot::{Age, Dates, Entry, Origin, Repeat};

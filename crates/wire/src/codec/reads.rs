@@ -15,8 +15,9 @@ use serde::de::DeserializeOwned;
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::CellId;
 use crate::ask::Told;
-use crate::cutoff::Heading;
-use crate::data::{Answer, CopyOffer, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
+use crate::data::{
+    Answer, CopyOffer, Heading, Read, ReadMode, Reply, ReplyBody, Request, RequestBody,
+};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use crate::keys::Keys;
 

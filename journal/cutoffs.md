@@ -1,0 +1,133 @@
+# Can servers decide what to refuse?
+
+**The problem.** Routers guess at overload from delays, with [windows](measured-waits.md), [a limit and pacing](overload.md). One of hundreds sends each server a few requests a second,
+which is too few to steer by. Offered twice its peak, a cluster whose servers are full answers under half of it, and takes many seconds to come back.
+
+So each server now has a *cutoff*, and work has a *rank*. **This is off unless servers are started with the hidden option `--cutoffs`.** Routers follow the servers.
+With it off, each request and reply is one byte longer, and routers draw no more random numbers than before.
+
+## What was built
+
+| rule | where |
+|---|---|
+| A rank is a random number from 0 to 1, times the number of servers that a step asks. All requests of the step carry it. | `crates/wire/src/cutoff.rs` |
+| A server reads a request's rank from its first bytes, and refuses a read that is over its cutoff. Every reply has the cutoffs. | `crates/server/src/data_port.rs` |
+| Every 10 ms a cutoff rises by 5%. It falls instead if the mean wait has been over 15 ms three times in a row, and isn't shrinking. A second one, for commits, aims at 50 ms. | `crates/node/src/cutoff.rs`, which the real server and both simulations share |
+| A router believes a cutoff for 0.5 s, and takes it to rise meanwhile. It prefers a replica with room. | `crates/router/src/overload/cutoffs.rs` |
+| A query or commit that is over a cutoff stays unsent, and is ranked again every 20 ms. Those that wait for one cell may have a quarter of the router's keys. Queries are shed as before, but apart from the others. | `unsent.rs` there |
+| Once a server has answered, a query's rank is quartered, and again for each 20 ms that a step waits. | `cutoffs.rs` there |
+| A step that is over four times as wide as the query was ranked is new work. So is each round after the second. | that, and `crates/router/src/operation/query/ranking.rs` |
+| Pacing, windows and the usual wait are off. The limit on bytes excuses any wait that a server reports. | each use of `are_in_use` |
+
+## Where it departs from the design
+
+The design came from a model without writes, stalls, a network or unsent operations.
+
+- **The aim is 15 ms, not 5, and the fall is 15 to 30%, by the wait.** With 5 ms, machines that stall refused 5% of the queries at two thirds of the peak.
+- **The mean wait stands in for "the queue never emptied".** Connections take turns, so a light one never waits, however long another's backlog is.
+- **A cutoff falls from the highest rank that has come,** and not from where it rested. From rest, it would take 0.35 s to have any effect.
+- **It doesn't fall while the queue drains,** and routers take it to rise. See the wrong guesses.
+- **Later steps go first by their rank, and not by their place in a queue.** Requests are still served in the order of their connection.
+- **Only routers hold commits back.** A server can't refuse one unread, since it may be a copy of one that was applied.
+- **A holder's refusal causes no detour.** The query waits for it. [A trial](#tuning) that chose the likelier way made no clear difference, but no run had a hot holder.
+
+## Figures
+
+### In virtual time
+
+    cargo run --release -p huddle-large-run -- --servers 48 --gateways 48 --server-message 150 --step 2 \
+        --rates 3:1500,14:4000,28:4000 --surge 16+6 --surge-times 3 --seed 4 [--cutoffs]
+
+Messages are made dear, so that servers fill before networks do. With seed 1, a slow climb then peaked at about 6,300 queries a second. We didn't find each seed's own peak.
+The load is 4,000, and a surge is 12,000 or 30,000. Nothing was tuned to seeds 4 and 5. Figures are queries answered a second, in steps of 2 s, and no answer was wrong.
+
+| case, seed | control | before | during | after | writes that failed during it |
+|---|---|---|---|---|---|
+| twice the peak, 4 | older | 2,402 | 4,070, 2,392, 2,106 | 709, 878, 1,567 | 282 |
+| | cutoffs | 3,880 | 6,364, 5,493, 8,601 | 3,437, 3,824, 3,998 | 205 |
+| | older, with `--stamps` | 1,332 | 2,913, 2,215, 2,298 | 1,067, 1,312, 1,797 | 89 |
+| | cutoffs, with `--stamps` | 3,583 | 8,719, 7,006, 7,554 | 3,183, 3,720, 3,936 | 115 |
+| twice the peak, 5 | older | 2,568 | 4,126, 1,911, 1,355 | 679, 655, 991 | 197 |
+| | cutoffs | **2,142** | 4,679, 3,586, 4,584 | 2,212, 2,999, 3,668 | **419** |
+| five times, 4 | older | 2,144 | 2,091, 605, 651 | 125, 420, 1,722 | 1 |
+| | cutoffs | 2,838 | 5,430, 3,464, 5,373 | 2,147, 3,122, 3,784 | **4,149** of 18,000 |
+| `--slow-cell 16+6`, 4 | older | 1,941 | 1,973, 2,055, 2,147 | 2,270, 1,981, 2,647 | 164 |
+| | cutoffs | 3,132 | 2,848, 2,756, 2,824 | 3,698, 3,962, 3,997 | 151 |
+
+Twice the peak got 108 and 68% of it, against 45 and 39%. Five times got 76%, against 18%. The aims are 80 and 65%. **No run met the aim that nothing fails from 2 s afterwards.**
+Neither control had got over the cold start when the trouble began, so these runs mix the two. Answers took seconds in every surge, since this run's gateways shed nothing, and the first rows of a surge count answers that came after it.
+With cutoffs, seed 5 had one election in the surge.
+
+**A cold start can be slower.** Offered 6,000 from the start, seed 4 answered them all after 26 s with the older control, and 5,769 with cutoffs, whose median still took 1.5 s. We suspect that the width starves the queries whose sets have yet to gather.
+
+At the default prices, networks fill first. An early build then answered 10,100 a second of 24,000, against 10,500 with the older control (seed 1).
+
+### In the fault simulation
+
+    cargo run --profile checked -p huddle-fault-sim -- --surges --cutoffs --first 1000 --seeds 100
+
+While there are faults, each server's cutoffs take it to be full for a quarter of the time. No answer was wrong in these 100 seeds, nor in 30 with stamps, bundles and reading threads.
+**Six of the 100 surges missed their aims,** though none of the 48 that we tuned to did. Five answered from 71% to just under 80% of the capacity, and seed 1058 answered 385 of 451 queries promptly afterwards.
+The older control passes such surges. So CI's test with cutoffs demands every promise but that one.
+
+### On real processes
+
+36 servers, 40 gateways of one thread and the benchmark shared four cores of a very busy machine, with `tallow` at a scale of 0.05 and 256 bytes. We offered what a closed loop of 80 got, over 160 connections, and twice that for 6 s.
+No answer was wrong. Each figure counts the queries of one second that were ever answered, and the median took up to 12 s.
+
+| control | closed loop | in the surge | in the 7 s after it |
+|---|---|---|---|
+| older | 2,022 | 3,480, 1,932, 836, 495, 457, 398 | 324, rising to 1,670 |
+| older | 2,144 | 4,223, 3,347, 1,409, 479, 255, 176 | 124, rising to 1,409 |
+| cutoffs | 1,957 | 3,619, 2,542, 1,439, 1,226, 1,293, 1,283 | 625, rising to **871** |
+
+So the surge's last seconds got 65% of the peak, against 8 to 23%. **But it recovered more slowly,** at a load that leaves no room for working off a backlog. We didn't trace why, or whether gateways were the limit.
+
+## Tuning
+
+These are the surge of twice the peak with seed 1, one run each, from when the run's routers still shed their own backlog. Small changes reshuffle a run, so trust only large differences.
+
+| the control | answered a second in the surge | failed in the 2 s before it | and from 4 to 6 s after it |
+|---|---|---|---|
+| the older one | 2,114, 502, 1,397 | 345 | 1,378 |
+| as designed: 5 ms, falling by 15% once most requests have been late for 20 ms | 5,039, 5,650, 6,159 | 440 | 190 |
+| 20 ms, after 50 ms | 3,438, 4,051, 6,064 | 1,412 | 214 |
+| the same, falling by 7%, and rising by half above a rank of 1 | 2,381, 1,417, 4,339 | 0 | 0 |
+| 20 ms, after 100 ms, with that rise, rising beliefs and detours | 2,985, 3,364, 5,452 | 4 | 0 |
+| a mean of 15 ms, falling by up to half, and rising by 15% without a queue | 5,992, 5,055, 5,622 | 321 | 85 |
+| the same at 8 ms | 5,715, 5,282, 5,758 | 948 | 492 |
+| the same at 15 ms, with rising beliefs and detours | 6,094, 5,716, 5,902 | 214 | 0 |
+| **15 ms, falling by up to 30%, and rising by 5%** | 6,666, 5,676, 5,738 | 33 | 1 |
+
+That last control then had seed 2, whole and with one rule left out.
+
+| | answered a second in the surge | writes that failed in it |
+|---|---|---|
+| whole | 6,841, 6,341, 6,519 | 65 |
+| ranks without widths | 8,216, 5,354, 5,206 | 157 |
+| later rounds keep their rank | 7,808, 5,685, 5,497 | 332 |
+
+## Wrong guesses
+
+- **That patience is harmless.** Slow controls refused nothing below the peak, but let the first second of a surge build a queue. Two thirds of the queries then repeated, and that outlasted the queue.
+- **That a fall should go on while the wait is long.** The wait is of requests from before the last cut. The cutoff fell for as long as the queue drained, and the servers then idled.
+  In the fault simulation, which demands 80% of the capacity, 2 of 24 surges failed. We first tuned: rising beliefs left 8 of 60, a longer aim 6 of 48, a gentler fall 6 of 48, and all three 2 of 48.
+  With rising beliefs, and no fall while the wait shrinks, none of those 48 failed.
+- **That a query has begun once it has been sent.** A refused query then got the head start, and came back under any cutoff within 80 ms. We found that through a scripted test, and didn't measure its cost.
+- **That the large run fills its servers.** At its default prices the machines' networks fill first, and no server sees that queue.
+
+## What is left
+
+1. **Queries fail below the peak, and for over 2 s after a surge.** We suspect slow machines that are full of their peers' messages, which no cutoff reduces. Shedding then makes it worse, since an unsent query has only five draws during a spell.
+   Where its caller sheds, it waits up to 2 s instead, and holds up its connection. Trace that, and the slow recovery on real processes.
+2. **The fixed order of work is only what it was:** peers' messages come before each 2 ms of requests. Moves, copies, lists and signs must come last, with a twentieth of the time. Pings and signs of life are never refused.
+3. **A full network moves no cutoff,** and the pacing that covered it is off. A server might count each request's transit beyond its connection's lowest. Run 399 servers before deleting `starvation.rs`.
+4. **Servers don't refuse commits,** so a router that has heard no cutoff sends them all. The commits' cutoff goes by the wait for the thread, and not for the log or for a lock. A commit's later attempts, locks, scans and new connections aren't ranked.
+5. **A query that a server has refused waits among the running ones,** since it has a fan-out to report. It isn't shed, and ends as unreachable at its deadline.
+6. With several threads, each has its own cutoffs, and none sees the queue for the node's thread or for the disk. Siblings don't share what they have heard.
+7. Signals still cross. While any cutoff is low, `has_queues` lets a gateway shed, and changes its choice of witnesses. The debt in `holders.rs` and the limit of reads after a refusal remain.
+8. Operators can't see a cutoff. Its refusals count among the old requests.
+9. Not tested: a hot holder, a dead zone, a leader's death, `bazaar`, and whether queries that don't need a slow cell fail, which the large run doesn't tell apart.
+   `convoys.rs` has no cutoffs, and the fault simulation has them only for strings. The rules have scripted tests, and no planted bugs; the limit's excuse and the hook for later rounds have neither. No test on real processes is in CI.
+10. Make those six surges pass, and then demand that in `checks/fault-sim/tests/cutoffs.rs`.
+11. Then delete `starvation.rs`, `window.rs`, `usual_wait.rs`, all of `turns.rs` but the bound on commits, the option, and every `are_in_use` and `has_cutoffs`.
