@@ -1,6 +1,6 @@
 # 500. Calls of a rate limiter fail because they share a commit
 
-**Fixed.** A model testing [bug 479's fix](479-commit-outlives-its-own-expiry.md) found it, and no release has it. Nobody else has checked this fix.
+**Fixed.** A model testing [bug 479's fix](479-commit-outlives-its-own-expiry.md) found it, and no release has it.
 
 **How it showed.** A limiter read its key, and then set it with `PXAT` to 1 ms after `TIME`. One client always succeeded. With four, 15 of 20 calls got `UNAVAILABLE` after 2.7 s, where 0.7 failed none.
 
@@ -14,3 +14,5 @@ Excusing an expiry of another call would bring bug 479 back: a reader after that
 **Cost.** While such a key's life is shorter than a commit, it takes one call for each commit, as it didn't in 0.7. With 48 clients and a debug build on four crowded cores, none failed, but a life of 1 ms gave 120 calls a second, where 20 ms gave 1,350. Some hundreds of clients would miss their deadline.
 
 **Tests.** `calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help`, and the case `record/limiters_miss_each_others_expiry`.
+
+**Checked** by another model, which found [bug 510](510-late-script-fails-its-neighbours.md). Otherwise none of 2,000 calls failed, and every count was exact: limiters, locks, pipelines and plain readers beside them, on one cell and on two.

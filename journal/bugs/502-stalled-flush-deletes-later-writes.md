@@ -1,6 +1,6 @@
 # 502. A flush whose deciding cell stalls deletes writes that came long after it
 
-**Fixed.** A model testing [bug 492's fix](492-flush-tears-a-write.md) found it, and no release has it. Nobody else has checked this fix.
+**Fixed.** A model testing [bug 492's fix](492-flush-tears-a-write.md) found it, and no release has it.
 
 **How it showed.** The disks of the deciding cell hung for 14 s, just before its mark. `FLUSHALL` gave `UNKNOWN`. Another cell then confirmed 93 `SET`s, and all of them were deleted once the disks worked again.
 Writes on several cells failed all that time, though they needed no key of the stalled cell. Release 0.7 lost none, and failed none.
@@ -25,3 +25,5 @@ These were only argued.
 
 **Tests.** `a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write` and `nor_does_a_late_word_that_the_flush_is_undecided`, each with a planted bug, and the case `transactions/stalled_flush_deletes_later_writes`.
 The workload of flushes in [the simulation](../simulation.md#flushes-and-races) showed both forms before the fix, and catches both planted bugs. A cell that is frozen with its clocks is [bug 506](506-frozen-cell-deletes-later-writes.md).
+
+**Checked** by another model, which found no loss in over 20 flushes on real processes. The deciding cell's disks, or only its followers', hung for 2.5 to 10 s, while that cell, its leader or another's was killed, or another cell or the gateway was paused. No write that began after the flush's reply was deleted, nor one that began much over 1.5 s after the first mark. No link was cut.

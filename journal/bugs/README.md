@@ -498,6 +498,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |
 | [499](499-commit-lands-after-subscribers-return.md) | A transaction takes effect after its subscribers have come back, and they never hear of it | **open** |
 | [500](500-limiters-miss-each-others-expiry.md) | Calls of a rate limiter fail because they share a commit | fixed |
+| [510](510-late-script-fails-its-neighbours.md) | Scripts fail beside one that can't meet its own expiry | **open** |
 | [501](501-report-damages-a-streamed-backup.md) | `backup --to -` exits with 0, though its own report has damaged the stream | fixed |
 | [503](503-simulated-hashing-has-a-cache.md) | `simulate --policy hash` reports a small part of hashing's fan-out | fixed |
 | [502](502-stalled-flush-deletes-later-writes.md) | A flush whose deciding cell stalls deletes writes that came long after it | fixed |
