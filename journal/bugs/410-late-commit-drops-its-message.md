@@ -34,4 +34,4 @@ We kept `owed.rs`. A gateway can still be cut off during its turn, and subscribe
 **Tests.** `a_transaction_never_goes_on_without_a_turn` replaces a test which expected it to go on. The case's `--dies` form failed on 0.7, and passes.
 The case assumed that the cut-off transaction commits. It now accepts a refusal too, checks that this wrote nothing, and compares all that was heard with all that was saved.
 
-**Checked by another model.** The cases pass, and the changed one still fails for any gap that an open subscriber has. But the corner above is real, even without a cut: it is [bug 499](499-commit-lands-after-subscribers-return.md).
+**Checked by another model.** The cases pass, and the changed one still fails for any gap that an open subscriber has. But the corner above is real, even without a cut: it was [bug 499](499-commit-lands-after-subscribers-return.md), which is now fixed.

@@ -1,6 +1,6 @@
 # 499. A transaction takes effect after its subscribers have come back, and they never hear of it
 
-**Open.** A model testing [bug 410's fix](410-late-commit-drops-its-message.md) found it. That fix's author had foreseen one form.
+**Fixed.** A model testing [bug 410's fix](410-late-commit-drops-its-message.md) found it. That fix's author had foreseen one form.
 
 **How it showed.** A transaction had its turn, but its gateway's packets to the key's cell were lost for a moment. The gateway was killed, and the hub closed the subscriber. That subscribed again, and read the old value.
 Then the dead gateway's kernel sent the commit again. The key changed, and the subscriber stayed open and heard nothing, so a cache that it keeps stays stale.
@@ -8,11 +8,27 @@ The same happens if the hub is killed too, or if the gateway loses its turn by b
 
 **Cause.** The hub closes subscribers when it takes a turn away. But cells know nothing of turns, so the commit of a lost turn may still take effect at any later time.
 
-**Fix.** None was tried. These are the leads.
+There was a fourth form. A gateway that gives a commit up as `UNKNOWN` has the subscribers closed, and ends its turn. If it then dies, nobody is left to close them again.
+
+**Fix.** The hub grants each turn with an *era*: its term, and a count of the commits that it has lost track of. That count rises when it takes a turn away, and when a gateway says that messages were dropped.
+The commit carries the era. The deciding cell's entry stores it with its own index (`Landings`, format 10). Readers of the other shares wait for that entry's verdict, so it is the only one that matters.
+
+`Landings` answers one question: what is the earliest era of the commits after a given entry? It has 16 rows at most, and joining two can only make an answer earlier. Every report of the cell has all of it.
+If a report shows a commit of a past era that the hub hadn't heard of, the hub closes the audiences of all turns lost since that era. If the era is an earlier hub's, it closes everybody.
+
+So either the hub hears of the commit before it loses the turn, and the first closing follows the commit, or it hears of it afterwards, and closes them again. No clock counts, and any report may be lost, late or repeated.
+
+**Other ways.**
 
 - The hub could have the keys' cells refuse the lost turn's commit, and only then close the subscribers. A new hub doesn't know the old turns, so it would have to do that for a whole term, at every cell, and a cell that is down would hold subscribers up.
-- The commit could carry its channels, and its cell announce them as it does a key's events. The hub would close the subscribers unless that turn is held, or has published. That needs no bound on delays, but it adds to the log.
+- The cell could announce each commit's turn as it does a key's events. This was the first plan. But it costs a message for each commit, and a cell's election loses announcements. A hub never knows that no turn of an earlier hub is left, so each such gap would close everybody. A new hub also judges gaps by their age, which trusts clocks.
 - Closing them again after some seconds would only narrow the gap, since a kernel resends for minutes.
 
-**Test.** The case `record/commit_lands_after_its_subscribers_are_back` in `checks/finds` is expected to fail, also with `--cut` and `--election`.
+**Cost.** Each share's request and entry, and each report, grow by one byte. A commit in a turn also stores one small record. A cluster in which no transaction publishes stores nothing, and closes nobody.
+
+- The second closing waits for the cell's next report, which is due every second. Until then the subscriber may hear later messages. A living gateway still has it closed at once, so we kept that, and it may be closed for both reasons.
+- An era doesn't tell a lost turn from those held beside it. So a lost turn's audience may be closed again by the next report of each cell that had such commits.
+- A new hub closes everybody at the first report of each cell that has ever decided a commit in a turn. Such cells report as soon as they hear of the new hub, so that usually precedes the subscribers' return.
+
+**Tests.** `lost_turns::` in the node's tests has the stories in virtual time, with five planted bugs, and the hub's own tests have a sixth. The case `record/commit_lands_after_its_subscribers_are_back` in `checks/finds` has three forms and a control.
 At first it dropped packets by the gateway's Unix group, and showed the bug only by luck: a dead process's packets have no group.

@@ -496,7 +496,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [494](494-lru-keeps-unread-copies.md) | With bundles, LRU keeps keys that nobody reads, and evicts those that are read | fixed |
 | [496](496-gathering-fills-a-cell.md) | Reads alone fill a cell, and writes then get `FULL` though the cluster has room | fixed |
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |
-| [499](499-commit-lands-after-subscribers-return.md) | A transaction takes effect after its subscribers have come back, and they never hear of it | **open** |
+| [499](499-commit-lands-after-subscribers-return.md) | A transaction takes effect after its subscribers have come back, and they never hear of it | fixed |
 | [500](500-limiters-miss-each-others-expiry.md) | Calls of a rate limiter fail because they share a commit | fixed |
 | [510](510-late-script-fails-its-neighbours.md) | Scripts fail beside one that can't meet its own expiry | **open** |
 | [501](501-report-damages-a-streamed-backup.md) | `backup --to -` exits with 0, though its own report has damaged the stream | fixed |

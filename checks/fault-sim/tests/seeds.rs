@@ -439,6 +439,13 @@ fn every_planted_bug_is_caught() {
             | Bug::HideUseOfCopies
             | Bug::EvictBetweenReports
             | Bug::RefillVictims => continue,
+            // No run publishes. `lost_turns::` in the node's tests catches these, and `hub::` the last.
+            Bug::ForgetLostTurn
+            | Bug::ForgetUnknownCommit
+            | Bug::IgnoreEarlierHubsTurns
+            | Bug::JudgeOnlyLastLanding
+            | Bug::ForgetLandings
+            | Bug::RepeatEras => continue,
             // Any write may be refused beside faults. `room_for_writes::` in the node's tests catches these.
             Bug::GatherUntilFull | Bug::KeepGuestsUntilFull | Bug::RefuseBesideGuests => continue,
             // No answer rests on a lease. `random::` in the replica's tests catches this.

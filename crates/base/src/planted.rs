@@ -229,6 +229,18 @@ pub enum Bug {
     JudgeByLaterNews,
     /// A query is taken to precede any other, if it had heard of its own answers when it began.
     OrderByOwnStart,
+    /// The hub closes a lost turn's subscribers only once, though its commit may come later.
+    ForgetLostTurn,
+    /// It does so if a gateway has given a commit up.
+    ForgetUnknownCommit,
+    /// It closes nobody for a commit in a turn of an earlier hub.
+    IgnoreEarlierHubsTurns,
+    /// A hub that starts afresh within its term counts its eras from zero.
+    RepeatEras,
+    /// A commit in a held turn hides an earlier one in a lost turn.
+    JudgeOnlyLastLanding,
+    /// A cell doesn't store where commits in turns have taken effect.
+    ForgetLandings,
     /// A router takes its own copies to be no newer than the query.
     MixCopies,
     /// It takes a bundle's copies to be.
@@ -307,7 +319,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 147] = [
+    pub const ALL: [Self; 153] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -318,6 +330,12 @@ impl Bug {
         Self::MixOwnersAnswers,
         Self::JudgeByLaterNews,
         Self::OrderByOwnStart,
+        Self::ForgetLostTurn,
+        Self::ForgetUnknownCommit,
+        Self::IgnoreEarlierHubsTurns,
+        Self::RepeatEras,
+        Self::JudgeOnlyLastLanding,
+        Self::ForgetLandings,
         Self::MixCopies,
         Self::MixBundledCopies,
         Self::ForgetDelete,

@@ -336,6 +336,15 @@ impl Cell {
         std::mem::take(&mut self.announcing.ready)
     }
 
+    /// A new hub closes its subscribers when it first hears of earlier hubs' turns. That is best done before it has any.
+    pub fn handle_new_hub(&mut self) {
+        if let Some(leader) = &mut self.leader
+            && self.context.state.landings.earliest_after(0).is_some()
+        {
+            leader.report_now();
+        }
+    }
+
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
         let leader = self.leader.as_mut()?;

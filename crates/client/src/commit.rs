@@ -76,6 +76,7 @@ impl Client {
         keeps_to_one_cell: bool,
     ) -> Result<Committed, CommitError> {
         let Patience { is_hasty, ends_by, span } = self.patience;
+        let commit = Commit { era: self.era, ..commit };
         let usual = Terms::new(clock::now(), ends_by.unwrap_or(Time::NEVER));
         let terms = Terms { span, is_hasty, keeps_to_one_cell, ..usual };
         let (result, outcome, contacts) =

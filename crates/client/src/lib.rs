@@ -33,6 +33,7 @@ use std::time::{Duration, SystemTime};
 use huddle_net::clock;
 use huddle_router::{QueryRequest, Router, Want};
 use huddle_wire::RouterId;
+use huddle_wire::channels::Era;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
 
@@ -89,6 +90,7 @@ pub struct Client {
     database: Database,
     patience: Patience,
     contacts: Option<Contacts>,
+    era: Option<Era>,
 }
 
 struct Inner {
@@ -126,6 +128,7 @@ impl Client {
             inner,
             database: Database::default(),
             patience: Patience::default(),
+            era: None,
             contacts: None,
         })
     }
@@ -158,6 +161,18 @@ impl Client {
     #[must_use]
     pub fn hasty(self, is_hasty: bool) -> Self {
         Self { patience: Patience { is_hasty, ..self.patience }, ..self }
+    }
+
+    /// For a gateway: a handle whose commits are in a turn of this era, as those of transactions that publish are.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn in_era(self, era: Option<Era>) -> Self {
+        Self { era, ..self }
+    }
+
+    #[doc(hidden)]
+    pub fn era(&self) -> Option<Era> {
+        self.era
     }
 
     /// A handle whose reads and writes end within `left` from now, if that is sooner than their own

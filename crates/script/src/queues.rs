@@ -199,6 +199,7 @@ fn joined(group: &[Job]) -> Call {
     let calls = || group.iter().map(|job| &job.call);
     let mut call = calls().min_by_key(|call| call.deadline).expect("a group has a call").clone();
     if group.len() > 1 {
+        call.client = call.client.in_era(calls().filter_map(|call| call.client.era()).min());
         call.tasks = calls().flat_map(|call| call.tasks.iter().cloned()).collect();
         call.given.units = calls()
             .scan(0, |start, call| {

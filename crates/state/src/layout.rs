@@ -87,6 +87,8 @@ pub enum Section {
     Pools = 65,
     /// The verdicts that it would pass on, were their deciding cell lost.
     HeardVerdicts = 66,
+    /// Where commits of transactions that publish have taken effect.
+    Landings = 67,
 }
 
 /// A key with its hash.

@@ -49,6 +49,7 @@ use std::sync::Arc;
 
 use huddle_store::Table;
 use huddle_wire::backup::Lapse;
+use huddle_wire::channels::Landings;
 use huddle_wire::commit::Version;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
 use huddle_wire::policy::PlacementTag;
@@ -103,6 +104,7 @@ pub struct State {
     pub shares: Shares,
     pub roster: Roster,
     pub logged: LoggedRules,
+    pub landings: Landings,
     pub time: Option<CellTime>,
     /// The part of [`Permits::moved_total`] that was spent on copies, and moved nothing.
     pub paid_for_copies: u64,
@@ -198,6 +200,7 @@ impl State {
             shares: Shares::load(table),
             roster: Roster::load(table),
             logged: layout::load(table, Section::Rules, ()).unwrap_or_default(),
+            landings: layout::load(table, Section::Landings, ()).unwrap_or_default(),
             time: layout::load(table, Section::Time, ()),
             paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),

@@ -148,6 +148,10 @@ impl Leader {
         }
     }
 
+    pub fn report_now(&mut self) {
+        self.maintenance.report_at = Time::ZERO;
+    }
+
     fn report(&mut self, now: Time, context: &Context) -> Report {
         let totals = &context.state.totals;
         let lacking = self.permits_needed(now, context).saturating_sub(self.free_permits(context));
@@ -165,6 +169,7 @@ impl Leader {
             rules_serial: context.state.logged.serial,
             // An old disk may have items that their present owners count too.
             tally: self.census.tally(&context.state).filter(|_| !context.is_reconciling()),
+            landings: context.state.landings.clone(),
             // The cell fills these two in.
             last_event: Default::default(),
             free_of_panels_at: None,

@@ -205,6 +205,7 @@ impl Writing<'_> {
             wall_time: self.context.clock.at(now).earliest,
             lead_millis: self.context.clock.lead_millis.max(lead_millis_min),
             notice: Notice::Given,
+            era: write.manner.era,
             ..Setting::default()
         };
         let rank = write.rank();
@@ -365,6 +366,7 @@ impl Writing<'_> {
         let manner = Manner {
             spans_keys: setting.lead_millis >= UNHEARD_LEAD_MILLIS,
             keeps_places: setting.absences == Absences::Placeholders,
+            era: setting.era,
         };
         let write = ShareWrite { role, share, metered_bytes, manner };
         if let Err(refusal) = self.admit(now).and_then(|()| self.admit_share(now, requester, write))

@@ -305,6 +305,7 @@ impl World {
                 rules_serial: map.capacity_serial,
                 tally: None,
                 last_event: Default::default(),
+                landings: Default::default(),
                 free_of_panels_at: Some(map.version),
                 items: 0,
                 drained: fake_cell.drained,

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::KeyHash;
-use huddle_wire::channels::{Audience, CHECK_INTERVAL, HubAnswer, ToHub, TurnId};
+use huddle_wire::channels::{Audience, CHECK_INTERVAL, Era, HubAnswer, ToHub, TurnId};
 use tokio::sync::oneshot::{self, error::RecvError};
 use tokio::time::{Instant, timeout_at};
 
@@ -59,7 +59,7 @@ impl Channels {
         keys: Option<Vec<KeyHash>>,
         audience: Audience,
         deadline: Instant,
-    ) -> Result<Arc<Turn>, NoTurn> {
+    ) -> Result<(Arc<Turn>, Era), NoTurn> {
         let turn = Turn::new(self.clone(), TurnId(self.turns_taken.fetch_add(1, Relaxed)));
         loop {
             let (sender, granted) = oneshot::channel();
@@ -68,7 +68,7 @@ impl Channels {
             match timeout_at(deadline, self.ask(request)).await {
                 Ok(Ok(Some(answer))) if answer.is_full => return Err(NoTurn::KeysHeld),
                 Ok(Ok(Some(_))) => match timeout_at(deadline, granted).await {
-                    Ok(Ok(())) => return Ok(turn),
+                    Ok(Ok(era)) => return Ok((turn, era)),
                     Ok(Err(_)) => {}
                     Err(_) => return Err(self.reason_for_delay()),
                 },
@@ -97,8 +97,8 @@ impl Channels {
         is_within(*lock(&self.turn_wasted_at), WASTE_MEMORY)
     }
 
-    pub(super) fn grant(&self, turn: TurnId) {
-        _ = lock(&self.state).turns.remove(&turn).map(|waiter| waiter.send(()));
+    pub(super) fn grant(&self, turn: TurnId, era: Era) {
+        _ = lock(&self.state).turns.remove(&turn).map(|waiter| waiter.send(era));
     }
 }
 
@@ -113,7 +113,7 @@ impl Channels {
                 if let ToHub::Publish(all, _) = &request { vec![0; all.len()] } else { vec![] };
             _ = asker.send(Some(HubAnswer { counts, ..HubAnswer::default() }));
             if let ToHub::AwaitTurn(turn, ..) = request {
-                self.grant(turn);
+                self.grant(turn, Era::default());
             }
             request
         };

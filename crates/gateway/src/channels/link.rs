@@ -196,7 +196,7 @@ async fn serve(
                     _ = lock(&waiting).pop_front().map(|(asker, _)| asker.send(Some(answer)));
                 }
                 Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),
-                Notice::Channels(FromHub::Turn(turn)) => channels.grant(turn),
+                Notice::Channels(FromHub::Turn(turn, era)) => channels.grant(turn, era),
                 Notice::Channels(FromHub::Withheld(topics)) => channels.close_hearers(&topics),
                 // A message leaves the hub only together with its answer.
                 Notice::NotLeader { .. } => {

@@ -16,7 +16,7 @@ use huddle_commands::Reply;
 use huddle_redis::resp::reply_bytes;
 use huddle_redis::tasks::delivery;
 use huddle_wire::channels::{
-    HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId, may_hear_events,
+    Era, HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId, may_hear_events,
 };
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -51,7 +51,7 @@ struct State {
     /// Whether the last search found no hub. Another is then under way.
     has_no_hub: bool,
     /// Who waits for each turn.
-    turns: BTreeMap<TurnId, oneshot::Sender<()>>,
+    turns: BTreeMap<TurnId, oneshot::Sender<Era>>,
     /// A connection has one of these at a time, and one more as it or its turn ends.
     unsent: VecDeque<Asking>,
     /// How many requests there have been for this link, and how many the hub has answered.

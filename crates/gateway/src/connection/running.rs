@@ -184,7 +184,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);
             }
             Work::Commit(_) | Work::Program { .. } => {
-                let terms = Terms { ends_by, is_hasty, reply_bytes, patience: None };
+                let terms = Terms { ends_by, is_hasty, reply_bytes, patience: None, era: None };
                 if let Some(wish) = turn {
                     let replies = Box::pin(self.write_in_turn(work, terms, *wish)).await;
                     replies.map(|replies| (replies, Vec::new()))
@@ -327,12 +327,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
 pub(super) async fn write(
     worker: &Worker,
     work: Work,
-    Terms { ends_by, is_hasty, reply_bytes, patience }: Terms,
+    Terms { ends_by, is_hasty, reply_bytes, patience, era }: Terms,
     contacts: &Contacts,
 ) -> Result<(Vec<Reply>, Vec<Version>), Unrun> {
     let began = Instant::now();
     let client = worker.client(ends_by).await.map_err(|it| Unrun::Commit(it.into()))?;
-    let client = client.hasty(is_hasty).noting(contacts);
+    let client = client.hasty(is_hasty).noting(contacts).in_era(era);
     let result = match work {
         Work::Commit(commit) => (client.commit(commit).await.map_err(Unrun::Commit))
             .map(|it| (it.replies.into_iter().map(Reply::decode).collect(), it.versions)),

@@ -15,6 +15,7 @@ use huddle_commands::only_reads;
 use huddle_net::clock;
 use huddle_redis::Work;
 use huddle_script::{Lacks, Part, Unrun, first_lack};
+use huddle_wire::channels::Era;
 use huddle_wire::commit::shares::SHARE_BYTES_MAX;
 use huddle_wire::commit::{Commit, Version};
 use huddle_wire::step::Step;
@@ -49,14 +50,14 @@ impl<W: Writer> Group<W> {
     }
 
     /// Answers them all.
-    pub async fn commit(&mut self, turn: &Arc<Turn>) {
+    pub async fn commit(&mut self, turn: &Arc<Turn>, era: Era) {
         let mut count_max = usize::MAX;
         loop {
             self.end_conflicts().await;
             let jobs = self.take_joinable(count_max);
             let Some(first) = jobs.first().map(|job| &job.transaction) else { return };
             let ((work, terms), began) = (joined(&jobs), Instant::now());
-            let written = first.writer.write(work, terms).await;
+            let written = first.writer.write(work, Terms { era: Some(era), ..terms }).await;
             if let (Err(Unrun::Stalled(lacks)), contacts) = &written {
                 self.programs_max = self.programs_max.max(jobs.len() * GROWTH_FACTOR);
                 self.jobs.splice(..0, end_stalled(jobs, lacks, contacts));
@@ -160,6 +161,7 @@ fn joined<W: Writer>(jobs: &[Job<W>]) -> (Work, Terms) {
         is_hasty: all.is_hasty || own.is_hasty,
         reply_bytes: (all.reply_bytes + own.reply_bytes).min(REPLY_BYTES_MAX),
         patience: all.patience.max(own.patience),
+        era: None,
     };
     let terms = jobs.iter().map(Job::terms).reduce(add).expect("there is a job");
     let expected = jobs.iter().flat_map(Job::expected).cloned().collect();

@@ -22,7 +22,7 @@ use huddle_net::clock;
 use huddle_redis::Work;
 use huddle_script::Unrun;
 use huddle_wire::KeyHash;
-use huddle_wire::channels::Audience;
+use huddle_wire::channels::{Audience, Era};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -49,6 +49,8 @@ pub struct Terms {
     pub reply_bytes: usize,
     /// How long scripts may hold their turn while they wait for undeclared keys.
     pub patience: Option<Duration>,
+    /// That of its turn, once it has one.
+    pub era: Option<Era>,
 }
 
 pub struct Transaction<W> {
@@ -127,7 +129,7 @@ impl<W: Writer> Turns<W> {
         while let Some(due) = self.fill(line, &mut group, &mut keys) {
             let audience = Audience::of_all(group.jobs.iter().map(|job| &job.transaction.audience));
             match channels.await_turn(keys.iter().copied().collect(), audience, due).await {
-                Ok(turn) => group.commit(&turn).await,
+                Ok((turn, era)) => group.commit(&turn, era).await,
                 Err(why) => group.refuse_through(due.max(Instant::now()), why),
             }
         }

@@ -44,8 +44,13 @@ async fn errors_of(commits: impl Iterator<Item = Commit>) -> Vec<(usize, Uncommi
     let (turns, channels, log) = <(Arc<Turns<Log>>, Arc<Channels>, Log)>::default();
     let (due, mut heard) = (Instant::now() + 300 * SYNC, Vec::new());
     let run = async |(number, commit): (usize, Commit)| {
-        let terms =
-            Terms { ends_by: clock::now(), is_hasty: false, reply_bytes: 0, patience: None };
+        let terms = Terms {
+            ends_by: clock::now(),
+            is_hasty: false,
+            reply_bytes: 0,
+            patience: None,
+            era: None,
+        };
         let (keys, work) = (Some(commit.keys().cloned().collect()), Work::Commit(commit));
         let own = Transaction {
             writer: log.clone(),
@@ -114,7 +119,7 @@ async fn of_many_that_watch_one_key_and_write_it_only_one_commits() {
 async fn a_transaction_that_drops_its_messages_has_their_audience_closed() {
     let channels = Arc::<Channels>::default();
     let waiting = channels.await_turn(None, Audience(None), Instant::now() + SYNC);
-    let turn = tokio::join!(biased; waiting, async { channels.answer_all() }).0.unwrap();
+    let (turn, _) = tokio::join!(biased; waiting, async { channels.answer_all() }).0.unwrap();
     drop((turn.next_place(Audience(None)), turn));
     assert!(matches!(channels.answer_all()[..], [ToHub::Withhold(_), ToHub::EndTurn(_)]));
 }

@@ -211,7 +211,10 @@ impl Node {
             PeerMessage::TimeOfDay(answer) => self.handle_time_of_day(now, from, answer),
             PeerMessage::ClockVote(vote) => self.census.handle_vote(now, from, vote),
             PeerMessage::Foremost(micros) => self.handle_leap(now, from, micros),
-            PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
+            PeerMessage::CoordinatorLeads => {
+                self.membership.handle_new_leader(from);
+                self.cell_mut().into_iter().for_each(|it| it.handle_new_hub());
+            }
             PeerMessage::ToHolder(message) => {
                 if let Some(cell) = self.cell_mut() {
                     cell.handle_grantor(now, from, message);

@@ -58,8 +58,7 @@ impl Node {
         let term = replica.filter(|it| it.leads()).map_or(0, |it| it.term());
         let Publishing { hub, held, .. } = &mut self.publishing;
         if hub.term != term || held.len() + hub.outputs.len() > HELD_MAX {
-            let former = std::mem::replace(hub, Hub::new(term));
-            let gateways = former.into_gateways().chain(held.drain(..).map(|it| it.1));
+            let gateways = hub.start_afresh(term).chain(held.drain(..).map(|it| it.1));
             BTreeSet::from_iter(gateways).into_iter().for_each(|it| self.dismiss(it));
         }
         if term > 0 {

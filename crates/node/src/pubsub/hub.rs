@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_commands::Glob;
 use huddle_wire::channels::{
@@ -14,6 +15,7 @@ use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::{CellId, ConnectionId};
 
 use crate::pubsub::hub_turns::Turns;
+use crate::pubsub::lost_turns::LostTurns;
 
 /// The memory for all subscriptions. Guessed.
 const BYTES_MAX: usize = 64 << 20;
@@ -39,6 +41,7 @@ pub(crate) struct Hub {
     /// When somebody first subscribed to events.
     listened_since: Option<Time>,
     turns: Turns,
+    lost_turns: LostTurns,
     pub outputs: Vec<(ConnectionId, FromHub)>,
     /// The open connections whose gateways have just ended them. No later request of theirs may be served.
     pub ended: Vec<ConnectionId>,
@@ -46,12 +49,17 @@ pub(crate) struct Hub {
 
 impl Hub {
     pub fn new(term: u64) -> Self {
-        Self { term, ..Self::default() }
+        Self { term, lost_turns: LostTurns::new(term), ..Self::default() }
     }
 
-    /// Those that have sent it any request.
-    pub fn into_gateways(self) -> impl Iterator<Item = ConnectionId> {
-        self.turns.into_gateways()
+    /// Forgets its gateways and their turns. Gives those that have sent it any request.
+    pub fn start_afresh(&mut self, term: u64) -> impl Iterator<Item = ConnectionId> + use<> {
+        let former = std::mem::replace(self, Self::new(term));
+        if former.term == term && !planted::is_on(Bug::RepeatEras) {
+            self.lost_turns = former.lost_turns;
+            self.lost_turns.note(Audience(None));
+        }
+        former.turns.into_gateways()
     }
 
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: ToHub) {
@@ -77,7 +85,10 @@ impl Hub {
             ToHub::AwaitTurn(turn, keys, audience) => {
                 answer.is_full = !self.turns.ask((from, turn), keys, audience)
             }
-            ToHub::Withhold(audience) => self.withhold(&audience),
+            ToHub::Withhold(audience) if planted::is_on(Bug::ForgetUnknownCommit) => {
+                self.withhold(&audience)
+            }
+            ToHub::Withhold(audience) => self.note_loss(audience),
             ToHub::EndTurn(turn) => self.turns.end((from, turn)),
             ToHub::Count(topics) => answer.counts.extend(topics.iter().map(|it| self.count(it))),
             ToHub::MoveTo(link) if self.links.contains(&ConnectionId(link)) => {
@@ -114,10 +125,18 @@ impl Hub {
         self.outputs.extend(matched.into_iter().map(|(to, it)| (to, FromHub::Withheld(it))));
     }
 
+    fn note_loss(&mut self, audience: Audience) {
+        self.withhold(&audience);
+        if !planted::is_on(Bug::ForgetLostTurn) {
+            self.lost_turns.note(audience);
+        }
+    }
+
     fn tell_turns(&mut self) {
-        std::mem::take(&mut self.turns.lost).iter().for_each(|it| self.withhold(it));
+        std::mem::take(&mut self.turns.lost).into_iter().for_each(|it| self.note_loss(it));
+        let era = self.lost_turns.era;
         self.outputs
-            .extend(self.turns.granted.drain(..).map(|(to, turn)| (to, FromHub::Turn(turn))));
+            .extend(self.turns.granted.drain(..).map(|(to, turn)| (to, FromHub::Turn(turn, era))));
     }
 
     pub fn announce(&mut self, now: Time, Announcement { cell, after, events }: Announcement) {
@@ -128,6 +147,7 @@ impl Hub {
 
     pub fn note_report(&mut self, now: Time, report: &Report) {
         self.follow(now, report.cell, report.last_event, (report.applied, u32::MAX));
+        self.lost_turns.judge(report).into_iter().for_each(|it| self.withhold(&it));
     }
 
     /// Tells the gateways if the `last` event never came. Returns how far the cell had been heard.
@@ -282,6 +302,17 @@ mod tests {
             hub.forget(writer);
             let closing = (hearer, FromHub::Withheld(vec![channel.clone()]));
             assert_eq!(hub.outputs.contains(&closing), is_closed);
+        }
+    }
+
+    #[test]
+    fn a_hub_that_starts_afresh_within_its_term_begins_a_new_era() {
+        for bug in [None, Some(Bug::RepeatEras)] {
+            planted::plant(bug);
+            let mut hub = Hub::new(1);
+            let before = hub.lost_turns.era;
+            drop(hub.start_afresh(1));
+            assert_eq!(hub.lost_turns.era > before, bug.is_none());
         }
     }
 

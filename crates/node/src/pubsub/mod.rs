@@ -2,3 +2,4 @@
 
 pub(crate) mod hub;
 pub(crate) mod hub_turns;
+pub(crate) mod lost_turns;

@@ -28,6 +28,7 @@ mod timing;
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_wire::channels::Era;
 use huddle_wire::commit::shares::{CommitId, Outcome, Prepared, Share, ShareId, Verdict};
 use huddle_wire::{CellId, MoveId};
 use serde::{Deserialize, Serialize};
@@ -144,6 +145,8 @@ pub struct Setting {
     /// Whether followers had notice of each key that it may write.
     pub notice: Notice,
     pub absences: Absences,
+    /// That of the commit's turn, if it has one.
+    pub era: Option<Era>,
 }
 
 impl Setting {
@@ -172,6 +175,7 @@ impl CommitCommand {
                     lead_millis,
                     notice,
                     absences,
+                    era: None,
                 }
             };
         match self {

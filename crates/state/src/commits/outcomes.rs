@@ -224,6 +224,12 @@ impl Applier<'_> {
             return Err(Outcome::Busy);
         }
         self.note_commit_time(times.from, setting.expiry_seen);
+        if let Some(era) = setting.era {
+            self.state.landings.note(era, self.index);
+            if !planted::is_on(Bug::ForgetLandings) {
+                layout::save(self.table, Section::Landings, (), &self.state.landings);
+            }
+        }
         for mut key in run.keys {
             if key.new.is_some() {
                 self.make_note(key.key.hash, run.expiry_seen);

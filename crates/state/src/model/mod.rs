@@ -40,6 +40,7 @@ const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 30;
 const SETTING: Setting = Setting {
     lead_millis: 0,
+    era: None,
     absences: crate::Absences::Unbroken,
     notice: Notice::Given,
     room_bytes: ROOM_BYTES,

@@ -9,6 +9,10 @@
 //! messages come in the order of the commits. A turn may be lost with its hub or its gateway. Its messages are then
 //! not delivered, and those who would have heard them are closed. So they are if a commit's outcome is unknown.
 //!
+//! Such a commit may take effect at any later time, when those subscribers are back and its gateway is dead. So it
+//! carries its turn's [`Era`], its deciding cell stores that, and every report of that cell has the [`Landings`].
+//! The hub then closes those subscribers again.
+//!
 //! Cells send it the events of keys, and those may be lost on the way. But every replica knows where the last event
 //! is in its log, so the hub notices a gap at the cell's next event or report.
 
@@ -16,6 +20,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::{CellId, KeyHash};
@@ -34,6 +39,49 @@ pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Names a transaction's turn among those of its gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TurnId(pub u64);
+
+/// When a turn was granted. A new era begins with each hub, and whenever a hub loses track of a commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era {
+    /// That of the hub.
+    pub term: u64,
+    /// How many eras that hub had ended.
+    pub number: u64,
+}
+
+/// The entries of one cell at which commits of turns have taken effect. A cell stores this, so it is a disk format.
+///
+/// Invariant: for each such commit, it has an era that is no later, with an index that is no lower. Both rise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landings(Vec<(Era, u64)>);
+
+impl Landings {
+    /// Guessed: more than the eras between two reports, or else some subscribers are closed needlessly.
+    const COUNT_MAX: usize = 16;
+
+    /// A commit of `era` has taken effect at the cell's latest entry.
+    pub fn note(&mut self, era: Era, index: u64) {
+        self.0.retain(|it| it.0 < era);
+        self.0.push((era, index));
+        // A hub treats all earlier hubs alike.
+        while self.0.get(1).is_some_and(|it| it.0.term < era.term) {
+            self.join_with_next(0);
+        }
+        if self.0.len() > Self::COUNT_MAX {
+            self.join_with_next(1);
+        }
+    }
+
+    /// No commit after this entry had an earlier era. None if there was no such commit.
+    pub fn earliest_after(&self, index: u64) -> Option<Era> {
+        let mut later = self.0.iter().filter(|it| it.1 > index).map(|it| it.0);
+        if planted::is_on(Bug::JudgeOnlyLastLanding) { later.next_back() } else { later.next() }
+    }
+
+    fn join_with_next(&mut self, place: usize) {
+        self.0[place].1 = self.0.remove(place + 1).1;
+    }
+}
 
 /// What a client may subscribe to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -151,8 +199,8 @@ pub enum FromHub {
     Delivery(Publication, Vec<Topic>),
     /// Some events of keys may never come. Those who would have heard them must be closed.
     EventsLost,
-    /// This turn has come.
-    Turn(TurnId),
+    /// This turn has come. Its commits must carry the era.
+    Turn(TurnId, Era),
     /// A message for these topics may be missing. Their subscribers must be closed.
     Withheld(Vec<Topic>),
 }
@@ -170,4 +218,27 @@ pub struct HubAnswer {
     pub names: Vec<Bytes>,
     /// Whether a topic or a turn was left out, for lack of room in the hub or in the answer.
     pub is_full: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn landings_are_bounded_and_never_hide_an_early_era() {
+        let (mut landings, mut all) = (Landings::default(), Vec::new());
+        for index in 1..600 {
+            let granted_at = if index % 47 == 0 { index * 7 % (index - 1) } else { index };
+            let era = Era { term: granted_at / 100, number: granted_at % 100 / 2 };
+            landings.note(era, index);
+            all.push(era);
+            assert!(landings.0.len() <= Landings::COUNT_MAX);
+            assert_eq!(landings.earliest_after(index - 1), Some(era));
+            assert_eq!(landings.earliest_after(index), None);
+            for heard in 0..index {
+                let earliest = all[heard as usize..].iter().min().unwrap();
+                assert!(landings.earliest_after(heard).unwrap() <= *earliest);
+            }
+        }
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::census::{Call, Tally};
-use crate::channels::LastEvent;
+use crate::channels::{Landings, LastEvent};
 use crate::generation::Generation;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
@@ -98,6 +98,8 @@ pub struct Report {
     pub tally: Option<Tally>,
     /// By this the hub notices that it has missed an event.
     pub last_event: LastEvent,
+    /// By these it notices that the commit of a lost turn has taken effect.
+    pub landings: Landings,
     /// The version of its map, if that has turned panels off, and no holder of its copies has any left.
     pub free_of_panels_at: Option<u64>,
     /// Items owned, tombstones included.

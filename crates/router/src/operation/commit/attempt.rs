@@ -117,6 +117,7 @@ impl Attempt {
                 spans_keys: cutter.spans_keys()
                     && shared.cluster.map().live_cells().nth(1).is_some(),
                 keeps_places: cutter.commit.keeps_places,
+                era: cutter.commit.era,
             },
             is_large: false,
             ties: Vec::new(),

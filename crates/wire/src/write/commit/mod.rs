@@ -14,6 +14,7 @@ use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 pub use self::times::{Times, UsedTimes};
+use crate::channels::Era;
 pub use crate::guard::Version;
 use crate::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::step::{Limit, Step};
@@ -60,6 +61,9 @@ pub struct Commit {
     /// through moves. That takes room, so it is for callers that have made sure of some. Requests carry it apart.
     #[serde(skip)]
     pub keeps_places: bool,
+    /// That of its turn, if it is for a transaction that publishes. Requests carry this apart too.
+    #[serde(skip)]
+    pub era: Option<Era>,
 }
 
 impl Default for Commit {
@@ -71,9 +75,19 @@ impl Default for Commit {
 impl Commit {
     /// Steps without a condition. Their replies may take as much as a commit may.
     pub fn of(steps: Vec<Step>) -> Self {
-        let (expected, watched, rank, units, due_before, keeps_places) = Default::default();
+        let (expected, watched, rank, units, due_before, keeps_places, era) = Default::default();
         let reply_bytes_max = COMMIT_BYTES_MAX;
-        Self { steps, expected, watched, reply_bytes_max, rank, units, due_before, keeps_places }
+        Self {
+            steps,
+            expected,
+            watched,
+            reply_bytes_max,
+            rank,
+            units,
+            due_before,
+            keeps_places,
+            era,
+        }
     }
 
     /// How many *positions* it has: those of its steps, then of its expected versions, then of its

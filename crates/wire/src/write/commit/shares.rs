@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use super::verdict::Verdict;
 use super::{Commit, Committed, Rank, Seen, Times};
+use crate::channels::Era;
 use crate::stamps::Effect;
 use crate::step::Limit;
 use crate::{CellId, MoveId, Redirect, RouterId};
@@ -99,6 +100,8 @@ pub struct Manner {
     pub spans_keys: bool,
     /// [As in the commit](Commit::keeps_places).
     pub keeps_places: bool,
+    /// [The same](Commit::era).
+    pub era: Option<Era>,
 }
 
 /// What a router asks of a cell's leader.
