@@ -10,7 +10,7 @@ With it off, each request and reply is one byte longer, and routers draw no more
 
 | rule | where |
 |---|---|
-| A rank is a random number from 0 to 1, times the number of servers that a step asks. All requests of the step carry it. | `crates/wire/src/cutoff.rs` |
+| A rank is a random number from 0 to 1, times the number of servers that a step asks. All requests of the step carry it. | `crates/wire/src/read/cutoff.rs` |
 | A server reads a request's rank from its first bytes, and refuses a read that is over its cutoff. Every reply has the cutoffs. | `crates/server/src/data_port.rs` |
 | Every 10 ms a cutoff rises by 5%. It falls instead if the mean wait has been over 15 ms three times in a row, and isn't shrinking. A second one, for commits, aims at 50 ms. | `crates/node/src/cutoff.rs`, which the real server and both simulations share |
 | A router believes a cutoff for 0.5 s, and takes it to rise meanwhile. It prefers a replica with room. | `crates/router/src/overload/cutoffs.rs` |

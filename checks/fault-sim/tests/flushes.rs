@@ -84,10 +84,8 @@ mod planted_bugs {
 
     #[test]
     #[ignore = "long"]
-    fn those_that_delete_a_much_later_write_are_caught() {
-        for bug in [WriteUnderOldHold, UndecidedBesideMark, TrustLateNewsOfHold] {
-            assert_caught(Workload::Flushes, AWAY, bug, "no flush may have deleted it");
-        }
+    fn so_is_one_that_deletes_a_much_later_write() {
+        assert_caught(Workload::Flushes, AWAY, WriteUnderOldHold, "no flush may have deleted it");
     }
 
     #[test]

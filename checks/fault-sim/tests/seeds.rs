@@ -461,10 +461,10 @@ fn every_planted_bug_is_caught() {
             Bug::CommitAcrossFlush
             | Bug::HoldBesideShares
             | Bug::IgnoreDecidingMark
-            | Bug::UndecidedBesideMark
-            | Bug::TrustLateNewsOfHold
             | Bug::AskForHoldsOnce
             | Bug::WriteUnderOldHold => continue,
+            // `flushes::` in the node's tests catches this.
+            Bug::UndecidedBesideMark => continue,
             // `backups::` in the node's tests catches these.
             Bug::CutBesideShares | Bug::CutBesideFlush => continue,
             // Only `commits::panics::` in the node's tests has that key.

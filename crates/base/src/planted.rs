@@ -165,14 +165,12 @@ pub enum Bug {
     HoldBesideShares,
     /// It gives its hold up though the deciding cell has marked.
     IgnoreDecidingMark,
-    /// It takes writes under a hold that it has had no news of.
+    /// It takes writes between its hold and its mark.
     WriteUnderOldHold,
     /// A flush's caller doesn't ask the cells again for new ones, once all hold.
     AskForHoldsOnce,
     /// The deciding cell calls a flush undecided while its mark is in the log.
     UndecidedBesideMark,
-    /// A cell dates news of its hold by when that has arrived.
-    TrustLateNewsOfHold,
     /// A backup's cut is confirmed while a flush is under way.
     CutBesideFlush,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.
@@ -319,7 +317,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 153] = [
+    pub const ALL: [Self; 152] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -440,7 +438,6 @@ impl Bug {
         Self::WriteUnderOldHold,
         Self::AskForHoldsOnce,
         Self::UndecidedBesideMark,
-        Self::TrustLateNewsOfHold,
         Self::CutBesideFlush,
         Self::TrustUnheardCells,
         Self::ReadPastUnheardLead,

@@ -436,7 +436,6 @@ impl Cell {
             copies: &mut self.copies,
             backlog: &mut self.backlog,
             eviction: &mut self.eviction,
-            flushing: &self.flushing,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),

@@ -100,9 +100,13 @@ impl Flushes {
     /// Whether this is no time for a share of a commit that has others. One of those might fall on the other side of
     /// its own cell's mark.
     pub(super) fn stop_share(&self, commit: &Commit) -> bool {
+        self.hold_keys_of(commit) && !planted::is_on(Bug::CommitAcrossFlush)
+    }
+
+    /// Whether a flush that awaits its mark covers any key of the commit.
+    pub fn hold_keys_of(&self, commit: &Commit) -> bool {
         let mut holds = self.deciders().keys().map(|id| self.open[id]);
         holds.any(|hold| commit.keys().any(|key| hold.covers(Database::of(key))))
-            && !planted::is_on(Bug::CommitAcrossFlush)
     }
 
     fn begin_hold(&mut self, id: FlushId, database: Option<Database>, held_at: u64) {

@@ -12,7 +12,6 @@
 pub mod codec;
 pub mod control;
 pub mod copies;
-pub mod cutoff;
 pub mod data;
 mod ids;
 pub mod keys;
@@ -36,5 +35,5 @@ pub use map::read_limit::ReadLimit;
 pub use map::*;
 pub use moves::{feed, policy, signs, usage};
 pub use read::redirect::Redirect;
-pub use read::{ask, snapshot, stamps, word};
+pub use read::{ask, cutoff, snapshot, stamps, word};
 pub use write::{backup, census, commit, flush, guard, step};

@@ -82,7 +82,7 @@ impl World {
     pub(super) fn delay_news(&mut self, from: Sender, output: Output) -> Option<Output> {
         match output {
             Output::Peer(to, message)
-                if on_flushes(&message).any(|it| matches!(it.1, FlushMessage::Undecided(_)))
+                if on_flushes(&message).any(|it| matches!(it.1, FlushMessage::Undecided))
                     && self.should_inject(0.3) =>
             {
                 let (to, message) = (to.0 as usize, Box::new(message));

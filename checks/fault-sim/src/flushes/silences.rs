@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use huddle_base::Time;
 use huddle_wire::flush::{FlushId, FlushMessage};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -10,32 +9,24 @@ use huddle_wire::peer::{CellMessage, PeerMessage};
 /// Derived: a cell asks ten times a second.
 const QUESTIONS_MAX: usize = 80;
 
-/// The times in each server's questions about each flush, since the last that was answered.
+/// How many questions each server has asked about each flush, since its last answer.
 #[derive(Default)]
-pub(crate) struct Silences(BTreeMap<(usize, FlushId), Vec<Time>>);
+pub(crate) struct Silences(BTreeMap<(usize, FlushId), usize>);
 
 impl Silences {
     /// Returns the flushes for which this is the last question.
     pub(super) fn note_sent(&mut self, server: usize, message: &PeerMessage) -> Vec<FlushId> {
         Vec::from_iter(on_flushes(message).filter_map(|(id, message)| {
-            let FlushMessage::Ask(asked_at) = message else { return None };
+            let FlushMessage::Ask = message else { return None };
             let asked = self.0.entry((server, id)).or_default();
-            asked.push(asked_at);
-            (asked.len() >= QUESTIONS_MAX).then_some(id)
+            *asked += 1;
+            (*asked >= QUESTIONS_MAX).then_some(id)
         }))
     }
 
     pub fn note_received(&mut self, server: usize, message: &PeerMessage) {
-        for (id, message) in on_flushes(message) {
-            let asked = self.0.entry((server, id)).or_default();
-            let answered = match message {
-                FlushMessage::Ask(_) => 0,
-                FlushMessage::Undecided(at) => {
-                    asked.iter().rposition(|&it| it == at).map_or(0, |it| it + 1)
-                }
-                FlushMessage::Marked | FlushMessage::Lapsed => asked.len(),
-            };
-            asked.drain(..answered);
+        for (id, _) in on_flushes(message).filter(|it| it.1 != FlushMessage::Ask) {
+            self.0.remove(&(server, id));
         }
     }
 }

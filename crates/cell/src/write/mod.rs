@@ -11,6 +11,7 @@ mod commits;
 pub(crate) mod committing;
 mod dating;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_state::{Command, Phase};
 use huddle_wire::KeyHash;
@@ -19,6 +20,7 @@ use huddle_wire::data::Refusal;
 use crate::copies::{Change, Copies};
 use crate::log::context::Context;
 use crate::log::pending::Pending;
+use crate::log::proposal::Role;
 use crate::moves::Leader;
 use crate::write::backlog::{Backlog, Weighed};
 use crate::write::committing::Committing;
@@ -29,7 +31,6 @@ pub(crate) struct Writing<'a> {
     pub copies: &'a mut Copies,
     pub backlog: &'a mut Backlog,
     pub eviction: &'a mut crate::upkeep::eviction::Eviction,
-    pub flushing: &'a crate::upkeep::flushing::Flushing,
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
     pub committing: Option<&'a mut Committing>,
@@ -117,7 +118,14 @@ impl Writing<'_> {
         if self.leader.as_ref().is_some_and(|it| it.in_flight.is_any_frozen(now, &request.items)) {
             return self.context.refuse(requester, Refusal::Blocked);
         }
-        if self.flushing.stops(now, &self.context.state, &request.write.share.commit) {
+        // A mark may come at any later time, and would delete what is confirmed now. A share that has others is
+        // turned down when it is applied, which ends those too.
+        let is_lone =
+            matches!(&request.write.role, Role::Decide { prepared, .. } if prepared.is_empty());
+        if is_lone
+            && self.context.state.flushes.hold_keys_of(&request.write.share.commit)
+            && !planted::is_on(Bug::WriteUnderOldHold)
+        {
             return self.context.refuse(requester, Refusal::Blocked);
         }
         // Its results may be large, and could no longer be refused.

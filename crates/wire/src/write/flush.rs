@@ -1,13 +1,14 @@
 //! How a database is flushed: what is asked of each cell's leader, and what it says.
 //!
-//! 1. *Hold.* Each cell lets none of the database's items come or go, and takes no share of a commit that has several.
+//! 1. *Hold.* Each cell lets none of the database's items come or go, and takes no commit on its keys.
 //!    It waits for the items that are on their way to it, and for the shares that it has prepared.
 //! 2. *Mark.* Once all hold, each logs the *mark*. Every item that is older than that entry is *doomed*. It never
 //!    moves, a commit deletes it before using its key, and the leader deletes the others unasked.
 //! 3. *End.* Each cell says when no doomed item is left.
 //!
 //! So each key is deleted at one instant, and nothing that is written after the marks is touched, however long the
-//! rest takes. A commit on several cells comes before all marks or after them, so none is left in part.
+//! rest takes. A commit on several cells comes before all marks or after them, so none is left in part. However
+//! late a mark comes, it deletes no write that began after the hold.
 //!
 //! One cell *decides*. It marks first, or gives its hold up once the caller is silent. The others ask it what it has
 //! done, and do the same, so they need no caller. Only if it is silent too do they give up unasked, since it may be
@@ -15,7 +16,6 @@
 
 use std::time::Duration;
 
-use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
@@ -68,10 +68,10 @@ pub enum FlushReply {
 /// What a cell that holds and the deciding cell say to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FlushMessage {
-    /// What has become of the flush? It has the asker's time.
-    Ask(Time),
-    /// Nothing had at that time. A cell that is trying to end its hold doesn't say this, since that may take any time.
-    Undecided(Time),
+    /// What has become of the flush?
+    Ask,
+    /// Nothing yet. A cell that is trying to end its hold doesn't say this, since that may take any time.
+    Undecided,
     /// It has been marked.
     Marked,
     /// It never will be.

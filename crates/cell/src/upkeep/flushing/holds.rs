@@ -1,18 +1,15 @@
 //! Ends the holds whose caller sends no mark: the deciding cell gives its own up, and the others ask that one.
 //!
-//! Invariants: a cell that doesn't decide gives a hold up unasked only after [`HOLD_SPAN`] of unanswered questions. It
-//! takes a write only within [`CALLER_SILENCE_MAX`] of a time at which no mark was in any log.
+//! Invariant: a cell that doesn't decide gives a hold up unasked only after [`HOLD_SPAN`] of unanswered questions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_state::{FlushCommand, State};
+use huddle_state::FlushCommand;
 use huddle_wire::CellId;
-use huddle_wire::commit::Commit;
 use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushMessage, HOLD_SPAN};
-use huddle_wire::keyspace::Database;
 use huddle_wire::moves::MoveMessage;
 
 use crate::log::context::Context;
@@ -26,18 +23,16 @@ const HOLDS_MAX: usize = 2048;
 pub(super) struct Holds(BTreeMap<FlushId, Hold>);
 
 struct Hold {
-    /// When this leader came upon it.
-    since: Time,
-    /// When the deciding cell last heard the caller. In another, the latest time at which the flush was undecided.
-    heard_at: Option<Time>,
+    /// When this leader last heard the caller, or else came upon it.
+    heard_at: Time,
     asked_at: Time,
-    /// The questions since then. They are counted, so that a cell which was paused asks too.
+    /// The questions since the last answer. They are counted, so that a cell which was paused asks too.
     unanswered: u32,
 }
 
 impl Hold {
     fn has_silent_caller(&self, now: Time) -> bool {
-        now - self.heard_at.unwrap_or(self.since) >= CALLER_SILENCE_MAX
+        now - self.heard_at >= CALLER_SILENCE_MAX
     }
 }
 
@@ -47,30 +42,13 @@ impl Holds {
     }
 
     fn note(&mut self, now: Time, id: FlushId) -> Option<&mut Hold> {
-        let new = Hold { since: now, heard_at: None, asked_at: now, unanswered: 0 };
+        let new = Hold { heard_at: now, asked_at: now, unanswered: 0 };
         (self.0.len() < HOLDS_MAX || self.0.contains_key(&id))
             .then(|| self.0.entry(id).or_insert(new))
     }
 
-    /// A cell that holds already learns nothing from a request, which may be late, unless it decides.
-    pub fn hear_caller(&mut self, now: Time, state: &State, id: FlushId) {
-        let is_news = state.flushes.deciders().get(&id).is_none_or(|&it| it == state.id)
-            || planted::is_on(Bug::TrustLateNewsOfHold);
-        if is_news && let Some(hold) = self.note(now, id) {
-            (hold.heard_at, hold.unanswered) = (Some(now), 0);
-        }
-    }
-
-    /// Whether another cell may have marked a flush of the commit's keys long ago. This one would then follow, and
-    /// delete what was written long after the flush.
-    pub fn may_be_overdue(&self, now: Time, state: &State, commit: &Commit) -> bool {
-        state.flushes.deciders().iter().any(|(id, &decider)| {
-            let heard_at = self.0.get(id).and_then(|it| it.heard_at);
-            decider != state.id
-                && heard_at.is_none_or(|at| now - at > CALLER_SILENCE_MAX)
-                && commit.keys().any(|key| state.flushes.open[id].covers(Database::of(key)))
-                && !planted::is_on(Bug::WriteUnderOldHold)
-        })
+    pub fn hear_caller(&mut self, now: Time, id: FlushId) {
+        self.note(now, id).into_iter().for_each(|hold| hold.heard_at = now);
     }
 
     /// Gives the entry that the message calls for. `is_in_log` says whether one for this flush is yet to be applied.
@@ -84,27 +62,23 @@ impl Holds {
     ) -> Option<FlushCommand> {
         let flushes = &context.state.flushes;
         let answer = match message {
-            FlushMessage::Ask(_) if flushes.is_marked(id) => FlushMessage::Marked,
-            FlushMessage::Ask(_) if flushes.has_lapsed(id) => FlushMessage::Lapsed,
-            FlushMessage::Ask(asked_at) => {
+            FlushMessage::Ask if flushes.is_marked(id) => FlushMessage::Marked,
+            FlushMessage::Ask if flushes.has_lapsed(id) => FlushMessage::Lapsed,
+            FlushMessage::Ask => {
                 // Its own hold may never come.
                 let is_ending = self.note(now, id)?.has_silent_caller(now)
                     || is_in_log && flushes.open.contains_key(&id);
                 let is_undecided = context.replica.may_read(now)
                     && (!is_ending || planted::is_on(Bug::UndecidedBesideMark));
-                is_undecided.then_some(FlushMessage::Undecided(asked_at))?
+                is_undecided.then_some(FlushMessage::Undecided)?
             }
             _ if flushes.deciders().get(&id) != Some(&from) => return None,
             FlushMessage::Marked if !planted::is_on(Bug::IgnoreDecidingMark) => {
                 return Some(FlushCommand::Mark { id, held_at: flushes.open[&id].held_at });
             }
             FlushMessage::Marked | FlushMessage::Lapsed => return Some(FlushCommand::Lapse(id)),
-            FlushMessage::Undecided(asked_at) => {
-                // The question may have been an earlier leader's.
-                let is_own = |it: &&mut Hold| (it.since..=it.asked_at).contains(&asked_at);
-                let hold = self.0.get_mut(&id).filter(is_own)?;
-                let at = if planted::is_on(Bug::TrustLateNewsOfHold) { now } else { asked_at };
-                (hold.heard_at, hold.unanswered) = (hold.heard_at.max(Some(at)), 0);
+            FlushMessage::Undecided => {
+                self.0.get_mut(&id)?.unanswered = 0;
                 return None;
             }
         };
@@ -128,7 +102,7 @@ impl Holds {
                     if hold.unanswered > 0 {
                         context.outbox.add_detour(decider);
                     }
-                    context.outbox.send(decider, MoveMessage::Flush(id, FlushMessage::Ask(now)));
+                    context.outbox.send(decider, MoveMessage::Flush(id, FlushMessage::Ask));
                     (hold.asked_at, hold.unanswered) = (now, hold.unanswered + 1);
                 }
                 _ => {}

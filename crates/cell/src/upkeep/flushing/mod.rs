@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_state::{Command, FlushCommand, State};
+use huddle_state::{Command, FlushCommand};
 use huddle_wire::CellId;
-use huddle_wire::commit::Commit;
 use huddle_wire::control::Notice;
 use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
@@ -69,7 +68,7 @@ impl Flushing {
             return reply(context, requester, FlushReply::NotYet);
         }
         if let FlushRequest::Hold { .. } = request {
-            self.holds.hear_caller(now, &context.state, id);
+            self.holds.hear_caller(now, id);
         }
         self.waiting.push(Waiting { requester, id, request, until: now + WAIT_MAX });
     }
@@ -86,11 +85,6 @@ impl Flushing {
             self.propose(context, id, command);
         }
         self.due = Some(now);
-    }
-
-    /// Whether the commit must wait for news of a flush.
-    pub fn stops(&self, now: Time, state: &State, commit: &Commit) -> bool {
-        self.holds.may_be_overdue(now, state, commit)
     }
 
     /// Only a leader may call it.

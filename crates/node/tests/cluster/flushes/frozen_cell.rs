@@ -1,4 +1,4 @@
-//! Bug 506: a cell that was frozen with its clocks takes old news of its hold for fresh.
+//! Bug 506: a cell that was frozen with its clocks must not take old news of its hold for fresh.
 
 use std::time::Duration;
 
@@ -38,7 +38,32 @@ fn a_cell_that_was_paused_for_the_marks_deletes_no_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "it deleted a new key")]
 fn nor_does_one_that_was_frozen_with_its_clocks() {
     write_after_a_pause(seconds(60));
+}
+
+#[test]
+fn nor_does_a_frozen_deciding_cell_whose_mark_comes_late() {
+    let mut shop = Shop::open(9, 9);
+    let key = shop.keys_of(0, 1);
+    let holds = hold(&mut shop);
+    let frozen = Vec::from_iter(shop.servers.iter_mut().map(|it| it.node.take()));
+    shop.run(seconds(60));
+    for (server, node) in shop.servers.iter_mut().zip(frozen) {
+        (server.node, server.clock_lag) = (node, seconds(60));
+    }
+    let ticket = shop.begin(on_all("set", &key, &["new"]));
+    shop.run(seconds(1) / 2);
+    mark(&mut shop, &holds);
+    shop.end(ticket).unwrap();
+    end(&mut shop, &holds);
+    assert_eq!(count_left(&mut shop, &key), 1, "it deleted a new key");
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "it deleted a new key")]
+fn a_deciding_cell_that_takes_a_write_under_its_hold_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::WriteUnderOldHold));
+    nor_does_a_frozen_deciding_cell_whose_mark_comes_late();
 }

@@ -232,7 +232,7 @@ fn nor_does_a_late_word_that_the_flush_is_undecided() {
     for is_from_caller in [false, true] {
         let mut shop = Shop::open(9, 9);
         let holds = hold(&mut shop);
-        let is_undecided = |it: &Packet| says(it, |it| matches!(it, FlushMessage::Undecided(_)));
+        let is_undecided = |it: &Packet| says(it, |it| matches!(it, FlushMessage::Undecided));
         shop.wait_until("it is sent", |shop| shop.network.iter().any(is_undecided));
         let at = shop.network.iter().position(is_undecided).unwrap();
         let late = shop.network.remove(at).unwrap();
@@ -336,7 +336,7 @@ mod planted_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "it deleted a new key")]
+    #[should_panic(expected = "they never gave up")]
     fn a_cell_that_overlooks_the_mark_in_its_log_is_caught() {
         planted::plant(Some(Bug::UndecidedBesideMark));
         a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write();
@@ -344,8 +344,8 @@ mod planted_bugs {
 
     #[test]
     #[should_panic(expected = "it deleted a new key")]
-    fn trust_in_late_news_is_caught() {
-        planted::plant(Some(Bug::TrustLateNewsOfHold));
+    fn so_is_a_write_after_late_news() {
+        planted::plant(Some(Bug::WriteUnderOldHold));
         nor_does_a_late_word_that_the_flush_is_undecided();
     }
 }
