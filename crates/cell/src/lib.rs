@@ -3,7 +3,7 @@
 //! # The problem
 //!
 //! A *cell* is three servers that hold the same items. `huddle-replica` gives them one log, and
-//! leases under which one of them may answer a read alone. This crate gives the log's entries their
+//! a way to show that one of them is current. This crate gives the log's entries their
 //! meaning. Its hard part is that an item changes cells while it is being read and written, and
 //! while any server may crash. It must have exactly one owner throughout, and always be found.
 //!
@@ -11,7 +11,7 @@
 //!
 //! A key hashes to a slot, and each slot has a *home* cell. An item starts there. A cell that gives
 //! an item away keeps a *pointer* to the new owner, and the home keeps one for as long as the item
-//! is away. So a cell answers for a key in one of four ways (`reading`):
+//! is away. So a cell answers for a key in one of four ways (`read`):
 //!
 //! | it holds | it answers |
 //! |---|---|
@@ -64,7 +64,7 @@
 //! # Writes: commits
 //!
 //! A write is a *commit*: steps on any keys, with an id (`huddle_wire::commit`). One whose keys are all here
-//! is one log entry (`writing`). Ownership, its conditions and the capacity are judged when it is
+//! is one log entry (`write`). Ownership, its conditions and the capacity are judged when it is
 //! *applied* (`applying`), because a Release may have landed first. The entry also records the outcome, so
 //! the router may send it again. Until then its keys are `pending`: a follower makes their readers wait.
 //!
@@ -77,11 +77,10 @@
 //! # Using it
 //!
 //! One thread owns a [`Cell`], so nothing changes during a call. The caller must read its clock
-//! *after* it received the input that it hands in: a lease that holds at `now` then shows that the
-//! state was current at an instant when the request was already waiting, if clocks are trusted. Other threads may answer
-//! such reads from a [`Reader`].
+//! *after* it received the input that it hands in, so that expiries are judged by a time at which the
+//! request was already waiting. Other threads may answer reads from a [`Reader`].
 //!
-//! Only `state` is durable, and only it upholds the promises. Everything in `leader` may be lost or
+//! Only `huddle-state` is durable, and only it upholds the promises. Everything in `moves` may be lost or
 //! wrong: a new leader works it out again, and each entry is judged when it is applied. The crate
 //! leaves out sockets and disks (`huddle-server`), and what is worth moving (`huddle-placement`).
 //!

@@ -2,8 +2,8 @@
 //! [`Client`](crate::Client).
 //!
 //! In each *turn* it takes calls, reads the clock, reads its connections, advances the router, and
-//! writes. The clock is read after the calls are taken, which is what makes a leased copy safe to
-//! use.
+//! writes. The clock is read after the calls are taken, so no call is judged by a time before
+//! its start.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -152,7 +152,7 @@ impl Driver {
         if self.taken.len() == CALLS_PER_TURN_MAX {
             context.waker().wake_by_ref();
         }
-        // Read after the calls were taken, so that no copy is used past its lease.
+        // Read after the calls were taken, so that none is judged by a time before its start.
         let now = clock::now();
         self.connections.poll(now, context.waker(), &mut self.router);
         self.connections.check_losses(now, &mut self.router);

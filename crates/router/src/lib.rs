@@ -84,13 +84,12 @@
 //! |---|---|
 //! | `router` | its inputs, its timers and its bounds |
 //! | `operation` | one query, write or page of a scan, from its keys to its results |
-//! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
-//! | `router::guard` | believing no cell that a recovery gave up |
+//! | `health` | choosing a replica or a holder of bundles, and detecting a slow or silent one |
+//! | `fresh` | showing that an answer is current, and believing no cell that a recovery gave up |
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |
-//! | `hints`, `proofs`, `copies` | where moved items are, and copies of shared ones |
-//! | `holders` | which servers may be asked for their bundles |
+//! | `hints` | where moved items and read groups are |
 //! | `common` | what the routers of one gateway's threads share |
-//! | `background`, `subscriptions`, `relay` | keeping all that fresh, over peer ports |
+//! | `background` | keeping all that fresh, over peer ports |
 
 mod background;
 mod common;

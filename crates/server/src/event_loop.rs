@@ -5,7 +5,7 @@
 //! nothing is locked. With more threads, the data port's connections go to `readers` instead.
 //!
 //! The clock is read *after* a frame has left the socket, and the node's state can't change during
-//! a call. So a lease that holds at that reading covers the read, however long we then stall.
+//! a call. So the read is judged by a time at which it was waiting, however long we then stall.
 //!
 //! Invariant: the node's state is published to the readers before any of its output is queued.
 

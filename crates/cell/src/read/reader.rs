@@ -1,7 +1,7 @@
 //! Answering reads on other threads, from a frozen state of the replica (read-copy-update).
 //!
-//! A [`Reader`] answers exactly as its cell would have when it was taken. That stays right, for as
-//! long as the lease in it runs, if the shell keeps two rules:
+//! A [`Reader`] answers exactly as its cell would have when it was taken. That stays right if the
+//! shell keeps two rules:
 //!
 //! 1. It publishes a new reader before it sends any of the cell's output.
 //! 2. A thread takes the published reader after it has received the request, and then reads its clock.
