@@ -71,9 +71,10 @@ def history_in(welcome):
 
 def read_request(cell, history, keys):
     request_id, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
-    numbers = READ, request_id, cell, history, no_fences, mode, no_values, no_summary, bytes_max, no_asks
-    no_places_of_asks = no_borrowing = no_proofs = sent_at = 0
-    head = map(varint, [*numbers, no_places_of_asks, no_repeat, no_borrowing, no_proofs, sent_at])
+    no_places_of_asks = no_borrowing = no_stamp = no_proofs = sent_at = first_rank = 0
+    heading = READ, request_id, cell, history, no_fences, mode, sent_at, first_rank
+    numbers = no_values, no_summary, bytes_max, no_asks, no_places_of_asks, no_repeat, no_borrowing, no_stamp, no_proofs
+    head = map(varint, [*heading, *numbers])
     ends = struct.pack(f"<{1 + len(keys)}I", len(keys), *accumulate(map(len, keys)))
     return b"".join([*head, ends, "".join(keys).encode("latin-1")])
 
@@ -86,13 +87,14 @@ def answers_in(frame):
     _request_id, _term = take_varint(file), take_varint(file)
     skip_option(file, 1)  # the leader
     _load, _waited = take_varint(file), take_varint(file)
+    _no_cutoffs = take_varint(file)
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
     _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(8))
     _relied = take_varint(file) and take_varint(file)
     _rank = take_varint(file)
     skip_word(file)
-    _nothing_lent = take_varint(file)
+    _nothing_lent, _no_stamps = take_varint(file), take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))

@@ -47,16 +47,16 @@ fn nor_does_a_frozen_deciding_cell_whose_mark_comes_late() {
     let mut shop = Shop::open(9, 9);
     let key = shop.keys_of(0, 1);
     let holds = hold(&mut shop);
-    let frozen = Vec::from_iter(shop.servers.iter_mut().map(|it| it.node.take()));
+    let frozen = Vec::from_iter(shop.servers[..3].iter_mut().map(|it| it.node.take()));
     shop.run(seconds(60));
     for (server, node) in shop.servers.iter_mut().zip(frozen) {
         (server.node, server.clock_lag) = (node, seconds(60));
     }
     let ticket = shop.begin(on_all("set", &key, &["new"]));
-    shop.run(seconds(1) / 2);
-    mark(&mut shop, &holds);
+    shop.run(seconds(1));
+    mark(&mut shop, &holds[..1]);
     shop.end(ticket).unwrap();
-    end(&mut shop, &holds);
+    end(&mut shop, &holds[..1]);
     assert_eq!(count_left(&mut shop, &key), 1, "it deleted a new key");
 }
 
