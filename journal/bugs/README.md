@@ -504,7 +504,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [502](502-stalled-flush-deletes-later-writes.md) | A flush whose deciding cell stalls deletes writes that came long after it | fixed |
 | [505](505-backup-beside-a-flush.md) | A backup beside a flush has only some keys of a transaction | fixed |
 | [504](504-busy-guest-keeps-its-room.md) | A write waits in vain for the room of a guest that is written all the time | fixed |
-| [507](507-young-cluster-says-full.md) | In a cluster's first second, a write gets `FULL` for room that guests take | **open** |
+| [507](507-young-cluster-says-full.md) | In a cluster's first second, a write gets `FULL` for room that guests take | fixed |
 | [508](508-contradictory-read-gets-part-of-a-value.md) | A read that contradicts itself gets the first bytes of a value | fixed |
 | [506](506-frozen-cell-deletes-later-writes.md) | A cell that was frozen in mid flush deletes writes that it has just confirmed | fixed |
 | [509](509-start-needs-proc-meminfo.md) | Servers and gateways panic at their start if a sandbox hides `/proc/meminfo` | fixed |

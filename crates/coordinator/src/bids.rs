@@ -40,6 +40,7 @@ pub(crate) struct Bids {
     census: Census,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
+    first_cycle_at: Option<Time>,
     /// The items of all cells, as of the last cycle. None until each has reported.
     items_total: Option<u64>,
 }
@@ -110,7 +111,11 @@ impl Bids {
             settings,
         };
         let allocation = self.market.round(now, supply, &bids);
-        self.prices = Arc::new(allocation.prices);
+        // A cell that stays unheard for longer is down.
+        let awaits_reports = now - *self.first_cycle_at.get_or_insert(now) < SILENCE
+            && bids.iter().filter(|bid| bid.open).count()
+                < map.live_cells().filter(|(_, it)| it.stage != CellStage::Draining).count();
+        self.prices = Arc::new(ClusterPrices { awaits_reports, ..allocation.prices });
         self.latest.values_mut().for_each(|latest| latest.fresh = false);
         for (cell, count) in allocation.grants {
             // The market is only policy, so the budget is enforced here whatever it returns.

@@ -10,6 +10,7 @@ use huddle_wire::commit::shares::Outcome;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::item::Operation;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, KeyHash, Settings};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -295,4 +296,42 @@ fn nor_is_one_whose_answer_is_lost_with_its_leader() {
     shop.kill(leader);
     let written = shop.end_write(ticket);
     assert!(matches!(written[..], [Written::Applied { .. }]), "{written:?}");
+}
+
+/// Elects another leader of the coordinator, which hears only the crowded cell and its own. It fills that one too.
+fn elect_unhearing_coordinator(shop: &mut Shop) {
+    let free_bytes = CAPACITY_BYTES * 96 / 100 - shop.status_of(CellId(0)).bytes;
+    let large = new_keys_of(shop, CellId(0)).take(1);
+    shop.change(sets(large, free_bytes as usize));
+    shop.loses = Box::new(
+        |packet| matches!(packet, Packet::Peer { message: PeerMessage::Report(it), .. } if it.cell != CROWDED && it.cell != CellId(0)),
+    );
+    let leader = shop.coordinator_leader().unwrap();
+    shop.kill(leader);
+    while shop.coordinator_leader().is_none() {
+        shop.run(seconds(1) / 10);
+    }
+}
+
+/// Bug 507.
+#[test]
+fn nor_is_one_that_comes_before_the_coordinator_has_heard_the_other_cells() {
+    let shop = &mut crowded();
+    elect_unhearing_coordinator(shop);
+    shop.run(seconds(2));
+    let large = new_keys_of(shop, CROWDED).take(1);
+    let ticket = shop.begin_write(sets(large, 100_000));
+    shop.run(seconds(1) / 10);
+    shop.loses = Box::new(|_| false);
+    let written = shop.end_write(ticket);
+    assert!(matches!(written[..], [Written::Applied { .. }]), "{written:?}");
+}
+
+#[test]
+fn a_write_does_not_wait_for_the_room_of_cells_that_stay_unheard() {
+    let shop = &mut crowded();
+    elect_unhearing_coordinator(shop);
+    shop.run(seconds(6));
+    let large = new_keys_of(shop, CROWDED).take(1);
+    assert!(matches!(shop.try_change(sets(large, 100_000))[..], [Written::Full]));
 }

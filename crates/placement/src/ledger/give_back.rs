@@ -57,10 +57,11 @@ impl Ledger {
             return false;
         }
         let ceiling_bytes = self.room_bytes(holdings, Reason::GiveBack);
-        let (spare_bytes, most_bytes) = match self.prices.cells[..] {
-            // A new leader has yet to hear of the others.
-            [] => (u64::MAX, u64::MAX),
-            _ => (self.other_cells().map(|(held, _)| ceiling_bytes.saturating_sub(held)))
+        // A new leader has yet to hear of the others, here or in the coordinator.
+        let is_unknown = self.prices.cells.is_empty() || self.prices.awaits_reports;
+        let (spare_bytes, most_bytes) = match is_unknown {
+            true => (u64::MAX, u64::MAX),
+            false => (self.other_cells().map(|(held, _)| ceiling_bytes.saturating_sub(held)))
                 .fold((0, 0), |(sum, most), it| (it.saturating_add(sum), it.max(most))),
         };
         let lacking_bytes = holdings.bytes().saturating_sub(level_bytes);

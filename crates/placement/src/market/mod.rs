@@ -147,6 +147,7 @@ impl Market {
             noise_factor: self.noise.factor(move_price),
             sample: self.sampling.advance(seconds, bids.len()),
             cells,
+            awaits_reports: false,
             bundles,
         };
         Round { grants: outcome.grants, prices }

@@ -203,6 +203,8 @@ pub struct ClusterPrices {
     pub sample: QuerySample,
     /// Every cell, indexed by id.
     pub cells: Vec<CellPrices>,
+    /// Whether some of them are closed only because a new leader or a new cluster has yet to hear them.
+    pub awaits_reports: bool,
     /// What a copy on a server costs, and is likely to save.
     pub bundles: BundlePrices,
 }
