@@ -18,3 +18,6 @@ That needs no clock, and replaces bug 502's dates of news. This was the third re
 **Tests.** `crates/node/tests/cluster/flushes/frozen_cell.rs`. The simulation catches `WriteUnderOldHold`, though its freezes are too short to show this bug itself.
 
 **Cost.** Every flush stops all writes to its database for about three entries, where it stopped only those on several cells. One that meets a dead cell, or loses its gateway, stops them for 1.5 s.
+
+**Checked** by another model, which found no loss in 19 flushes on real processes, beside hung disks, kills, pauses, and cells frozen with their clocks for up to 7 s. No write that began over 0.06 s after the flush was deleted. It didn't show that these runs fail without the fix.
+No write failed beside four clients that kept flushing, and the slowest took 0.55 s. With a cell dead too, the slowest took 1.55 s, but a writer got about 3 a second through, and 45 without the flushes.
