@@ -32,3 +32,11 @@ So either the hub hears of the commit before it loses the turn, and the first cl
 
 **Tests.** `lost_turns::` in the node's tests has the stories in virtual time, with five planted bugs, and the hub's own tests have a sixth. The case `record/commit_lands_after_its_subscribers_are_back` in `checks/finds` has three forms and a control.
 At first it dropped packets by the gateway's Unix group, and showed the bug only by luck: a dead process's packets have no group.
+
+**Checked by another model.** It found no missed message. Folders of 0.7 that were killed amid publishing transactions opened whole. A script's late commit closed the subscriber again, also with plain calls in its queue.
+A recovery can't take indices back under a hub, since it starts each node again, and no cell's id is used twice. Those two were only read, not run.
+With 8 cells and 4 gateways, neither load nor a gateway's clean restart closed anybody. An election closed a subscriber that was back at once up to three times in 1.7 s, where 0.7 closed it once.
+
+It found one fault. To close everybody, the hub made a message for each subscription, and now every cell's report could ask for that. With 20 cells and 25,000 subscriptions, that is twice what the hub may hold.
+It then starts afresh, which ends an era, so the next reports close everybody again. After one gateway's death, subscribers were closed three times in five runs of five, the last time after 1.7 to 1.9 s.
+By our reading, that ended only because they then took over a second to come back. The hub now sends each gateway one message, `AllWithheld`. Seven runs on a busier machine then had at most two closings, and three had none.

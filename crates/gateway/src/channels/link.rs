@@ -16,7 +16,9 @@ use futures_util::future::select_ok;
 use huddle_client::Client;
 use huddle_net::{Connection, Security};
 use huddle_wire::ServerEntry;
-use huddle_wire::channels::{CHECK_INTERVAL, FromHub, HubAnswer, MESSAGE_BYTES_MAX, ToHub};
+use huddle_wire::channels::{
+    CHECK_INTERVAL, FromHub, HubAnswer, MESSAGE_BYTES_MAX, ToHub, may_hear_events,
+};
 use huddle_wire::control::{Control, Notice};
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 use tokio::time::{sleep, timeout};
@@ -195,7 +197,8 @@ async fn serve(
                     }
                     _ = lock(&waiting).pop_front().map(|(asker, _)| asker.send(Some(answer)));
                 }
-                Notice::Channels(FromHub::EventsLost) => channels.close_hearers_of_events(),
+                Notice::Channels(FromHub::EventsLost) => channels.close_hearers_if(may_hear_events),
+                Notice::Channels(FromHub::AllWithheld) => channels.close_hearers_if(|_| true),
                 Notice::Channels(FromHub::Turn(turn, era)) => channels.grant(turn, era),
                 Notice::Channels(FromHub::Withheld(topics)) => channels.close_hearers(&topics),
                 // A message leaves the hub only together with its answer.

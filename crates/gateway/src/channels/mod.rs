@@ -15,9 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use huddle_commands::Reply;
 use huddle_redis::resp::reply_bytes;
 use huddle_redis::tasks::delivery;
-use huddle_wire::channels::{
-    Era, HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId, may_hear_events,
-};
+use huddle_wire::channels::{Era, HubAnswer, Publication, ToHub, Topic, TopicKind, TurnId};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -153,10 +151,10 @@ impl Channels {
         topics.iter().flat_map(|topic| state.hearers(topic)).for_each(Mailbox::close);
     }
 
-    fn close_hearers_of_events(&self) {
+    fn close_hearers_if(&self, is_concerned: fn(&Topic) -> bool) {
         let state = lock(&self.state);
         let topics = state.topics.keys().chain(state.ending.iter().flat_map(|it| &it.2));
-        for topic in BTreeSet::from_iter(topics.filter(|it| may_hear_events(it))) {
+        for topic in BTreeSet::from_iter(topics.filter(|it| is_concerned(it))) {
             state.hearers(topic).for_each(Mailbox::close);
         }
     }
@@ -225,6 +223,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+    use huddle_wire::channels::may_hear_events;
+
     use super::*;
     use crate::connection;
     use crate::gateway::{Gateway, Worker};
@@ -274,7 +274,7 @@ mod tests {
         ] {
             let channels = Channels::default();
             let mailbox = subscribed(&channels, &(kind, name.into()));
-            channels.close_hearers_of_events();
+            channels.close_hearers_if(may_hear_events);
             assert_eq!(mailbox.take().is_none(), is_closed, "{name}");
         }
     }

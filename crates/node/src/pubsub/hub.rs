@@ -116,12 +116,11 @@ impl Hub {
     }
 
     fn withhold(&mut self, Audience(channels): &Audience) {
-        let matched: BTreeSet<_> = match channels {
-            Some(channels) => channels.iter().flat_map(|it| self.matches(it).0).collect(),
-            None => (self.topics.iter())
-                .flat_map(|(topic, all)| all.keys().map(|&to| (to, vec![topic.clone()])))
-                .collect(),
+        // Each cell's report may ask for this. Naming every topic each time would overflow the hub, and so end an era.
+        let Some(channels) = channels else {
+            return self.outputs.extend(self.gateways.iter().map(|&to| (to, FromHub::AllWithheld)));
         };
+        let matched = BTreeSet::from_iter(channels.iter().flat_map(|it| self.matches(it).0));
         self.outputs.extend(matched.into_iter().map(|(to, it)| (to, FromHub::Withheld(it))));
     }
 
@@ -293,16 +292,30 @@ mod tests {
         let (channel, turn) = (news(TopicKind::Channel).channel, huddle_wire::channels::TurnId(1));
         let of = |kind| Audience::of([news(kind).channel].into_iter());
         let [hearer, writer] = [1, 2].map(ConnectionId);
-        for (audience, is_closed) in
-            [(of(TopicKind::Channel), true), (of(TopicKind::Shard), false), (Audience(None), true)]
-        {
+        for (audience, closing) in [
+            (of(TopicKind::Channel), Some(FromHub::Withheld(vec![channel.clone()]))),
+            (of(TopicKind::Shard), None),
+            (Audience(None), Some(FromHub::AllWithheld)),
+        ] {
             let mut hub = Hub::default();
             hub.handle(Time::ZERO, hearer, ToHub::Subscribe(vec![(channel.clone(), 1)]));
             hub.handle(Time::ZERO, writer, ToHub::AwaitTurn(turn, None, audience));
+            hub.outputs.clear();
             hub.forget(writer);
-            let closing = (hearer, FromHub::Withheld(vec![channel.clone()]));
-            assert_eq!(hub.outputs.contains(&closing), is_closed);
+            assert_eq!(hub.outputs, Vec::from_iter(closing.map(|it| (hearer, it))));
         }
+    }
+
+    #[test]
+    fn closing_everybody_takes_one_message_for_each_gateway() {
+        let mut hub = Hub::default();
+        let topics = (0..100).map(|it| ((TopicKind::Channel, it.to_string().into()), 1));
+        for gateway in [1, 2].map(ConnectionId) {
+            hub.handle(Time::ZERO, gateway, ToHub::Subscribe(topics.clone().collect()));
+        }
+        hub.outputs.clear();
+        hub.withhold(&Audience(None));
+        assert_eq!(Vec::from_iter(hub.outputs.iter().map(|it| it.0.0)), [1, 2]);
     }
 
     #[test]

@@ -51,6 +51,7 @@ fn open() -> Shop {
 fn closed(shop: &mut Shop) -> String {
     let topics = shop.notices.drain(..).flat_map(|notice| match notice {
         Notice::Channels(FromHub::Withheld(topics)) => topics,
+        Notice::Channels(FromHub::AllWithheld) => vec![topic("news"), topic("other")],
         _ => Vec::new(),
     });
     let names = BTreeSet::from_iter(topics.map(|it| String::from_utf8(it.1.into()).unwrap()));

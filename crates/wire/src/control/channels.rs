@@ -203,6 +203,8 @@ pub enum FromHub {
     Turn(TurnId, Era),
     /// A message for these topics may be missing. Their subscribers must be closed.
     Withheld(Vec<Topic>),
+    /// The same for all topics.
+    AllWithheld,
 }
 
 /// The answer to a request.
