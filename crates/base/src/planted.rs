@@ -171,6 +171,8 @@ pub enum Bug {
     AskForHoldsOnce,
     /// The deciding cell calls a flush undecided while its mark is in the log.
     UndecidedBesideMark,
+    /// A salvaged cell's item outranks a whole cell's if its epoch is no lower.
+    CompareSalvagedEpochs,
     /// A backup's cut is confirmed while a flush is under way.
     CutBesideFlush,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.
@@ -317,7 +319,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 152] = [
+    pub const ALL: [Self; 153] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -438,6 +440,7 @@ impl Bug {
         Self::WriteUnderOldHold,
         Self::AskForHoldsOnce,
         Self::UndecidedBesideMark,
+        Self::CompareSalvagedEpochs,
         Self::CutBesideFlush,
         Self::TrustUnheardCells,
         Self::ReadPastUnheardLead,

@@ -5,8 +5,8 @@
 //! numbers, and serves nothing until the mend has ended. That mend, and every later one, also takes
 //! slots from a second home and items from a second owner.
 //!
-//! Invariant: of two owners the one with the higher epoch stays, and a home that has forgotten
-//! nothing knows whether the key exists at all.
+//! Invariant: of two owners one that has forgotten nothing stays, or else the one with the higher
+//! epoch. A home that has forgotten nothing knows whether the key exists at all.
 
 use bytes::Bytes;
 use huddle_base::probe;

@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_state::{Header, HeardVerdict, ItemKey, ReconcileCommand, State, plan_rebuild};
 use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, CellStage, SlotRange};
@@ -49,6 +50,15 @@ impl Context {
                 self.replica.withhold_read_leases(server, until);
             }
         }
+    }
+
+    /// What an item's epoch counts as against a second owner's. A salvaged disk may end in entries that were never
+    /// committed, and so have any epoch from before the recovery. A cell that has forgotten nothing must outrank it.
+    pub(super) fn claim(&self, epoch: u64) -> u64 {
+        let outranks = !self.map.ancestry.salvaged.is_empty()
+            && !self.is_reconciling()
+            && !planted::is_on(Bug::CompareSalvagedEpochs);
+        if outranks { self.state.lifted(epoch) } else { epoch }
     }
 
     fn mend_needed(&self) -> Option<u32> {
@@ -103,8 +113,8 @@ pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileC
         context.state.next_rebuilt_part(table, slots).announcements(table).into_iter().filter_map(
             |(key, later)| {
                 let own = State::header(table, ItemKey::new(&key)).and_then(Header::owned)?;
-                let is_outdone =
-                    later.serial == context.state.totals.recovery.serial && own.epoch < later.epoch;
+                let is_outdone = later.serial == context.state.totals.recovery.serial
+                    && context.claim(own.epoch) < later.epoch;
                 is_outdone.then_some((key, own.epoch))
             },
         );

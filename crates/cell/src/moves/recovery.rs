@@ -242,7 +242,10 @@ impl Recovering {
         self.repeat_at = Some(now + REPEAT_INTERVAL);
         let message = match is_verifying {
             true => RecoveryMessage::Verify { serial, keys },
-            false => RecoveryMessage::Announce { serial, keys },
+            false => {
+                let claims = keys.into_iter().map(|(key, epoch)| (key, context.claim(epoch)));
+                RecoveryMessage::Announce { serial, keys: claims.collect() }
+            }
         };
         context.outbox.send(home, MoveMessage::Recovery(message));
         true
