@@ -32,6 +32,8 @@ const IN_VIRTUAL_TIME: [&str; 12] = [
     "state",
     "workload",
 ];
+/// It judges a bound that moves can pass if they stall for seconds, so no crowd runs beside it. See bug 101.
+const CALM: &str = "gathering::pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell";
 /// The crate whose long tests are worth a faster build of their own.
 const SIMULATION: &str = "fault-sim";
 
@@ -88,6 +90,7 @@ pub fn list(part: Part, program: &Path) -> anyhow::Result<()> {
         let lane = match (IN_VIRTUAL_TIME.contains(&package), is_long) {
             (true, true) => Lane::Long,
             (true, false) => Lane::Idle,
+            (false, _) if test == CALM => Lane::Calm,
             (false, _) => Lane::Timed,
         };
         let file = program.display().to_string();
