@@ -76,7 +76,7 @@ pub use pages::PageReader;
 use parts::Border;
 pub use parts::PART_KEYS_MAX;
 pub use reconciling::{ReconcileCommand, Reconciling};
-pub use recovery::{Recovery, RecoveryCommand, plan_rebuild};
+pub use recovery::{Announcement, Recovery, RecoveryCommand, plan_rebuild};
 use removals::LoggedRules;
 use roster::Roster;
 pub use slots::{SlotRole, Slots};

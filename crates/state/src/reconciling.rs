@@ -204,7 +204,7 @@ impl Applier<'_> {
         if old.and_then(Header::owned).is_some_and(|item| item.epoch == epoch) {
             probe::hit("cell: dropped an item that had a later owner");
             let later = self.state.announced(self.table, key);
-            let pointer = later.map(|it| Record::Pointer(settled_pointer(it.owner, it.epoch)));
+            let pointer = later.map(|it| Record::Pointer(settled_pointer(it.owner, it.epoch())));
             self.replace_known(key, old, pointer);
         }
     }

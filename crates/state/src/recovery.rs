@@ -81,7 +81,17 @@ pub enum RecoveryCommand {
 pub struct Announcement {
     pub serial: u32,
     pub owner: CellId,
-    pub epoch: u64,
+    /// The item's epoch, with [`Self::WHOLE`] if the owner has forgotten nothing. The higher of two wins.
+    pub claim: u64,
+}
+
+impl Announcement {
+    /// Derived: it is above every epoch.
+    pub const WHOLE: u64 = 1 << 62;
+
+    pub(super) fn epoch(&self) -> u64 {
+        self.claim & !Self::WHOLE
+    }
 }
 
 /// The first of `slots` that one `Rebuild` can cover.
@@ -188,14 +198,14 @@ impl Applier<'_> {
             RecoveryCommand::Note { serial, owner, keys }
                 if self.state.takes_announcements(serial) =>
             {
-                for (key, epoch) in keys {
+                for (key, claim) in keys {
                     let rival = self.state.announced(self.table, ItemKey::new(&key));
                     if self.state.expects_second_owners()
-                        && rival.is_some_and(|it| it.epoch > epoch)
+                        && rival.is_some_and(|it| it.claim > claim)
                     {
                         continue;
                     }
-                    let stored = postcard::to_stdvec(&Announcement { serial, owner, epoch });
+                    let stored = postcard::to_stdvec(&Announcement { serial, owner, claim });
                     let stored = stored.expect("numbers always encode");
                     ItemKey::new(&key).within(Section::Announced, |at| self.table.put(at, stored));
                 }
@@ -257,7 +267,7 @@ impl Applier<'_> {
         for (key, announcement) in keys.announcements(self.table) {
             let key = ItemKey::new(&key);
             let own = State::header(self.table, key).and_then(Header::owned);
-            if own.is_some_and(|own| own.epoch >= announcement.epoch) {
+            if own.is_some_and(|own| own.epoch >= announcement.epoch()) {
                 key.within(Section::Announced, |name| self.table.delete(name));
             }
         }
@@ -282,7 +292,7 @@ impl Applier<'_> {
                 }
                 new_bytes += charge_bytes(key, None);
             }
-            let (owner, epoch) = (announcement.owner, self.state.lifted(announcement.epoch));
+            let (owner, epoch) = (announcement.owner, self.state.lifted(announcement.epoch()));
             pointers.push((key.clone(), Pointer { cell: owner, epoch, proof: None }));
         }
         if !self.fits(new_bytes, u64::MAX) {

@@ -7,7 +7,9 @@
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_state::{Header, HeardVerdict, ItemKey, ReconcileCommand, State, plan_rebuild};
+use huddle_state::{
+    Announcement, Header, HeardVerdict, ItemKey, ReconcileCommand, State, plan_rebuild,
+};
 use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, CellStage, SlotRange};
 
@@ -58,7 +60,7 @@ impl Context {
         let outranks = !self.map.ancestry.salvaged.is_empty()
             && !self.is_reconciling()
             && !planted::is_on(Bug::CompareSalvagedEpochs);
-        if outranks { self.state.lifted(epoch) } else { epoch }
+        if outranks { epoch | Announcement::WHOLE } else { epoch }
     }
 
     fn mend_needed(&self) -> Option<u32> {
@@ -114,7 +116,7 @@ pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileC
             |(key, later)| {
                 let own = State::header(table, ItemKey::new(&key)).and_then(Header::owned)?;
                 let is_outdone = later.serial == context.state.totals.recovery.serial
-                    && context.claim(own.epoch) < later.epoch;
+                    && context.claim(own.epoch) < later.claim;
                 is_outdone.then_some((key, own.epoch))
             },
         );

@@ -2,7 +2,8 @@
 
 use huddle_commands::changes::Change;
 use huddle_router::Options;
-use huddle_wire::CellId;
+use huddle_wire::control::Control;
+use huddle_wire::{CellId, RequestId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -46,4 +47,55 @@ fn an_item_that_only_a_deposed_leader_made_again_replaces_none_in_a_whole_cell()
 fn comparing_their_epochs_is_caught() {
     huddle_base::planted::plant(Some(huddle_base::planted::Bug::CompareSalvagedEpochs));
     an_item_that_only_a_deposed_leader_made_again_replaces_none_in_a_whole_cell();
+}
+
+/// Cell 2 adopts the item in the mend, by a `Release` that only a deposed leader had.
+fn salvage_a_release_that_was_never_committed(route: &[u16]) {
+    let mut shop = Shop::open(9, 9);
+    let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
+    let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
+    shop.gather(other..other + 1, CellId(0));
+    shop.loses = Box::new(move |it| {
+        matches!(it, Packet::Peer { from, to, .. }
+            if from.0 / 3 == 1 && to.0 / 3 == 1 && (from.0 == deposed || to.0 == deposed))
+    });
+    let keys = vec![key(item)];
+    shop.tell(deposed, Control::Move { id: RequestId(1), target: CellId(2), keys });
+    shop.run(seconds(1) / 5);
+    shop.kill(deposed);
+    // Cells 1 and 2 can't reach each other, so the move stays open at its target.
+    shop.loses = Box::new(
+        |it| matches!(it, Packet::Peer { from, to, .. } if (from.0 / 3) * (to.0 / 3) == 2),
+    );
+    shop.run(seconds(3));
+    shop.notices.clear();
+    for &cell in route {
+        assert_eq!(shop.gather(item..item + 1, CellId(cell)), 1);
+    }
+    shop.write(item..item + 1);
+
+    (3..6).filter(|&it| it != deposed).for_each(|server| shop.wipe(server));
+    (3..6).for_each(|server| shop.start(server));
+    // Cell 2 announces last.
+    let is_first = std::cell::Cell::new(true);
+    shop.loses = Box::new(move |it| {
+        matches!(it, Packet::Peer { from, message, .. } if from.0 >= 6
+            && format!("{message:?}").contains("Announce {") && is_first.take())
+    });
+    recover(&mut shop, &[1], &[]);
+    wait_until_mended(&mut shop);
+    assert_eq!(shop.locate(item..item + 1), [CellId(0)], "the adopted copy has won");
+    shop.read(item..item + 1);
+}
+
+#[test]
+fn an_item_that_only_a_deposed_leader_released_replaces_none_that_has_moved_on() {
+    salvage_a_release_that_was_never_committed(&[0, 1, 0]);
+}
+
+/// Open: both copies have the same epoch, and both cells are whole.
+#[test]
+#[should_panic(expected = "the adopted copy has won")]
+fn nor_one_that_has_moved_once() {
+    salvage_a_release_that_was_never_committed(&[0]);
 }
