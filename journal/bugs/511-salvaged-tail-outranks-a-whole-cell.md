@@ -6,8 +6,10 @@
 
 **Cause.** Of two owners, the mend kept the one with the higher epoch. That is right only within one history. The salvaged disk was a deposed leader's, and ended in entries that were never committed. Their deletes had raised the epoch at which new items start, so its item was level with the moved one.
 
-**Fix.** After any salvage, a cell that has forgotten nothing claims its items at the recovery's first epoch, which is above all earlier ones. It does so both when it announces them and when it judges others' claims as a home. No entry changes its meaning.
+**Fix.** After any salvage, a cell that has forgotten nothing sets a high bit in the epochs that it claims, both when it announces its items and when it judges others' claims as a home. Pointers don't get that bit, and old entries never have it.
 
-**What is left.** Two salvaged cells are still compared by epochs, but the plan puts such a key at risk anyway. Two cells that are called whole now tie, which matters only if one was rolled back unseen.
+**A wrong guess.** The first fix claimed them all at the recovery's first epoch, on the belief that two whole cells never own one item. A model that reviewed it showed that they can: one may adopt an item by a release that only the salvaged disk has. Their tie then lost a write that 0.7 kept. Nobody else has checked the high bit, which is that model's.
+
+**What is left.** [Bug 512](512-uncommitted-release-makes-two-owners.md). And, by reading only, a deleted key may come back if a whole cell with its tombstone becomes its home, and a salvaged disk claims a higher epoch.
 
 **Tests.** `salvaged_tails.rs`, with the planted bug `CompareSalvagedEpochs`, and that seed.

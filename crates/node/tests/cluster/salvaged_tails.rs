@@ -93,7 +93,7 @@ fn an_item_that_only_a_deposed_leader_released_replaces_none_that_has_moved_on()
     salvage_a_release_that_was_never_committed(&[0, 1, 0]);
 }
 
-/// Open: both copies have the same epoch, and both cells are whole.
+/// Bug 512: both copies have the same epoch, and both cells are whole.
 #[test]
 #[should_panic(expected = "the adopted copy has won")]
 fn nor_one_that_has_moved_once() {
