@@ -217,6 +217,21 @@ We considered `test = false` for the long files, but `cargo check --all-targets`
 
 The simulation spends 12% of its time in `memcmp`, and comparisons of `Lineage` and `SavedState` are high in its profile. We didn't follow that up.
 
+### What whole runs took
+
+**The 23 minutes were missed.** Both whole runs had `CROWDING` at 1.75, on a fresh clone, with some other work on the machine.
+
+| commit | minutes | first stage | what failed |
+|---|---|---|---|
+| `d74036e0` | 30 | 5 | 13 jobs. Nine were the audit, which speaks the data port's protocol and hadn't followed its change. One was [a real loss](bugs/511-salvaged-tail-outranks-a-whole-cell.md), one a new test that missed its fault, one lacked Predis, and [one](bugs/101-gathering-makes-its-own-room.md) never failed again. One test's six seeds in a row made a tail of four minutes. |
+| `42f9fbb0` | about 30 | 8 | Bug 292's case, in which an `MGET` didn't give its values. We had started another cluster just then. |
+
+That case didn't print the reply, so we don't know that it was an error and not a wrong value. It prints it now, and passed three times beside the same crowd.
+With the renewed times, fewer long tests fit beside the floods, so the first stage grew. The replay had underrated the cases' CPU time by a sixth.
+
+Each run thus had one failure that may be the crowd's. So `CROWDING` is now 1.25, which the replay prices at four more minutes, and **no whole run has been timed with it.**
+Packing won't reach 23 minutes. The next leads are the simulation's 116 CPU minutes, the ten comparisons of random commands at 6.5 minutes each, and the 3.3 minutes in which one case runs alone.
+
 ## No wrong answer is excused
 
 We read every case of `checks/finds` that was excused or left out, and the verdicts that the others' symptoms match.

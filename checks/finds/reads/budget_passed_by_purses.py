@@ -26,7 +26,7 @@ def test():
         end = time.time() + seconds
         while time.time() < end:
             for keys in groups:
-                assert client("MGET", *keys) == [b"value"] * len(keys)
+                assert (found := client("MGET", *keys)) == [b"value"] * len(keys), found
 
     if not CONTROL:
         read(groups[:200], 8)
