@@ -224,7 +224,7 @@ The simulation spends 12% of its time in `memcmp`, and comparisons of `Lineage` 
 | commit | minutes | first stage | what failed |
 |---|---|---|---|
 | `d74036e0` | 30 | 5 | 13 jobs. Nine were the audit, which speaks the data port's protocol and hadn't followed its change. One was [a real loss](bugs/511-salvaged-tail-outranks-a-whole-cell.md), one a new test that missed its fault, one lacked Predis, and [one](bugs/101-gathering-makes-its-own-room.md) never failed again. One test's six seeds in a row made a tail of four minutes. |
-| `42f9fbb0` | about 30 | 8 | Bug 292's case, in which an `MGET` didn't give its values. We had started another cluster just then. |
+| `42f9fbb0` | 26 | 8 | Bug 292's case, in which an `MGET` didn't give its values. We had started another cluster just then. |
 
 That case didn't print the reply, so we don't know that it was an error and not a wrong value. It prints it now, and passed three times beside the same crowd.
 With the renewed times, fewer long tests fit beside the floods, so the first stage grew. The replay had underrated the cases' CPU time by a sixth.
