@@ -230,6 +230,7 @@ That case didn't print the reply, so we don't know that it was an error and not 
 With the renewed times, fewer long tests fit beside the floods, so the first stage grew. The replay had underrated the cases' CPU time by a sixth.
 
 Each run thus had one failure that may be the crowd's. So `CROWDING` is now 1.25, which the replay prices at four more minutes, and **no whole run has been timed with it.**
+`--quick` took 136 s after that run, reusing its build.
 Packing won't reach 23 minutes. The next leads are the simulation's 116 CPU minutes, the ten comparisons of random commands at 6.5 minutes each, and the 3.3 minutes in which one case runs alone.
 
 ## No wrong answer is excused
