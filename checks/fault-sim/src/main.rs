@@ -88,7 +88,7 @@ struct Args {
 }
 
 fn parse_bug(name: &str) -> Result<Bug, String> {
-    Bug::named(name).ok_or_else(|| format!("the bugs are {:?}", Bug::ALL))
+    Bug::named(name).ok_or_else(|| format!("the bugs are {:?}", Vec::from_iter(Bug::all())))
 }
 
 fn main() -> ExitCode {

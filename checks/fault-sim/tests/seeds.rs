@@ -332,7 +332,7 @@ fn every_planted_bug_is_caught() {
         Bug::PlanBeforeLocks,
         Bug::NeverAskForOthersOff,
     ];
-    for bug in Bug::ALL {
+    for bug in Bug::all() {
         let freezes = matches!(
             bug,
             Bug::ReadWithoutCheck
