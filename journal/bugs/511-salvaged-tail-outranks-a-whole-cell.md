@@ -10,6 +10,7 @@
 
 **A wrong guess.** The first fix claimed them all at the recovery's first epoch, on the belief that two whole cells never own one item. A model that reviewed it showed that they can: one may adopt an item by a release that only the salvaged disk has. Their tie then lost a write that 0.7 kept. Nobody else has checked the high bit, which is that model's.
 
-**What is left.** [Bug 512](512-uncommitted-release-makes-two-owners.md). And, by reading only, a deleted key may come back if a whole cell with its tombstone becomes its home, and a salvaged disk claims a higher epoch.
+**Two more of its kind.** One is [bug 512](512-uncommitted-release-makes-two-owners.md). The other brought a deleted key back, if a whole cell with its tombstone became its home and a salvaged disk claimed a higher epoch.
+That comparison now uses the high bit too, and `state/src/model/salvages.rs` tests it. Format 9's leaders dropped such a tombstone before they proposed the rebuild, so their entries do what they did.
 
 **Tests.** `salvaged_tails.rs`, with the planted bug `CompareSalvagedEpochs`, and that seed.

@@ -509,4 +509,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [506](506-frozen-cell-deletes-later-writes.md) | A cell that was frozen in mid flush deletes writes that it has just confirmed | fixed |
 | [509](509-start-needs-proc-meminfo.md) | Servers and gateways panic at their start if a sandbox hides `/proc/meminfo` | fixed |
 | [511](511-salvaged-tail-outranks-a-whole-cell.md) | An item that a salvaged disk never committed replaces one in a whole cell | fixed |
-| [512](512-uncommitted-release-makes-two-owners.md) | A release that a salvaged disk never committed can replace an item in a whole cell | **open** |
+| [512](512-uncommitted-release-makes-two-owners.md) | A release that a salvaged disk never committed can replace an item in a whole cell | fixed |

@@ -465,8 +465,8 @@ fn every_planted_bug_is_caught() {
             | Bug::WriteUnderOldHold => continue,
             // `flushes::` in the node's tests catches this.
             Bug::UndecidedBesideMark => continue,
-            // `salvages::` catches this.
-            Bug::CompareSalvagedEpochs => continue,
+            // `salvaged_tails::` in the node's tests catches these.
+            Bug::CompareSalvagedEpochs | Bug::TrustSalvagedRelease => continue,
             // `backups::` in the node's tests catches these.
             Bug::CutBesideShares | Bug::CutBesideFlush => continue,
             // Only `commits::panics::` in the node's tests has that key.

@@ -175,6 +175,8 @@ pub enum Bug {
     UndecidedBesideMark,
     /// A salvaged cell's item outranks a whole cell's if its epoch is no lower.
     CompareSalvagedEpochs,
+    /// A salvaged cell has its targets adopt what its disk says that it has released.
+    TrustSalvagedRelease,
     /// A backup's cut is confirmed while a flush is under way.
     CutBesideFlush,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.

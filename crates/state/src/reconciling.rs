@@ -5,21 +5,26 @@
 //! numbers, and serves nothing until the mend has ended. That mend, and every later one, also takes
 //! slots from a second home and items from a second owner.
 //!
+//! Its disk may also end in Releases that were never committed. So it takes back what its open moves
+//! still have staged, and no whole cell comes to own an item or a slot by its word.
+//!
 //! Invariant: of two owners one that has forgotten nothing stays, or else the one with the higher
 //! epoch. A home that has forgotten nothing knows whether the key exists at all.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use huddle_base::probe;
 use huddle_wire::generation::Generation;
-use huddle_wire::moves::Decision;
-use huddle_wire::recovery::{Losses, Reconciliation};
+use huddle_wire::moves::{Decision, OfferedItem};
+use huddle_wire::recovery::{Losses, Reconciliation, RecoveryStep};
 use huddle_wire::seeding::SEED_TERM_GAP;
-use huddle_wire::{CellId, SlotRange};
+use huddle_wire::{CellId, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{self, Header, ItemKey, Record, Section};
+use super::layout::{self, Header, Item, ItemKey, Record, Section};
 use super::recovery::EPOCH_BITS_PER_RECOVERY;
-use super::{Applier, SlotRole, State, settled_pointer};
+use super::{Applier, Outgoing, SlotRole, State, offered_bytes, settled_pointer};
 
 /// After a salvage, numbers of moves start at a multiple of 2 to this power. Derived: at 10,000
 /// moves a second, a cell needs three years to count so far.
@@ -76,6 +81,8 @@ pub enum ReconcileCommand {
     /// The cell had applied the entry `reached` before this one was proposed. If this one's place is no later,
     /// its disks have all gone back in time, and it waits for a recovery.
     Compare { reached: u64 },
+    /// Cancels an open move, and owns again the `items` that its target hasn't adopted, if they all fit.
+    TakeBack { id: MoveId, items: Vec<OfferedItem> },
 }
 
 impl State {
@@ -149,6 +156,7 @@ impl Applier<'_> {
             ReconcileCommand::Drop { keys } => {
                 keys.iter().for_each(|(key, epoch)| self.drop_outdone(ItemKey::new(key), *epoch));
             }
+            ReconcileCommand::TakeBack { id, items } => self.take_back(id, items),
         }
     }
 
@@ -196,6 +204,38 @@ impl Applier<'_> {
         let accounted = permits.moved_total.saturating_add(permits.returned_total);
         permits.granted_total = permits.granted_total.max(answer.granted_total).max(accounted);
         permits.moved_total = permits.granted_total - permits.returned_total;
+    }
+
+    /// The cell is then as if its disk lacked the Release, so the mend judges its claim to these items.
+    fn take_back(&mut self, id: MoveId, mut items: Vec<OfferedItem>) {
+        let progress = self.state.totals.recovery.progress;
+        let is_in_time = self.state.reconciling.is_under_way()
+            && progress.is_none_or(|it| it.finished <= RecoveryStep::Settle);
+        let is_open = |it: &&Outgoing| is_in_time && it.decision != Decision::CANCELLED;
+        let Some(outgoing) = self.state.outgoing.get(&id).filter(is_open) else { return };
+        let mut released = BTreeMap::from_iter(outgoing.released.iter().cloned());
+        let mut new_bytes = 0;
+        items.retain(|item| {
+            let old = State::header(self.table, ItemKey::new(&item.key));
+            let is_taken =
+                old.and_then(Header::owned).is_none() && released.remove(&item.key).is_some();
+            let old_bytes = old.map_or(0, |it| it.charge_bytes(&item.key));
+            new_bytes += u64::from(is_taken) * offered_bytes(item).saturating_sub(old_bytes);
+            is_taken
+        });
+        if new_bytes > 0 && !self.fits(new_bytes, u64::MAX) {
+            return probe::hit("cell: recalled items found no room");
+        }
+        probe::hit("cell: took a move back");
+        for OfferedItem { key, value, epoch, tag, .. } in items {
+            let (epoch, value) = (epoch.saturating_sub(1), value.as_deref());
+            let item = Item { epoch, version: self.index, tag, value };
+            self.replace(ItemKey::new(&key), Some(Record::Owned(item)));
+        }
+        self.end_parts(id);
+        let outgoing = Outgoing { released: Vec::from_iter(released), ..Outgoing::CANCELLED };
+        layout::save(self.table, Section::Outgoing, id, &outgoing);
+        self.state.outgoing.insert(id, outgoing);
     }
 
     /// A home points to the later owner at once, or it would call the key absent.

@@ -20,7 +20,9 @@ use huddle_wire::{CellId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::home::first_hash;
-use super::layout::{self, Header, ItemKey, Section, charge_bytes, scan_keys, scan_keys_after};
+use super::layout::{
+    self, Header, ItemHeader, ItemKey, Section, charge_bytes, scan_keys, scan_keys_after,
+};
 use super::parts::Border;
 use super::{Applier, PART_KEYS_MAX, ReconcileCommand, State};
 
@@ -264,10 +266,15 @@ impl Applier<'_> {
 
     /// A tombstone goes as its owner becomes its home, and no salvaged cell's item may take its place.
     fn dismiss_earlier_owners(&mut self, keys: &RebuiltKeys) {
+        let is_whole = self.state.expects_second_owners() && !self.state.reconciling.is_under_way();
         for (key, announcement) in keys.announcements(self.table) {
             let key = ItemKey::new(&key);
             let own = State::header(self.table, key).and_then(Header::owned);
-            if own.is_some_and(|own| own.epoch >= announcement.epoch()) {
+            let outranks = |own: ItemHeader| match is_whole {
+                true => own.epoch | Announcement::WHOLE >= announcement.claim,
+                false => own.epoch >= announcement.epoch(),
+            };
+            if own.is_some_and(outranks) {
                 key.within(Section::Announced, |name| self.table.delete(name));
             }
         }

@@ -184,6 +184,10 @@ impl Leader {
             MoveMessage::Recovery(message) => {
                 self.recovering.handle_message(context, from, message)
             }
+            MoveMessage::Recall { number } => incoming::give_back(context, from, number),
+            MoveMessage::Recalled { number, items } => {
+                recovery::take_back(context, MoveId { target: from, number }, items)
+            }
             MoveMessage::HomesMoved { homes } => self.closing.repointing.homes_moved(&homes),
         }
     }

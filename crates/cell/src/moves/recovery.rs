@@ -13,9 +13,9 @@ use huddle_state::{
     scan_keys_after,
 };
 use huddle_wire::keyspace::is_within_limit;
-use huddle_wire::moves::MoveMessage;
+use huddle_wire::moves::{Decision, MoveMessage, OfferedItem};
 use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
-use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
+use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
 
 use super::reconciling;
 use crate::log::context::Context;
@@ -265,6 +265,15 @@ fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64
         let purpose = Purpose::Recovery(RecoveryFollowUp::Note { owner, serial, last_key });
         let command = Command::Recover(RecoveryCommand::Note { serial, owner, keys });
         _ = context.propose(&command, purpose);
+    }
+}
+
+/// The target learns the outcome when either cell next repeats its message.
+pub(super) fn take_back(context: &mut Context, id: MoveId, items: Vec<OfferedItem>) {
+    let is_open = context.state.decision(id).is_some_and(|it| it != Decision::CANCELLED);
+    if is_open && context.is_reconciling() && context.proposals().len() < BACKLOG_ENTRIES_MAX {
+        let command = RecoveryCommand::Reconcile(ReconcileCommand::TakeBack { id, items });
+        _ = context.propose(&Command::Recover(command), Purpose::Moves);
     }
 }
 

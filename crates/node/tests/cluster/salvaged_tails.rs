@@ -1,4 +1,6 @@
-//! Bug 511: a salvaged disk may end in entries that its cell never committed.
+//! Bugs 511 and 512: a salvaged disk may end in entries that its cell never committed.
+
+use std::ops::Range;
 
 use huddle_commands::changes::Change;
 use huddle_router::Options;
@@ -49,8 +51,8 @@ fn comparing_their_epochs_is_caught() {
     an_item_that_only_a_deposed_leader_made_again_replaces_none_in_a_whole_cell();
 }
 
-/// Cell 2 adopts the item in the mend, by a `Release` that only a deposed leader had.
-fn salvage_a_release_that_was_never_committed(route: &[u16]) {
+/// Only a deposed leader has the item's `Release` to cell 2. It then takes `route`, and `change` befalls it.
+fn salvage_a_release_that_was_never_committed(route: &[u16], change: fn(&mut Shop, Range<u32>)) {
     let mut shop = Shop::open(9, 9);
     let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
     let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
@@ -72,7 +74,7 @@ fn salvage_a_release_that_was_never_committed(route: &[u16]) {
     for &cell in route {
         assert_eq!(shop.gather(item..item + 1, CellId(cell)), 1);
     }
-    shop.write(item..item + 1);
+    change(&mut shop, item..item + 1);
 
     (3..6).filter(|&it| it != deposed).for_each(|server| shop.wipe(server));
     (3..6).for_each(|server| shop.start(server));
@@ -84,18 +86,44 @@ fn salvage_a_release_that_was_never_committed(route: &[u16]) {
     });
     recover(&mut shop, &[1], &[]);
     wait_until_mended(&mut shop);
-    assert_eq!(shop.locate(item..item + 1), [CellId(0)], "the adopted copy has won");
+    if shop.expected(item).is_some() {
+        let owner = CellId(*route.last().unwrap_or(&1));
+        assert_eq!(shop.locate(item..item + 1), [owner], "the adopted copy has won");
+    }
     shop.read(item..item + 1);
+    shop.write(item..item + 1);
+    shop.settle();
 }
 
 #[test]
 fn an_item_that_only_a_deposed_leader_released_replaces_none_that_has_moved_on() {
-    salvage_a_release_that_was_never_committed(&[0, 1, 0]);
+    salvage_a_release_that_was_never_committed(&[0, 1, 0], Shop::write);
 }
 
-/// Bug 512: both copies have the same epoch, and both cells are whole.
+#[test]
+fn nor_one_that_has_moved_once() {
+    salvage_a_release_that_was_never_committed(&[0], Shop::write);
+}
+
+#[test]
+fn nor_one_that_has_reached_the_same_target_by_another_way() {
+    salvage_a_release_that_was_never_committed(&[0, 2], Shop::write);
+}
+
+#[test]
+fn nor_does_it_bring_back_one_that_was_deleted_elsewhere() {
+    salvage_a_release_that_was_never_committed(&[0, 2], Shop::delete);
+}
+
+#[test]
+fn and_it_is_kept_if_it_never_moved() {
+    salvage_a_release_that_was_never_committed(&[], |_, _| {});
+}
+
+#[cfg(debug_assertions)]
 #[test]
 #[should_panic(expected = "the adopted copy has won")]
-fn nor_one_that_has_moved_once() {
-    salvage_a_release_that_was_never_committed(&[0]);
+fn trusting_that_release_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::TrustSalvagedRelease));
+    nor_one_that_has_moved_once();
 }

@@ -19,15 +19,15 @@ use crate::{
 const KEYS: usize = 36_000;
 const ID: MoveId = MoveId { target: CellId(1), number: 1 };
 
-struct Cell {
-    state: State,
-    table: Pairs,
+pub(super) struct Cell {
+    pub state: State,
+    pub table: Pairs,
     /// The most pairs that one entry has added to the table, or taken from it.
     most_changed: usize,
 }
 
 impl Cell {
-    fn found(id: CellId, slots: Option<SlotRange>) -> Self {
+    pub fn found(id: CellId, slots: Option<SlotRange>) -> Self {
         let table = Pairs::default();
         let mut cell = Self { state: State::load(id, &table), table, most_changed: 0 };
         cell.apply(Command::Found { slots, capacity: Capacity { serial: 1, bytes: 1 << 40 } });
@@ -43,13 +43,13 @@ impl Cell {
         count
     }
 
-    fn apply(&mut self, command: Command) {
+    pub fn apply(&mut self, command: Command) {
         let before = self.pairs();
         self.state.apply(&mut self.table, 1, command, &mut Vec::new());
         self.most_changed = self.most_changed.max(self.pairs().abs_diff(before));
     }
 
-    fn recover(&mut self, command: RecoveryCommand) {
+    pub fn recover(&mut self, command: RecoveryCommand) {
         self.apply(Command::Recover(command));
     }
 
@@ -80,7 +80,7 @@ impl Cell {
         self.state = State::load(self.state.id, &self.table);
     }
 
-    fn count(&self, section: Section) -> usize {
+    pub fn count(&self, section: Section) -> usize {
         let mut count = 0;
         scan_keys(&self.table, section, KeyHash(0), |_, _| {
             count += 1;

@@ -15,6 +15,7 @@ mod flushes;
 mod overwriters;
 mod pairs;
 mod pools;
+mod salvages;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

@@ -71,6 +71,10 @@ pub enum MoveMessage {
     Fence(FenceMessage),
     /// Nor this: it is about a flush.
     Flush(crate::flush::FlushId, crate::flush::FlushMessage),
+    /// Salvaged source to target, in place of `Settle`: its Release may never have been committed.
+    Recall { number: u64 },
+    /// Target to source: the items of that move which it hasn't adopted.
+    Recalled { number: u64, items: Vec<OfferedItem> },
 }
 
 impl MoveMessage {
@@ -78,6 +82,7 @@ impl MoveMessage {
     pub fn rough_bytes(&self) -> usize {
         match self {
             Self::Offer { payload, .. } => payload.rough_bytes(),
+            Self::Recalled { items, .. } => items_bytes(items),
             Self::Staged { contents: StagedContents::Items(keys), .. }
             | Self::Repointed { keys } => keys_bytes(keys),
             Self::Settle { decision: Decision::Slots(directory), .. } => {
@@ -107,9 +112,13 @@ impl Payload {
     /// About how long it is when encoded.
     pub fn rough_bytes(&self) -> usize {
         let Self::Items(offered_items) = self else { return FIELDS_BYTES };
-        let bytes = |it: &OfferedItem| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
-        offered_items.iter().map(|offered| bytes(offered) + FIELDS_BYTES).sum()
+        items_bytes(offered_items)
     }
+}
+
+fn items_bytes(offered_items: &[OfferedItem]) -> usize {
+    let bytes = |it: &OfferedItem| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
+    offered_items.iter().map(|offered| bytes(offered) + FIELDS_BYTES).sum()
 }
 
 /// Matches a target's answer to the offer that a source's leader made. Nothing that is promised

@@ -150,13 +150,7 @@ impl Arrivals {
         used: UsedTimes,
     ) {
         let Some(arrival) = self.staged.get_mut(&number) else {
-            // A number that this leader has not reached yet is a later leader's to confirm.
-            if number <= context.state.totals.moves_staged
-                && !context.state.incoming.contains_key(&number)
-            {
-                context.outbox.send(source, MoveMessage::Settled { number });
-            }
-            return;
+            return confirm_if_settled(context, source, number);
         };
         if arrival.source != source || !is_well_formed(&decision) || arrival.retry.is_none() {
             return;
@@ -260,6 +254,24 @@ impl Arrivals {
     pub fn poll_timeout(&self) -> Time {
         if self.staged.is_empty() { Time::NEVER } else { self.retry_timer.at() }
     }
+}
+
+fn confirm_if_settled(context: &mut Context, source: CellId, number: u64) {
+    // A number that this leader has not reached yet is a later leader's to confirm.
+    if number <= context.state.totals.moves_staged && !context.state.incoming.contains_key(&number)
+    {
+        context.outbox.send(source, MoveMessage::Settled { number });
+    }
+}
+
+/// Sends a salvaged source what is still staged of its move. That stays here until the source has cancelled it.
+pub(super) fn give_back(context: &mut Context, source: CellId, number: u64) {
+    let Some(incoming) = context.state.incoming.get(&number) else {
+        return confirm_if_settled(context, source, number);
+    };
+    // If this cell was salvaged too, the number may once have named a move from another.
+    let items = incoming.offered_items().filter(|_| incoming.source == source).cloned().collect();
+    context.outbox.send(source, MoveMessage::Recalled { number, items });
 }
 
 /// Items are served as soon as they are released, so placeholders wait for this cell's `clocks` here.

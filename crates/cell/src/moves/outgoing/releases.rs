@@ -180,6 +180,12 @@ pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decisio
     if context.is_marked() && matches!(decision, Decision::SlotsInParts { .. }) {
         return;
     }
+    if context.is_reconciling()
+        && decision != Decision::CANCELLED
+        && !planted::is_on(Bug::TrustSalvagedRelease)
+    {
+        return context.outbox.send(id.target, MoveMessage::Recall { number: id.number });
+    }
     let has_slots = !matches!(decision, Decision::Items(_));
     let used = if has_slots { context.state.used_times() } else { Default::default() };
     context.outbox.send(id.target, MoveMessage::Settle { number: id.number, decision, used });
