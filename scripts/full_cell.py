@@ -32,6 +32,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import lab
+from durable_redis import has_saved_its_copy
 from full_cell_cache import cache_limit
 from full_cell_clients import Client, Items, Load, Tally, Target, every_item, scattered_batches, sets, single_items
 
@@ -77,13 +78,8 @@ class RedisCell:
         process = self.stack.enter_context(subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL))
         self.stack.callback(process.kill)
         lab.wait_until(lambda: lab.is_served_by(address, process), "Redis")
-
-        def has_saved_its_copy() -> bool:
-            state = {"master_link_status:up", "aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0"}
-            return state <= set(lab.call(address, "INFO").split())
-
         if is_replica:
-            lab.wait_until(has_saved_its_copy, "a replica", REBUILD_SECONDS_MAX)
+            lab.wait_until(lambda: has_saved_its_copy(address), "a replica", REBUILD_SECONDS_MAX)
         return process
 
     def pids(self) -> list[int]:

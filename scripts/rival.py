@@ -9,6 +9,8 @@ each turn. Every program has its own defaults, and the first one's `bench` drive
 
 Redis has no persistence, and runs in two ways: with a shard on every server, and with a third as many shards, as if
 each had two replicas. The faster of the two is the rival. Each client uses one twemproxy, which knows every shard.
+With --durable a third Redis runs beside them, whose shards do have two replicas, and sync every write. twemproxy
+can't pass WAIT on, so there a write waits for one disk, where Huddle's waits for two.
 
 It needs redis-server and nutcracker. It fails if an answer was wrong, or if a Huddle saw the trace's end.
 """
@@ -27,6 +29,7 @@ from pathlib import Path
 from typing import Any
 
 import lab
+from durable_redis import DurableRedis
 from machines_report import add_up, quantile_ms
 
 Figures = dict[str, float]
@@ -135,8 +138,8 @@ class Huddle(System):
 
 
 class Redis(System):
-    def __init__(self, stack: contextlib.ExitStack, options: argparse.Namespace, shards: int) -> None:
-        cluster = stack.enter_context(lab.Redis(shards))
+    def __init__(self, stack: contextlib.ExitStack, options: argparse.Namespace, servers: lab.Redis) -> None:
+        cluster = stack.enter_context(servers)
         super().__init__(options, cluster, [it.pid for it in cluster.processes])
         for _ in range(options.proxies):
             address, pid = stack.enter_context(lab.twemproxy(cluster))
@@ -199,6 +202,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("program", nargs="?", default=lab.PROGRAM)
     add("--earlier", action="append", default=[], metavar="NAME=PROGRAM", help="one more Huddle that takes turns")
+    add("--durable", action="store_true", help="also run a Redis with replicas, which syncs every write")
     add("--servers", type=int, default=12)
     add("--trace", default="builtin:tallow,scale=0.3,hours=3", help="a small one flatters Huddle's cached copies")
     add("--rate", type=int, default=4000, help="the fixed rate, in queries a second")
@@ -224,7 +228,9 @@ def main() -> None:
     programs = {"Huddle": options.program} | dict(it.split("=", 1) for it in options.earlier)
     turns: dict[str, list[Turn]] = collections.defaultdict(list)
     with contextlib.ExitStack() as stack:
-        rivals = {f"Redis, {it} shards": Redis(stack, options, it) for it in (options.servers, options.servers // 3)}
+        shapes = {f"Redis, {it} shards": lab.Redis(it) for it in (options.servers, options.servers // 3)}
+        shapes |= {"durable Redis": DurableRedis(options.servers // 3)} if options.durable else {}
+        rivals = {name: Redis(stack, options, servers) for name, servers in shapes.items()}
         huddles = {name: Huddle(stack, options, program) for name, program in programs.items()}
         systems: dict[str, System] = {**huddles, **rivals}
         for _ in range(options.runs):
