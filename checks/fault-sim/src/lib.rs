@@ -151,8 +151,6 @@ pub struct Options {
     pub recoveries: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
-    /// Whether entries get stamps, and queries ask again as of those.
-    pub stamps: bool,
     /// Whether servers have cutoffs. Outside a surge, those fall now and then. Only with the workload of strings.
     pub cutoffs: bool,
     /// A bug to plant.

@@ -57,9 +57,6 @@ struct Args {
     /// Also lose disks, cells or the coordinator, and run `huddle recover` as an operator would.
     #[arg(long, requires = "wide", conflicts_with = "workload")]
     recoveries: bool,
-    /// Give entries stamps, with which a query takes six rounds at most.
-    #[arg(long, conflicts_with = "recoveries")]
-    stamps: bool,
     /// Let servers refuse by cutoffs, as in journal/cutoffs.md.
     #[arg(long, conflicts_with = "workload")]
     cutoffs: bool,
@@ -112,7 +109,6 @@ fn main() -> ExitCode {
         wide: args.wide,
         recoveries: args.recoveries,
         surges: args.surges,
-        stamps: args.stamps,
         cutoffs: args.cutoffs,
         bug: args.plant,
         trace: args.trace,

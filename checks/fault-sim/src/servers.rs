@@ -100,7 +100,6 @@ impl World {
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             bundles: crate::bundles::config(server),
-            takes_stamps: self.stamps.is_some(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
             ..Config::new(me, hosts, founders, self.random.random())
         };

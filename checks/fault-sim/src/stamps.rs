@@ -1,4 +1,4 @@
-//! Runs with stamps: none may contradict real time, and in some seeds the leaders use two counters.
+//! No stamp may contradict real time, and in some seeds the leaders use two counters.
 //!
 //! An entry takes effect when its stamp is issued. So it must be committed by then, and nobody may have applied it.
 
@@ -7,6 +7,7 @@ use std::num::NonZeroU64;
 
 use huddle_base::probe;
 use huddle_wire::CellId;
+use huddle_wire::generation::Generation;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::stamps::{AskStamps, StampedEntries};
 use rand::Rng;
@@ -17,8 +18,9 @@ use crate::world::{MILLISECOND, Micros, World};
 /// In one seed of so many, half of the servers can't reach the first counter.
 const SEEDS_PER_SPLIT: u64 = 4;
 
-/// How far any replica of each cell has applied its log, and knows it to be committed.
-type Progress = BTreeMap<CellId, (u64, u64)>;
+/// How far any replica of each cell has applied its log, and knows it to be committed. A recovery may cut a log, so each
+/// generation has its own.
+type Progress = BTreeMap<(CellId, Generation), (u64, u64)>;
 
 pub(crate) struct Stamps {
     is_split: bool,
@@ -39,12 +41,13 @@ impl Stamps {
         }
     }
 
-    fn check(&self, cell: CellId, entries: StampedEntries) -> Checked {
+    fn check(&self, log @ (cell, _): (CellId, Generation), entries: StampedEntries) -> Checked {
         let StampedEntries { first_index, last_index, first } = entries;
         // A leader has sent nothing if the counter is its own.
         let Some(then) = self.issued.get(&(first.counter, first.count)) else { return Ok(()) };
         probe::hit("sim: stamps were compared with real time");
-        let (applied, committed) = then.get(&cell).copied().unwrap_or_default();
+        let applied = then.get(&log).map_or(0, |it| it.0);
+        let committed = then.iter().filter(|it| it.0.0 == cell).map(|it| it.1.1).max().unwrap_or(0);
         ensure(applied < first_index && last_index <= committed, Promise::Serializable, || {
             format!("{entries:?} were issued when {cell:?} had applied {applied} of {committed}")
         })
@@ -54,8 +57,10 @@ impl Stamps {
 impl World {
     /// In some seeds, stamps are often long on their way. Other cells' later entries are then seen first.
     pub fn delay_of_stamps(&mut self, message: &PeerMessage) -> Micros {
-        let is_slow = self.stamps.as_ref().is_some_and(|it| it.are_slow);
-        match is_slow && matches!(message, PeerMessage::Issued(_)) && self.should_inject(0.5) {
+        match self.stamps.are_slow
+            && matches!(message, PeerMessage::Issued(_))
+            && self.should_inject(0.5)
+        {
             true => self.random.random_range(0..150 * MILLISECOND),
             false => 0,
         }
@@ -63,13 +68,12 @@ impl World {
 
     /// Looks at what a server has just done and sent, and loses some of its requests for stamps.
     pub fn watch_stamps(&mut self, server: usize, outputs: &mut Vec<Output>) -> Checked {
-        let is_foreign = self.stamps.is_some() && self.is_foreign(server);
-        let Some((stamps, node)) = self.stamps.as_mut().zip(self.servers[server].node.as_ref())
-        else {
-            return Ok(());
-        };
+        let (is_foreign, stamps) = (self.is_foreign(server), &mut self.stamps);
+        let Some(node) = self.servers[server].node.as_ref() else { return Ok(()) };
+        let generation = node.map().map_or(Generation::FIRST, |it| it.generation());
         if let Some(cell) = node.cell().filter(|_| !is_foreign) {
-            let (known, replica) = (stamps.progress.entry(cell.id()).or_default(), cell.replica());
+            let (known, replica) =
+                (stamps.progress.entry((cell.id(), generation)).or_default(), cell.replica());
             *known = (known.0.max(replica.applied()), known.1.max(replica.committed()));
         }
         let is_cut = stamps.is_split && self.is_fault_phase && server % 2 == 1;
@@ -84,7 +88,7 @@ impl World {
                     stamps.issued.insert((it.first.counter, it.first.count), progress);
                 }
                 Output::Peer(_, PeerMessage::Cell { cell, message: CellMessage::Stamps(news) }) => {
-                    stamps.check(*cell, news.entries)?
+                    stamps.check((*cell, generation), news.entries)?
                 }
                 _ => {}
             }

@@ -155,7 +155,7 @@ pub(crate) struct World {
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
-    pub stamps: Option<Stamps>,
+    pub stamps: Stamps,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
     pub is_injecting_founding_faults: bool,
@@ -206,8 +206,7 @@ impl World {
         let commands =
             matches!(workload, Workload::Commands | Workload::Scripts | Workload::Collections)
                 .then(|| Commands::new(&mut random, servers, &mut clients.keys, options));
-        let mut checks = Checks::new(&scenario);
-        checks.fanout.counts_locks = options.stamps && workload != Workload::Scripts;
+        let checks = Checks::new(&scenario);
         Self {
             now: 0,
             servers: (0..servers)
@@ -240,7 +239,7 @@ impl World {
             has_siblings: options.siblings,
             ambushes,
             stalls: options.stalls.then(Stalls::default),
-            stamps: options.stamps.then(|| Stamps::new(seed)),
+            stamps: Stamps::new(seed),
             death,
             wide,
             is_injecting_founding_faults: false,

@@ -392,7 +392,7 @@ fn every_planted_bug_is_caught() {
             | Bug::MixBundledCopies
             | Bug::ForgetDelete
             | Bug::OutdoWithoutWriting
-            | Bug::IgnoreHold => continue,
+            | Bug::IgnoreReadLock => continue,
             // `stamps.rs` catches these, or `stamps::` in the tests of the node and of the cell.
             Bug::CompareCounters
             | Bug::StampBeforeQuorum
@@ -521,7 +521,6 @@ fn every_planted_bug_is_caught() {
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
             evicts: false,
-            stamps: false,
             workload,
             reading_threads,
             bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),

@@ -1,4 +1,4 @@
-//! With stamps the store is strictly serializable too, beside moves, expiries, frozen clocks and two counters.
+//! Answers as of a stamp are strictly serializable, beside moves, expiries, frozen clocks and two counters.
 
 use huddle_base::planted::Bug;
 use huddle_fault_sim::{Options, Promise, Workload, run_all};
@@ -9,7 +9,7 @@ fn threads() -> usize {
 
 fn usual() -> Options {
     let workload = Workload::Transactions;
-    Options { workload, stamps: true, bundles: true, freezes: true, ..Options::default() }
+    Options { workload, bundles: true, freezes: true, ..Options::default() }
 }
 
 #[test]

@@ -69,11 +69,6 @@ pub struct Options {
     /// The servers of one zone have no power
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) dead_zone: Option<Interval>,
-    // Gains a bound on each query's rounds. Off because servers have it off. Turn it on to compare the two. See
-    // journal/stamps.md.
-    /// Entries get stamps, with which a query takes six rounds at most
-    #[arg(long)]
-    pub(crate) stamps: bool,
     // Gains most of the peak in a surge that fills the servers. Off because servers have it off. Turn it on to compare
     // the two. See journal/cutoffs.md.
     /// Servers refuse by cutoffs, and routers drop the older control

@@ -111,7 +111,6 @@ impl<'a> Server<'a> {
         let entry = ServerEntry { id, address, peer_address, domain };
         let mut config =
             Config::new(entry, HOSTS.map(host), options.servers as usize, self.random.random());
-        config.takes_stamps = options.stamps;
         config.settings.move_budget = MoveBudget::Items((MOVE_BUDGET * options.share()) as u64);
         let storage = SharedFolder { folder: self.folder.clone(), new_disk: MemoryDisk::new };
         let mut node = Node::new(config, Box::new(storage), self.core.now);

@@ -289,8 +289,8 @@ pub enum Bug {
     JudgeByLaterStamp,
     /// A router takes an answer without a stamp to be earlier than any with one.
     TakeUnstampedForOld,
-    /// A leader doesn't hold keys still for a query that asks it to.
-    IgnoreHold,
+    /// A leader doesn't keep the keys still that a query has locked.
+    IgnoreReadLock,
     /// A recovery calls a cell whole if any of its disks answers.
     WholeFromOneDisk,
     /// A replica takes itself for complete whenever it runs, even if it is cut off.

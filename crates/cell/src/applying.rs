@@ -73,8 +73,7 @@ impl Cell {
             return false;
         }
         let limit_index = self.pending.tracked_through().min(self.context.fetching.apply_limit());
-        let stamped = self.context.stamps.as_ref().map(|it| it.apply_limit(&self.context.replica));
-        let limit_index = limit_index.min(stamped.unwrap_or(u64::MAX));
+        let limit_index = limit_index.min(self.context.stamps.apply_limit(&self.context.replica));
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());

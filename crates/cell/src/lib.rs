@@ -147,8 +147,6 @@ pub struct CellConfig {
     pub revocation_interval: Duration,
     /// How this server keeps copies of other cells' items.
     pub bundles: BundleConfig,
-    /// Whether entries get stamps, and changes are remembered.
-    pub takes_stamps: bool,
 }
 
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
@@ -372,7 +370,8 @@ impl Cell {
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
             .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
             .min(self.locked_out.poll_timeout())
-            .min(self.context.read_holds.poll_timeout())
+            .min(self.context.pause.poll_timeout())
+            .min(self.context.read_locks.poll_timeout())
             .min(self.copies.poll_timeout(self.context.clock.latest()))
             .min(self.bundles.poll_timeout())
             .min(self.borrowers.poll_timeout())
@@ -385,7 +384,7 @@ impl Cell {
             .min(self.eviction.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.backlog.poll_timeout())
-            .min(self.context.stamps.as_ref().map_or(Time::NEVER, stamps::Stamps::poll_timeout))
+            .min(self.context.stamps.poll_timeout())
     }
 
     /// Which cell this is a replica of.

@@ -284,8 +284,14 @@ mod tests {
         let (keys, rank, hold) =
             (vec![(vec![0; value_bytes].into(), None)], Default::default(), Default::default());
         let body = RequestBody::Commit(
-            huddle_wire::commit::shares::CommitRequest::Lock { keys, rank, hold, is_bare: false }
-                .into(),
+            huddle_wire::commit::shares::CommitRequest::Lock {
+                keys,
+                rank,
+                hold,
+                is_bare: false,
+                is_shared: false,
+            }
+            .into(),
         );
         link.queue(Request {
             id: RequestId(1),

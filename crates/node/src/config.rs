@@ -36,11 +36,6 @@ pub struct Config {
     // journal/bugs/72-a-cell-that-no-gateway-can-reach.md.
     /// Whether its shell calls the data ports that the coordinator asks it to.
     pub calls_data_ports: bool,
-    // Gains a bound on a query's rounds: the convoys test then passes. Off because it is unfinished: it costs each
-    // write two round trips, and hasn't run on real processes. Tests and the simulation turn it on. Turn it on for good,
-    // and delete the holds, once the list in journal/stamps.md is done.
-    /// Whether entries get [stamps](huddle_wire::stamps); the same on every server. Routers follow the servers.
-    pub takes_stamps: bool,
     /// The timers of its replicas; the same on every server.
     pub timing: Timing,
     /// A leader that revokes copies more often than this does so in batches.
@@ -67,7 +62,6 @@ impl Config {
             places_by_tag: true,
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             calls_data_ports: false,
-            takes_stamps: false,
             timing: Timing::default(),
             revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
             bundles: BundleConfig::default(),

@@ -261,7 +261,7 @@ pub struct Counters {
     pub queries_failed: u64,
     /// Queries that asked for some keys again, since a write may have come between their answers.
     pub queries_repeated: u64,
-    /// Those of them that writes overtook so often that they had leaders hold their keys still.
+    /// Those of them that were overtaken so often that they locked their keys.
     pub queries_held: u64,
     /// Keys asked for.
     pub keys_read: u64,

@@ -196,7 +196,7 @@ pub enum ReplyBody {
         word: Word,
         /// None if no answer is from a copy.
         lent: Option<Box<Lent>>,
-        /// None if it has no keys, or if the server takes no stamps.
+        /// None if it has no keys.
         stamps: Option<Box<ReplyStamps>>,
     },
     /// Nothing was done, and nothing ever will be: the request may be sent again.

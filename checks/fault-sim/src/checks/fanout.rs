@@ -12,8 +12,6 @@ use super::{Checked, Promise, Violation, ensure};
 
 #[derive(Default)]
 pub(crate) struct Observer {
-    /// Whether every lock is that of a query's last attempt. A script's look the same.
-    pub counts_locks: bool,
     /// The open query that asks each router for each key.
     asked: BTreeMap<(usize, Bytes), Ticket>,
     reached: BTreeMap<(usize, Ticket), BTreeSet<ServerId>>,
@@ -34,7 +32,7 @@ impl Observer {
             RequestBody::Read(read) if read.keys.is_empty() => return Ok(()),
             RequestBody::Read(read) => read.keys.iter().next(),
             RequestBody::Commit(request) => match &**request {
-                CommitRequest::Lock { keys, .. } if self.counts_locks && !keys.is_empty() => {
+                CommitRequest::Lock { keys, is_shared: true, .. } if !keys.is_empty() => {
                     keys.first().map(|it| &it.0[..])
                 }
                 _ => return Ok(()),

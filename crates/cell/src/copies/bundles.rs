@@ -20,9 +20,8 @@ impl Cell {
         }
         if let GrantorSays::Grant(key, Some(copy)) | GrantorSays::Push(key, copy, _) =
             &mut message.body
-            && let Some(stamps) = &self.context.stamps
         {
-            stamps.take_changes(now, (message.cell, key), copy);
+            self.context.stamps.take_changes(now, (message.cell, key), copy);
         }
         let is_grant = matches!(message.body, GrantorSays::Grant(..) | GrantorSays::Push(..));
         if is_grant {

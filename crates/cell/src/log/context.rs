@@ -21,9 +21,10 @@ use crate::CellConfig;
 use crate::log::adopting::Adopting;
 use crate::log::fetching::Fetching;
 use crate::log::outbox::Outbox;
+use crate::log::pause::Pause;
 use crate::log::proposal::{Purpose, Requester};
 use crate::log::reached::Reached;
-use crate::log::read_holds::ReadHolds;
+use crate::log::read_locks::ReadLocks;
 use crate::log::round::{Pace, Round};
 use crate::log::space::Space;
 use crate::stamps::Stamps;
@@ -48,8 +49,9 @@ pub(crate) struct Context {
     outputs: VecDeque<Output>,
     pub fetching: Fetching,
     pub space: Space,
-    pub read_holds: ReadHolds,
-    pub stamps: Option<Stamps>,
+    pub pause: Pause,
+    pub read_locks: ReadLocks,
+    pub stamps: Stamps,
     pub adopting: Adopting<Requester>,
     /// The last entry by which it made placeholders for missing keys, and the bytes that were then unapplied.
     pub unapplied_places: (u64, u64),
@@ -86,8 +88,9 @@ impl Context {
             outputs: VecDeque::new(),
             fetching: Fetching::default(),
             space: Space::default(),
-            read_holds: ReadHolds::default(),
-            stamps: config.takes_stamps.then(Stamps::new),
+            pause: Pause::default(),
+            read_locks: ReadLocks::default(),
+            stamps: Stamps::new(),
             adopting: Adopting::new(),
             unapplied_places: (0, 0),
             reached: Reached::default(),
@@ -306,6 +309,11 @@ impl Context {
         let (from, term, sender) = (self.state.id, self.replica.term(), self.config.me);
         let message = CellMessage::Move { from, term, sender, messages };
         self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
+    }
+
+    /// Whether a backup or a query wants the key to stay as it is.
+    pub fn keeps_still(&self, key: &[u8]) -> bool {
+        self.pause.is_on() || self.read_locks.has(key)
     }
 
     /// What new bytes must fit in.

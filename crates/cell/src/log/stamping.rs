@@ -1,4 +1,4 @@
-//! Connects a replica's [`Stamps`](crate::stamps::Stamps) to its log and the network. Without them it does nothing.
+//! Connects a replica's [`Stamps`](crate::stamps::Stamps) to its log and the network.
 
 use huddle_base::Time;
 use huddle_state::Applied;
@@ -14,10 +14,8 @@ use crate::stamps::{Output, Recent};
 impl Context {
     /// Forgets all stamps and changes, since a log may no longer have the entries that it had.
     pub fn forget_stamps(&mut self) {
-        if let Some(stamps) = &mut self.stamps {
-            *stamps.recent.write() = Recent::default();
-            self.state.written = Some(Vec::new());
-        }
+        *self.stamps.recent.write() = Recent::default();
+        self.state.written = Some(Vec::new());
     }
 
     /// Remembers the changes of the entry that has just been applied.
@@ -27,21 +25,17 @@ impl Context {
         (index, settled): (u64, Option<CommitId>),
         applied: &Applied,
     ) {
-        if let Some((stamps, written)) = self.stamps.as_ref().zip(self.state.written.as_mut()) {
-            stamps.remember(now, (self.state.id, index), (settled, applied), written.drain(..));
-        }
+        let changes = self.state.written.iter_mut().flat_map(|it| it.drain(..));
+        self.stamps.remember(now, (self.state.id, index), (settled, applied), changes);
     }
 
     pub fn handle_stamp_news(&mut self, news: StampNews) {
-        if let Some(stamps) = &mut self.stamps {
-            stamps.handle_news(news, self.replica.term());
-        }
+        self.stamps.handle_news(news, self.replica.term());
     }
 
     /// Call it before entries are applied.
     pub fn advance_stamps(&mut self, now: Time) {
-        let Some(stamps) = &mut self.stamps else { return };
-        for output in stamps.advance(now, (&self.map, self.config.seed), &mut self.replica) {
+        for output in self.stamps.advance(now, (&self.map, self.config.seed), &mut self.replica) {
             match output {
                 Output::Ask(to, request) => {
                     self.send_to_server(to, PeerMessage::AskStamps(request))
@@ -61,6 +55,6 @@ impl Cell {
     /// Takes a counter's answer.
     pub fn handle_issued(&mut self, now: Time, from: ServerId, issued: Issued) {
         let Context { stamps, replica, .. } = &mut self.context;
-        stamps.iter_mut().for_each(|it| it.handle_issued(now, from, issued, replica));
+        stamps.handle_issued(now, from, issued, replica);
     }
 }

@@ -148,7 +148,7 @@ impl Absences {
             let is_taken = needs_place
                 && new_bytes + bytes <= allowed_bytes
                 && !leader.in_flight.is_any_frozen(now, &[key.hash])
-                && !context.read_holds.has(key.bytes);
+                && !context.keeps_still(key.bytes);
             if is_taken {
                 new_bytes += bytes;
             }

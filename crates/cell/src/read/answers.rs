@@ -93,8 +93,7 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
     pub relied: &'a ReliedExpiries,
-    /// None unless the server takes stamps.
-    pub recent: Option<&'a Recent>,
+    pub recent: &'a Recent,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
@@ -283,7 +282,7 @@ pub(super) fn look_up(
         lent: None,
         lent_items: Vec::new(),
         may_await: false,
-        stamps: recent.map(|it| past::reply_stamps(it, (age.changed, applied), stamps)),
+        stamps: Some(past::reply_stamps(recent, (age.changed, applied), stamps)),
     }
 }
 

@@ -61,7 +61,7 @@ impl Borrowers {
 fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
     let may_lend = read.borrow.is_some()
         && read.wants_values
-        && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.hold.is_none());
+        && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.lock.is_none());
     let keys = read.keys.iter().take(if may_lend { usize::MAX } else { 0 });
     let has_no_asks = |&(at, _): &(usize, _)| read.asks.of(at).is_empty();
     keys.enumerate().filter(has_no_asks)
@@ -76,7 +76,7 @@ pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
 /// Answers what it can from copies, and the rest by `look_up`.
 pub(super) fn look_up(
     now: Time,
-    (held, recent): (&Lock<Held>, Option<&Recent>),
+    (held, recent): (&Lock<Held>, &Recent),
     read: &Read,
     look_up: impl FnOnce(&Read) -> ReadResults,
 ) -> ReadResults {
@@ -99,7 +99,7 @@ pub(super) fn look_up(
             Some(_) if room_bytes == 0 => break,
             Some(copy) => {
                 let key = (position, ItemKey { hash: item, bytes: key });
-                let earlier = recent.and_then(|it| past::lend(it, read, key, copy, &mut of_copies));
+                let earlier = past::lend(recent, read, key, copy, &mut of_copies);
                 answers[position] = if let Some(answer) = earlier {
                     room_bytes = room_bytes.saturating_sub(answer.value_bytes().unwrap_or(0));
                     answer
@@ -140,7 +140,7 @@ pub(super) fn look_up(
         stamps.past.extend(of_copies.past);
         stamps.past.sort_unstable_by_key(|it| it.0);
         stamps.copies = of_copies.copies;
-        stamps.has_gap |= of_copies.has_gap;
+        stamps.lacks_stamp |= of_copies.lacks_stamp;
     }
     for (&at, answer) in rest.iter().zip(results.answers) {
         answers[at] = match answer {

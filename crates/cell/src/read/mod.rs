@@ -10,7 +10,7 @@
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing. Both may add copies of other cells' items (`lending`).
 //!
-//! With [stamps](huddle_wire::stamps), an entry is in effect from the request for its stamp, so a leader's readers
+//! An entry is in effect from the request for its [stamp](huddle_wire::stamps), so a leader's readers
 //! wait for it as a follower's do. A read may then ask for earlier versions (`past`).
 
 mod absences;
@@ -28,11 +28,10 @@ mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, UnixMillis, probe};
+use huddle_base::{Time, probe};
 use huddle_copies::Bundles;
 use huddle_state::ItemKey;
 use huddle_store::Fetch;
-use huddle_wire::commit::Rank;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
 use huddle_wire::snapshot::Repeat;
@@ -172,10 +171,17 @@ impl Reading<'_> {
     /// Goes on with the reads whose wait is over, sweeps, and sends refills. `pending` must be up
     /// to date.
     pub fn advance(&mut self, now: Time) {
-        if let Some((has_any_ended, committing)) =
-            self.context.read_holds.review(now).zip(self.committing.as_deref_mut())
-        {
-            committing.yield_to_queries(now, self.context, has_any_ended);
+        let has_reviewed_pause = self.context.pause.review(now);
+        let has_unlocked = self.context.read_locks.end(now, |_, _, _| false);
+        if let Some(committing) = self.committing.as_deref_mut() {
+            match has_reviewed_pause {
+                true if self.context.pause.is_on() => committing.yield_to_backup(now),
+                true => committing.gate.note_cancelled(),
+                false => {}
+            }
+            if has_unlocked {
+                committing.gate.note_cancelled();
+            }
         }
         self.advance_locked_out(now);
         self.advance_borrowers(now);
@@ -211,15 +217,8 @@ impl Reading<'_> {
     fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
-        if let Some(&Repeat { hold: Some(hold), rank_clock, time, .. }) = read.repeat.as_deref()
-            && admission.is_ok()
-            && self.committing.is_some()
-            && !planted::is_on(Bug::IgnoreHold)
-        {
-            let (items, rank) = (read.keys.iter().map(KeyHash::of), Rank::of_query(rank_clock));
-            let time = time.unwrap_or(UnixMillis::NEVER);
-            self.context.rank_clock = self.context.rank_clock.max(rank.own_clock());
-            self.context.read_holds.set(now, requester.connection, hold, (rank, time), items);
+        if let Some(&Repeat { lock: Some(rank), time: Some(time), .. }) = read.repeat.as_deref() {
+            self.context.read_locks.set_time(rank, time);
         }
         if read.as_of.is_some() && planted::is_on(Bug::GoBackWithoutCheck) {
             read.mode = ReadMode::Checked;
@@ -311,7 +310,7 @@ impl Reading<'_> {
                 let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
-                        && !self.context.read_holds.keeps_alive(key, time.arrived)
+                        && !self.context.read_locks.keeps_alive(key, time.arrived)
                         && self.copies.clear_for_expiry(now, self.context, key)
                 };
                 keys.filter(|key| !may_delete(key)).count() == 0
@@ -369,8 +368,7 @@ impl Reading<'_> {
         };
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
-        let recent = self.context.stamps.as_ref().map(|it| it.recent.read());
-        let recent = recent.as_deref();
+        let recent = &*self.context.stamps.recent.read();
         let holdings = Holdings {
             id,
             versions: state.versions(),

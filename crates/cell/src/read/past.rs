@@ -13,7 +13,7 @@ use huddle_wire::data::{Answer, Read};
 use huddle_wire::snapshot::Entry;
 use huddle_wire::stamps::{Past, ReplyStamps};
 
-use crate::stamps::{PastVersion, Recent};
+use crate::stamps::{Gap, PastVersion, Recent};
 
 /// The entry of `cell` as of which the query has its answer for the key at `position`.
 #[inline]
@@ -28,10 +28,10 @@ pub(super) fn least_known(read: &Read, cell: CellId) -> Option<u64> {
     (0..read.keys.len()).map(|at| known(read, at, cell).unwrap_or(0)).min()
 }
 
-/// The earlier version that is wanted, if it is known, and is still of use at `time`. A gap is noted in `stamps`.
+/// The earlier version that is wanted, if it is known, and is still of use at `time`. A missing stamp is noted in `stamps`.
 #[inline]
 pub(super) fn find(
-    recent: Option<&Recent>,
+    recent: &Recent,
     read: &Read,
     (position, key): (usize, ItemKey<'_>),
     latest: impl Fn() -> Entry,
@@ -41,8 +41,8 @@ pub(super) fn find(
     let known = known(read, position, latest.cell)?;
     // What such an ask is told depends on the time of day.
     let tells_time = read.asks.of(position).iter().any(Ask::needs_leader);
-    let found = recent?.history.as_of(key, (known, latest), target);
-    stamps.has_gap |= found.is_err();
+    let found = recent.history.as_of(key, (known, latest), target);
+    stamps.lacks_stamp |= found.as_ref().is_err_and(|gap| *gap == Gap::Stamp);
     let found =
         found.ok()?.filter(|(past, _)| time <= past.until && !(tells_time && past.born.is_some()));
     found.inspect(|_| probe::hit("stamps: an earlier version was found"))
@@ -71,8 +71,7 @@ pub(super) fn lend(
     if known(read, position, latest.cell)? >= latest.index {
         return Some(Answer::Unchanged);
     }
-    let (past, version) =
-        find(Some(recent), read, (position, key), || latest, (UnixMillis(0), stamps))?;
+    let (past, version) = find(recent, read, (position, key), || latest, (UnixMillis(0), stamps))?;
     let answer = match version {
         PastVersion::Known => Answer::Unchanged,
         // Only an owner says that a key is absent.

@@ -13,8 +13,8 @@
 //! A checked read needs neither rule. Its thread gives it the next [`Arrival`], and has the cell make a check for all
 //! so far. Any reader that is taken after that has passed may answer it.
 //!
-//! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a hold, or finds an expired item there. So is one that needs a staged item, or must
+//! A reader changes nothing. A read that must change something is left to the cell: one whose query
+//! has a lock at this leader, or finds an expired item there. So is one that needs a staged item, or must
 //! wait: for a pending write, or for a lock. What was served reaches the ledger later.
 
 use std::ops::Range;
@@ -63,7 +63,7 @@ pub struct Reader {
     slots: Slots,
     changes: Arc<Changes>,
     relied: ReliedExpiries,
-    recent: Option<Arc<Lock<Recent>>>,
+    recent: Arc<Lock<Recent>>,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
@@ -140,7 +140,7 @@ impl Cell {
             slots: state.slots.clone(),
             changes: Arc::clone(&state.changes),
             relied: self.pending.reliances.expiries.clone(),
-            recent: self.context.stamps.as_ref().map(|it| Arc::clone(&it.recent)),
+            recent: Arc::clone(&self.context.stamps.recent),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
             pending: if replica.leads_with_latest_table() {
                 Some(PendingItems::default())
@@ -236,9 +236,9 @@ impl Reader {
 
     fn is_for_cell(&self, read: &Read) -> bool {
         let Some(pending) = &self.pending else { return true };
-        let wants_hold = read.repeat.as_ref().is_some_and(|repeat| repeat.hold.is_some());
+        let has_lock = read.repeat.as_ref().is_some_and(|repeat| repeat.lock.is_some());
         let is_pending = |key| pending.contains(&KeyHash::of(key));
-        self.authority.leads && wants_hold
+        self.authority.leads && has_lock
             || !pending.is_empty() && read.keys.iter().any(is_pending)
             || meets_lock(&self.locks, read)
             || lending::ends_session(&self.copies, read)
@@ -261,8 +261,7 @@ impl Reader {
             None
         };
         let (applied, leads) = (self.applied, self.authority.leads);
-        let recent = self.recent.as_ref().map(|it| it.read());
-        let recent = recent.as_deref();
+        let recent = &*self.recent.read();
         let holdings = Holdings {
             id: self.cell,
             versions: self.versions,

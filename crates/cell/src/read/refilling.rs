@@ -47,9 +47,9 @@ impl Reading<'_> {
             };
             let (item, key, cell) = (wish.item, wish.key.clone(), self.context.state.id);
             let latest = found.as_ref().map(|it| Entry { cell, index: it.1.changed });
-            let stamps = self.context.stamps.as_ref().zip(latest);
+            let stamps = &self.context.stamps;
             let changes_after =
-                |had| stamps.map_or_else(Vec::new, |it| it.0.changes_for_copy(&key, it.1, had));
+                |had| latest.map_or_else(Vec::new, |it| stamps.changes_for_copy(&key, it, had));
             let count = grantor.grant(now, wish, found, changes_after);
             self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
         }

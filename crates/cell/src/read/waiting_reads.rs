@@ -27,11 +27,9 @@ use super::checks::{WAITING_BYTES_MAX, read_bytes};
 use super::{PendingKeys, Reading};
 use crate::log::proposal::Requester;
 
-/// How long a read waits for an entry. Less sends a loud key's readers to a leader that is slow
-/// already. Measured: `journal/loud-copies.md`.
-const ENTRY_WAIT: Duration = Duration::from_millis(20);
-/// How long it waits while too many others are being sent there. Guessed: less than a lease.
-const ENTRY_WAIT_MAX: Duration = Duration::from_millis(300);
+/// How long a read waits for an entry. The leader's readers wait for its stamp too. Derived: longer than a leader waits
+/// for a counter, and less than a lease.
+const ENTRY_WAIT: Duration = Duration::from_millis(300);
 /// Reads are sent to the leader this far apart, but for a burst. Guessed: a tenth of what a small
 /// leader can answer.
 const REDIRECT_INTERVAL: Duration = Duration::from_millis(5);
@@ -70,7 +68,6 @@ struct WaitingRead {
     index: u64,
     /// It may show that nobody had applied that entry.
     check: Option<ReadCheck>,
-    since: Time,
     until: Time,
 }
 
@@ -124,12 +121,10 @@ impl Reading<'_> {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        // With stamps, the leader's readers wait for the same entry.
-        let (takes_stamps, replica) = (self.context.stamps.is_some(), &mut self.context.replica);
-        let wait = if takes_stamps { ENTRY_WAIT_MAX } else { ENTRY_WAIT };
-        let (bytes, since, until) = (read_bytes(&read), now, now + wait);
-        let check = (!takes_stamps || !replica.leads()).then(|| replica.request_leaders_word());
-        self.waiting_reads.push(WaitingRead { requester, read, bytes, index, check, since, until });
+        let (bytes, until, replica) =
+            (read_bytes(&read), now + ENTRY_WAIT, &mut self.context.replica);
+        let check = (!replica.leads()).then(|| replica.request_leaders_word());
+        self.waiting_reads.push(WaitingRead { requester, read, bytes, index, check, until });
     }
 
     /// Goes on with the reads whose wait is over. `pending` must be up to date.
@@ -137,7 +132,7 @@ impl Reading<'_> {
         self.unchecked.begin_turn();
         self.waiting_reads.bytes = 0;
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
-            let WaitingRead { requester, index, check, since, until, .. } = waiting;
+            let WaitingRead { requester, index, check, until, .. } = waiting;
             let index = index
                 .min(check.and_then(|it| self.context.replica.horizon_of(it)).unwrap_or(index));
             let is_applied = index <= self.context.replica.applied();
@@ -147,9 +142,6 @@ impl Reading<'_> {
                 self.serve(now, requester, &waiting.read, PendingKeys::Answer);
             } else if now < until {
                 self.waiting_reads.push(waiting);
-            } else if now - since < ENTRY_WAIT_MAX && !self.waiting_reads.may_redirect(now) {
-                probe::hit("cell: a read waited on, to spare the leader");
-                self.waiting_reads.push(WaitingRead { until: now + ENTRY_WAIT, ..waiting });
             } else {
                 self.waiting_reads.held_up_index = index;
                 self.serve_all_but_pending(now, requester, &waiting.read);

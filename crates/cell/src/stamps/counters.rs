@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::{Map, ServerId};
+use huddle_wire::{Map, ServerEntry, ServerId};
 
 /// Derived: one for each of three failure domains.
 const CANDIDATES: usize = 3;
@@ -20,17 +20,23 @@ pub(super) struct Counters {
     call_at: Time,
 }
 
-/// Spares come first, since they have nothing else to do. No two are in one domain, if that can be avoided.
+/// Spares come first, since they have nothing else to do. No two are in one domain, or else in one cell, if that can be
+/// avoided.
 pub fn counter_candidates(map: &Map) -> Vec<ServerId> {
-    let mut servers = Vec::from_iter(&map.servers);
-    servers.sort_by_cached_key(|it| (map.cell_of(it.id).is_some(), it.id));
+    let mut servers = Vec::from_iter(map.servers.iter().map(|it| (map.cell_of(it.id), it)));
+    servers.sort_by_key(|(cell, it)| (cell.is_some(), it.id));
     let mut chosen = Vec::new();
     while chosen.len() < CANDIDATES && !servers.is_empty() {
-        let is_new = |domain| chosen.iter().all(|&(_, taken)| taken != domain);
-        let next = servers.remove(servers.iter().position(|it| is_new(&it.domain)).unwrap_or(0));
-        chosen.push((next.id, &next.domain));
+        let overlap = |&at: &usize| {
+            let ((cell, server), mut chosen) = (servers[at], chosen.iter());
+            let shares_domain =
+                chosen.clone().any(|it: &(_, &ServerEntry)| it.1.domain == server.domain);
+            (shares_domain, cell.is_some() && chosen.any(|it| it.0 == cell))
+        };
+        let next = (0..servers.len()).min_by_key(overlap).expect("some are left");
+        chosen.push(servers.remove(next));
     }
-    chosen.into_iter().map(|(server, _)| server).collect()
+    chosen.into_iter().map(|(_, server)| server.id).collect()
 }
 
 impl Counters {

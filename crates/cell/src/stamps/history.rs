@@ -39,8 +39,14 @@ struct Item {
     changes: VecDeque<Change>,
 }
 
-/// A change is missing, or has no stamp that can be compared.
-pub(crate) struct Gap;
+/// Why an earlier version can't be told.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Gap {
+    /// A change is missing.
+    Change,
+    /// A change has no stamp that can be compared.
+    Stamp,
+}
 
 /// A version that has been replaced.
 pub(crate) enum PastVersion {
@@ -114,12 +120,16 @@ impl History {
         // What is known of the version before the changes so far.
         let mut past: Option<Past> = None;
         for change in self.chain(key, latest).take_while(|it| it.index > known) {
-            let Effect { stamp, relied } = change.effect.or(planted_effect(target)).ok_or(Gap)?;
+            let Effect { stamp, relied } =
+                change.effect.or(planted_effect(target)).ok_or(Gap::Stamp)?;
             if stamp.is_at_most(target) {
                 let past = past.map(|it| Past { born: Some(stamp), ..it });
                 return Ok(past.and_then(|it| with_item(it, &change.left)));
             }
-            let index = change.previous.filter(|_| stamp.is_after(target)).ok_or(Gap)?;
+            if !stamp.is_after(target) {
+                return Err(Gap::Stamp);
+            }
+            let index = change.previous.ok_or(Gap::Change)?;
             // Another cell's clock may be ahead of the query's time.
             let until = match relied {
                 UnixMillis::NEVER => UnixMillis::NEVER,
@@ -131,7 +141,7 @@ impl History {
         let is_known = past.map_or(latest.index, |it| it.index) <= known;
         match is_known || planted::is_on(Bug::OverlookGap) {
             true => Ok(past.map(|it| (it, PastVersion::Known))),
-            false => Err(Gap),
+            false => Err(Gap::Change),
         }
     }
 }

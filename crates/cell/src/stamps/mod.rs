@@ -33,7 +33,7 @@ use self::asking::Asking;
 pub use self::counters::counter_candidates;
 use self::entries::EntryStamps;
 use self::history::History;
-pub(crate) use self::history::PastVersion;
+pub(crate) use self::history::{Gap, PastVersion};
 
 /// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
 const DECISIONS_MAX: usize = 4096;
@@ -45,7 +45,6 @@ pub(crate) struct Recent {
     pub history: History,
 }
 
-/// A replica has one only if its server takes stamps.
 pub(crate) struct Stamps {
     pub recent: Arc<Lock<Recent>>,
     /// There is one while it leads.

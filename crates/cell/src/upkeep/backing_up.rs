@@ -207,7 +207,7 @@ impl BackingUp {
                 if is_new && until > now || self.pause_ends_at.is_some() =>
             {
                 let until = *self.pause_ends_at.get_or_insert(until.min(now + PAUSE_MAX));
-                context.read_holds.hold_all(now, until);
+                context.pause.set(now, until);
                 if context.state.may_cut() {
                     self.propose(context, id, BackupCommand::CutKeepingPages { wall_time });
                 }
@@ -257,7 +257,7 @@ impl BackingUp {
 
     fn end_pause(&mut self, now: Time, context: &mut Context) {
         if self.pause_ends_at.take().is_some() {
-            context.read_holds.hold_all(now, now);
+            context.pause.set(now, now);
         }
     }
 }

@@ -231,7 +231,7 @@ impl Eviction {
             leader.census.leave_the_rest();
         }
         let (victims, waiting): (Vec<_>, _) = chosen.into_iter().partition(|it| {
-            !context.read_holds.has(&it.key)
+            !context.keeps_still(&it.key)
                 && !leader.in_flight.is_frozen(now, &it.key)
                 && copies.clear_for_eviction(now, context, &it.key)
         });

@@ -134,7 +134,7 @@ impl Expiry {
             let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
             (self.is_behind, self.unproposed) = (keys.len() == count_max, keys.into());
         }
-        self.unproposed.retain(|key| !context.read_holds.has(key) && may_delete(context, key));
+        self.unproposed.retain(|key| !context.keeps_still(key) && may_delete(context, key));
         while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
             let keys = self.unproposed.range(..count).map(|key| (key.clone(), None)).collect();
             let Some(entry) = propose(context, keys, wall_time) else { break };

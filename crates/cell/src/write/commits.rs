@@ -91,8 +91,8 @@ impl Writing<'_> {
             (_, CommitRequest::Settle { id, verdict, others, effect })
                 if others.len() <= COMMIT_KEYS_MAX =>
             {
-                if let Some((stamps, effect)) = context.stamps.as_mut().zip(effect) {
-                    stamps.hear_decision(id.commit, effect);
+                if let Some(effect) = effect {
+                    context.stamps.hear_decision(id.commit, effect);
                 }
                 committing.settle(context, (id, verdict, others), asker).map_err(refusal_of)?;
                 self.propose_settles();
@@ -106,15 +106,18 @@ impl Writing<'_> {
                 let command = Command::Commit(CommitCommand::Cancel(id));
                 context.propose(&command, Purpose::Commit(asker)).map_err(refusal_of)?;
             }
-            (_, CommitRequest::Lock { keys, rank, hold, is_bare })
+            (_, CommitRequest::Lock { keys, rank, hold, is_bare, is_shared })
                 if keys.len() <= SHARE_KEYS_MAX
                     && keys.iter().all(|it| keyspace::is_within_limit(&it.0)) =>
             {
                 context.rank_clock = context.rank_clock.max(rank.clock);
                 if hold.is_zero() {
                     committing.holders.end_turn(rank);
+                    if context.read_locks.end(now, |it, _, _| it == rank) {
+                        committing.gate.note_cancelled();
+                    }
                 }
-                self.lock(now, requester, LockRequest { keys, rank, hold, is_bare });
+                self.lock(now, requester, LockRequest { keys, rank, hold, is_bare, is_shared });
             }
             _ => return Err(Refusal::Invalid),
         }

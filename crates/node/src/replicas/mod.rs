@@ -175,7 +175,6 @@ impl Replicas {
                 seed: self.random.random(),
                 revocation_interval: *revocation_interval,
                 bundles: *bundles,
-                takes_stamps: self.config.takes_stamps,
             };
             let cell = Cell::new(config, replica, map.clone());
             self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });

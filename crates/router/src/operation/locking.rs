@@ -23,6 +23,8 @@ pub(crate) struct Locking {
     pub(super) search: Search,
     lock: Lock,
     rank: Rank,
+    /// Whether it is that of a query.
+    is_shared: bool,
     seen: Vec<Option<Seen>>,
     /// What their records take. No commit could write more back, so it ends beyond a commit's limit.
     bytes: usize,
@@ -34,7 +36,13 @@ impl Locking {
         let mut search = Search::new(now, ticket, lock.keys.len(), |at| &lock.keys[at], shared);
         search.consult_hints(shared);
         let rank = lock.rank.unwrap_or_else(|| shared.lanes.next_rank());
-        Self { search, seen: vec![None; lock.keys.len()], lock, rank, bytes: 0, has_failed: false }
+        let seen = vec![None; lock.keys.len()];
+        Self { search, seen, lock, rank, is_shared: false, bytes: 0, has_failed: false }
+    }
+
+    /// One that a query shares with other queries.
+    pub fn for_query(now: Time, ticket: Ticket, lock: Lock, shared: &mut Shared) -> Self {
+        Self { is_shared: true, ..Self::new(now, ticket, lock, shared) }
     }
 
     pub fn len(&self) -> usize {
@@ -66,7 +74,8 @@ impl Locking {
                 };
                 let keys = positions.iter().map(with_proof).collect();
                 let Lock { hold, is_bare, .. } = self.lock;
-                let request = CommitRequest::Lock { keys, rank: self.rank, hold, is_bare };
+                let &mut Self { rank, is_shared, .. } = self;
+                let request = CommitRequest::Lock { keys, rank, hold, is_bare, is_shared };
                 let part = SubRequest { cell, server, positions };
                 self.search.send(
                     now,
@@ -117,8 +126,9 @@ impl Locking {
         if let Some(seat) = cluster.seat_of(server)
             && cluster.server(server).link == Link::Open
         {
-            let (rank, hold) = (self.rank, Duration::ZERO);
-            let end = CommitRequest::Lock { keys: Vec::new(), rank, hold, is_bare: true };
+            let (keys, rank, hold) = (Vec::new(), self.rank, Duration::ZERO);
+            let end =
+                CommitRequest::Lock { keys, rank, hold, is_bare: true, is_shared: self.is_shared };
             let end = RequestBody::Commit(end.into());
             in_flight.send(now, cluster, (seat.cell(), server), Purpose::Lock, end);
         }

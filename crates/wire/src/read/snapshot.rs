@@ -16,10 +16,7 @@ use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
-use crate::commit::Times;
-
-/// The longest that a [`Hold`] lasts. Guessed: several round trips of the widest network.
-pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
+use crate::commit::{Rank, Times};
 
 /// Nothing keeps keys from others while it waits for a clock that is further behind than this. Guessed: a
 /// third of a deadline.
@@ -99,7 +96,7 @@ pub struct Dates {
     pub expired_early: UnixMillis,
     /// The first expiry that an unapplied commit on one of their keys relies on.
     pub relied: Option<UnixMillis>,
-    /// The highest clock that the server has seen in a [rank](crate::commit::Rank), or zero. It answers a [`Hold`], or
+    /// The highest clock that the server has seen in a [`Rank`], or zero. It answers a [`Repeat`], or
     /// else a router that never writes would always be the oldest.
     pub rank_clock: u64,
 }
@@ -114,21 +111,8 @@ pub struct Repeat {
     pub time: Option<UnixMillis>,
     /// The latest expiry that the query shows. A leader makes its cell's time pass that, if its clock has.
     pub expired: UnixMillis,
-    /// What gives the query [its rank](crate::commit::Rank::of_query).
+    /// What gives the query [its rank](Rank::of_query), while it waits for a prepared share.
     pub rank_clock: u64,
-    /// For a query that writes have overtaken again and again.
-    pub hold: Option<Hold>,
-}
-
-/// Asks a leader to keep younger writes, moves and sweeps away from a read's keys for a moment. It only helps
-/// the query to end, and no answer depends on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    /// Names the query, among those of one connection.
-    pub query: u64,
-    /// For how long. Zero ends the query's hold.
-    pub span: Duration,
-    /// Whether it also keeps back a decision on shares that are prepared already. The query may be
-    /// waiting for those in another cell, and the commit must then be cancelled.
-    pub is_strict: bool,
+    /// That of its locks, if it has any. They keep items from expiring after its time.
+    pub lock: Option<Rank>,
 }

@@ -178,8 +178,8 @@ pub struct ReplyStamps {
     pub copies: Vec<(u16, Stamp)>,
     /// The answers that aren't the latest, in the same order.
     pub past: Vec<(u16, Past)>,
-    /// Whether an earlier version couldn't be told for want of a change, or of its stamp. That soon passes.
-    pub has_gap: bool,
+    /// Whether an earlier version couldn't be told for want of a stamp. That soon passes.
+    pub lacks_stamp: bool,
 }
 
 impl ReplyStamps {

@@ -115,7 +115,7 @@ impl Leader {
         let mut released = Vec::new();
         for (key, version) in &mut items {
             let hash = KeyHash::of(key);
-            match is_gathering && (self.ledger.should_stay(hash) || context.read_holds.has(key)) {
+            match is_gathering && (self.ledger.should_stay(hash) || context.keeps_still(key)) {
                 true => *version = NO_VERSION,
                 false => released.push(hash),
             }

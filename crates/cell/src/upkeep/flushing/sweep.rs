@@ -122,7 +122,7 @@ impl Sweep {
         for _ in 0..self.found.len().min(RECORDS_AT_ONCE) {
             let Some(item) = self.found.pop_front_if(|_| bytes < ENTRY_BYTES) else { break };
             if context.state.shares.locks().has(&item.key)
-                || context.read_holds.has(&item.key) && now - item.found_at < PATIENCE
+                || context.keeps_still(&item.key) && now - item.found_at < PATIENCE
                 || !copies.clear_for_expiry(now, context, &item.key)
             {
                 self.found.push_back(item);

@@ -4,6 +4,7 @@
 //! waiter that wants any of them, readers included, so nobody starves. Every cell prefers the same
 //! commit, so commits on the same keys mostly follow each other without any being aborted.
 //! A commit of one share takes no time, so it passes the scripts that are waiting for a turn.
+//! Queries share their locks (`log/read_locks`), but no younger one joins those that a write is waiting for.
 //!
 //! Invariant: nothing that waits here has been proposed, so it can still be refused.
 
@@ -25,13 +26,10 @@ use super::holders::GRACE;
 use super::{Holders, LockRequest, reply};
 use crate::log::context::Context;
 use crate::log::proposal::{Requester, Role, ShareWrite};
-use crate::log::read_holds::ReadHolds;
 
 /// After this long a waiter is refused, and its router sends it again if there is time. Derived: half
 /// of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
-/// Queries' holds keep a commit of one share waiting for no longer. Derived: half of that.
-const HELD_WAIT_MAX: Duration = Duration::from_millis(750);
 /// Any more are refused. Guessed: each is looked at whenever a key comes free.
 const WAITERS_MAX: usize = 4096;
 /// The same for their memory. Guessed: the windows of eight routers.
@@ -63,25 +61,16 @@ impl Wish {
         matches!(self, Self::Share(ShareWrite { role: Role::Decide { prepared, .. }, .. }) if prepared.is_empty())
     }
 
+    fn is_shared(&self) -> bool {
+        matches!(self, Self::Lock(LockRequest { is_shared: true, .. }))
+    }
+
     /// On what terms it will hold its keys, if it will.
     fn holding(&self) -> Option<Sharing> {
         match self {
             Self::Share(ShareWrite { role: Role::Prepare { sharing, .. }, .. }) => Some(*sharing),
             Self::Share(_) => None,
             Self::Lock(lock) => (!lock.hold.is_zero()).then_some(Sharing::Nobody),
-        }
-    }
-
-    /// A query may be waiting in another cell for the shares that a decision would free.
-    fn yields_to(&self, queries: &ReadHolds, key: &[u8]) -> bool {
-        match self {
-            Self::Share(ShareWrite { role: Role::Decide { prepared, .. }, .. })
-                if !prepared.is_empty() =>
-            {
-                queries.keeps_strictly_from(key, self.rank())
-            }
-            Self::Share(_) => queries.keeps_from(key, self.rank()),
-            Self::Lock(_) => false,
         }
     }
 
@@ -122,8 +111,6 @@ pub(crate) struct Gate {
     /// Whether a waiter may be able to go on, though no key has come free.
     has_changed: bool,
     review_at: Time,
-    /// When queries' holds were last ended for a write.
-    interrupted_at: Time,
 }
 
 impl Gate {
@@ -162,16 +149,29 @@ impl Gate {
     }
 
     fn must_wait(&self, wish: &Wish, holders: &Holders, context: &Context) -> bool {
-        let is_all_free =
-            holders.is_empty() && self.wanted.is_empty() && context.read_holds.is_empty();
+        let is_all_free = holders.is_empty()
+            && self.wanted.is_empty()
+            && context.read_locks.is_empty()
+            && !context.pause.is_on();
         if is_all_free || wish.is_repeated(holders, &context.state) {
             return false;
         }
         let (rank, holding) = (wish.rank(), wish.holding());
         wish.any_key(|key| {
             holders.exclude(key, rank, holding.unwrap_or(Sharing::Nobody))
-                || wish.yields_to(&context.read_holds, key)
-                || holding.is_some() && self.is_wanted(key, rank) && holders.turn_of(key).is_none()
+                || matches!(wish, Wish::Share(_)) && context.keeps_still(key)
+                || match context.read_locks.youngest_on(key).filter(|_| wish.is_shared()) {
+                    // Or two queries could each wait, behind a write, for the other.
+                    Some(youngest) if rank <= youngest => false,
+                    Some(_) => {
+                        self.has_waiting_write_to(KeyHash::of(key)) || self.is_wanted(key, rank)
+                    }
+                    None => {
+                        holding.is_some()
+                            && self.is_wanted(key, rank)
+                            && holders.turn_of(key).is_none()
+                    }
+                }
         })
     }
 
@@ -187,31 +187,21 @@ impl Gate {
 
     /// A commit of one share holds nothing while it waits, so it is in no deadlock, and lets a turn run out.
     /// The script would otherwise lose its whole run.
-    fn wound(&self, now: Time, oldest: Rank, holders: &mut Holders) {
+    fn wound(&mut self, now: Time, oldest: Rank, holders: &mut Holders, context: &mut Context) {
         let lone = self
             .waiters
             .iter()
             .filter(|((rank, _), it)| it.wish.is_whole_commit() && !holders.has_turn(*rank));
         let patient = BTreeSet::from_iter(lone.map(|(&(rank, _), _)| rank));
-        holders.wound(now, oldest, |key, rank, is_turn| {
+        let is_wanted = |key: &[u8], rank, is_turn: bool| {
             self.older_waiters(key, rank).any(|older| !is_turn || !patient.contains(&older))
-        });
-    }
-
-    /// Slow queries that are all older than a write may hold its key one after another. Then all holds end together,
-    /// so that the waiting writes pass in one batch, and queries have as long again before the next.
-    fn interrupt_holds(&mut self, now: Time, holds: &mut ReadHolds, holders: &Holders) {
-        let is_starved = |Waiter { wish, since, .. }: &Waiter| {
-            now - self.interrupted_at.max(*since) >= HELD_WAIT_MAX
-                && wish.is_whole_commit()
-                && wish.any_key(|key| wish.yields_to(holds, key))
-                && !wish.any_key(|key| holders.exclude(key, wish.rank(), Sharing::Nobody))
         };
-        if self.waiters.values().any(is_starved) {
-            probe::hit("cell: queries' holds were ended for a write");
-            holds.end_those_of_queries();
-            (self.interrupted_at, self.has_changed) = (now, true);
-        }
+        holders.wound(now, oldest, is_wanted);
+        self.has_changed |= context.read_locks.end(now, |rank, keys, since| {
+            oldest < rank
+                && now - since >= GRACE
+                && keys.iter().any(|key| is_wanted(key, rank, true))
+        });
     }
 
     /// Keeps those who are younger than `rank` from taking these items.
@@ -231,7 +221,7 @@ impl Gate {
         self.has_changed = true;
     }
 
-    /// An attempt that may be waiting here was cancelled, or a query's hold has ended.
+    /// An attempt that may be waiting here was cancelled, or a pause or a query's lock has ended.
     pub fn note_cancelled(&mut self) {
         self.has_changed = true;
     }
@@ -241,8 +231,7 @@ impl Gate {
     pub fn review(&mut self, now: Time, context: &mut Context, holders: &mut Holders) -> bool {
         if let Some(&(oldest, _)) = self.waiters.keys().next().filter(|_| self.review_at <= now) {
             self.review_at = now + GRACE / 2;
-            self.wound(now, oldest, holders);
-            self.interrupt_holds(now, &mut context.read_holds, holders);
+            self.wound(now, oldest, holders, context);
             let in_doubt = holders.keys_in_doubt();
             let overdue = self.waiters.iter().filter(|(_, it)| {
                 now - it.since >= WAIT_MAX

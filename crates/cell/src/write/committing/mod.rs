@@ -71,14 +71,9 @@ impl Committing {
         }
     }
 
-    /// Shares give way to an older query's hold. A turn needn't, since it keeps no reader out.
-    pub fn yield_to_queries(&mut self, now: Time, context: &Context, has_any_ended: bool) {
-        self.holders.wound(now, Rank::default(), |key, rank, is_turn| {
-            !is_turn && context.read_holds.keeps_from(key, rank)
-        });
-        if has_any_ended {
-            self.gate.note_cancelled();
-        }
+    /// Shares give way to a backup's pause. A turn needn't, since it has changed nothing.
+    pub fn yield_to_backup(&mut self, now: Time) {
+        self.holders.wound(now, Rank::default(), |_, _, is_turn| !is_turn);
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -129,7 +124,7 @@ fn reply_body(now: Time, context: &Context, outcome: Outcome, is_logged: bool) -
         may_make_room: context.state.logged.rules.policy.is_some()
             || matches!(outcome, Outcome::Full { .. })
                 && context.map.settings.placement == huddle_wire::Placement::Adaptive,
-        effect: context.stamps.as_ref().and_then(|it| it.effect_of(&outcome)),
+        effect: context.stamps.effect_of(&outcome),
         outcome,
     })
 }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, TimeSpan};
 use huddle_state::{Header, ItemKey, Location, Record, State};
 use huddle_wire::commit::shares::Outcome;
@@ -29,6 +30,7 @@ pub(crate) struct LockRequest {
     pub rank: Rank,
     pub hold: Duration,
     pub is_bare: bool,
+    pub is_shared: bool,
 }
 
 struct Waiting {
@@ -68,8 +70,12 @@ impl Committing {
         if self.snapshots.waiting.len() >= WAITING_MAX {
             return context.refuse(requester, Refusal::Blocked);
         }
-        // Its own time begins with the answer.
+        // A turn's own time begins with the answer.
         self.hold(now, requester, &lock, HOLD_MAX);
+        if lock.is_shared && !planted::is_on(Bug::IgnoreReadLock) {
+            let (keys, until) = (lock.keys.iter().map(|it| &it.0), now + lock.hold.min(HOLD_MAX));
+            context.read_locks.add(now, lock.rank, keys, until);
+        }
         let keys = lock.keys.iter().map(|(key, _)| &key[..]);
         let fetch = context.fetching.fetch(context.replica.table(), keys);
         let adoption = context.adopt_released(lock.keys.iter().map(|it| (&it.0[..], it.1)));
@@ -78,7 +84,7 @@ impl Committing {
     }
 
     fn hold(&mut self, now: Time, requester: Requester, lock: &LockRequest, span: Duration) {
-        if !lock.hold.is_zero() {
+        if !lock.hold.is_zero() && !lock.is_shared {
             let keys = lock.keys.iter().map(|it| &it.0);
             self.holders.begin_turn(now, lock.rank, keys, (requester.connection, span));
         }

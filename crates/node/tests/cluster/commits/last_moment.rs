@@ -405,9 +405,12 @@ fn and_even_if_only_clients_reach_both_cells() {
 fn step_ahead(millis: i64, is_cut_off: bool) -> Shop {
     let mut shop = Shop::open(9, 9);
     let fast = shop.map().cell(CellId(0)).unwrap().seats.servers;
-    shop.loses = Box::new(
-        move |packet| matches!(packet, Packet::Peer { from, to, .. } if is_cut_off && fast.contains(from) && !fast.contains(to)),
-    );
+    shop.loses = Box::new(move |packet| match packet {
+        // It has the counter, whose answers say nothing of the time.
+        Packet::Peer { message: PeerMessage::Issued(_), .. } => false,
+        Packet::Peer { from, to, .. } => is_cut_off && fast.contains(from) && !fast.contains(to),
+        _ => false,
+    });
     set_clocks(&mut shop, fast.map(|it| it.0), millis);
     shop
 }

@@ -60,8 +60,8 @@ fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
     let (offered, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 12));
     for (pair, is_lone) in keys.chunks(2).zip([false, true].into_iter().cycle()) {
         let (own, paid) = (&pair[0], &pair[usize::from(!is_lone)]);
-        // A bid on two keys must come before its last moments.
-        let end = offer(&mut shop, &offered, 80 + if is_lone { 0 } else { UNHEARD_LEAD_MILLIS });
+        // A bid on two keys must come before its last moments. The entries before it wait for their stamps.
+        let end = offer(&mut shop, &offered, 96 + if is_lone { 0 } else { UNHEARD_LEAD_MILLIS });
         if has_notice {
             shop.commit(bid([own, paid], end)).unwrap();
             shop.commit(on_all("del", pair, &[])).unwrap();

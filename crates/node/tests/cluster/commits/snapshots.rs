@@ -1,12 +1,11 @@
 //! A query is a snapshot. It usually takes one round, and it ends however often its keys are written.
 
 use bytes::Bytes;
-use huddle_base::planted::{self, Bug};
 use huddle_commands::{Reply, ask};
 use huddle_router::{Answered, Dating, Found, Output, QueryRequest, Ticket, Want};
-use huddle_wire::commit::Commit;
-use huddle_wire::data::{Read, ReadMode, ReplyBody, Request, RequestBody};
-use huddle_wire::snapshot::{Hold, Repeat};
+use huddle_wire::commit::shares::CommitRequest;
+use huddle_wire::commit::{Commit, Rank};
+use huddle_wire::data::{ReplyBody, Request, RequestBody};
 use huddle_wire::step::Action;
 use huddle_wire::{CellId, ConnectionId, RequestId};
 
@@ -63,18 +62,9 @@ fn increments(keys: &[Bytes]) -> Vec<Commit> {
 }
 
 #[test]
-fn a_query_that_writes_keep_overtaking_has_its_keys_held_and_ends() {
+fn a_query_that_writes_keep_overtaking_ends_and_delays_none() {
     let (answered, held) = query_beside(increments);
-    assert!(numbers(&answered).is_some() && held == 1, "{answered:?}");
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn without_the_hold_it_fails_and_gives_no_answers_that_may_not_go_together() {
-    planted::plant(Some(Bug::IgnoreHold));
-    let (answered, _) = query_beside(increments);
-    let reached = answered.found.iter().filter(|found| **found != Found::Unreachable);
-    assert!(reached.count() <= 1, "{answered:?}");
+    assert!(numbers(&answered).is_some() && held == 0, "{answered:?}");
 }
 
 #[test]
@@ -141,9 +131,9 @@ fn writes_to_other_keys_cost_a_query_no_second_round() {
     assert_eq!(shop.router().counters().queries_repeated, before);
 }
 
-/// Runs a commit while queries hold a key of cell 0 without a gap. Each Decide takes longer than a hold bears with a share.
-/// If they `began_earlier` than the commit, all keep the rank that they had then.
-fn commit_beside_holds(began_earlier: bool, commit: impl Fn(&[Bytes]) -> Commit) {
+/// Runs a commit while queries lock a key of cell 0 without a gap. Each Decide takes longer than a lock bears with a share.
+/// Each takes its rank so many locks `earlier`, as a slow query does.
+fn commit_beside_locks(earlier: usize, commit: impl Fn(&[Bytes]) -> Commit) {
     let mut shop = Shop::open_with(6, 6, hashed());
     let keys = shop.spread_keys();
     let first = shop.begin(on_all("set", &keys[..1], &["0"]));
@@ -155,17 +145,12 @@ fn commit_beside_holds(began_earlier: bool, commit: impl Fn(&[Bytes]) -> Commit)
     shop.end(first).unwrap();
     let (leader, mut ticket) = (shop.leader_of(CellId(0)).unwrap(), None);
     // Their router never writes, so it hears of ranks only by their replies.
-    let (connection, mut rank_clock) = (ConnectionId(1 << 40), 0);
+    let (connection, mut clocks) = (ConnectionId(1 << 40), vec![0]);
     for query in 1.. {
-        let hold = Some(Hold { query, span: seconds(1) / 10, is_strict: true });
-        let (mode, repeat) =
-            (ReadMode::Checked, Some(Box::new(Repeat { hold, rank_clock, ..Repeat::default() })));
-        let body = RequestBody::Read(Read {
-            mode,
-            repeat,
-            keys: keys[..1].to_vec().into(),
-            ..Read::sign_of_life()
-        });
+        let rank = Rank { clock: clocks[(clocks.len() - 1).saturating_sub(earlier)], tie: query };
+        let (locked, hold) = (vec![(keys[0].clone(), None)], seconds(1) / 10);
+        let lock = CommitRequest::Lock { keys: locked, rank, hold, is_bare: true, is_shared: true };
+        let body = RequestBody::Commit(lock.into());
         let (now, mut delayed) = (shop.now, Vec::new());
         shop.node(leader).handle_request(
             now,
@@ -177,11 +162,10 @@ fn commit_beside_holds(began_earlier: bool, commit: impl Fn(&[Bytes]) -> Commit)
             shop.step();
             for packet in &shop.network {
                 if let Packet::Reply(to, reply) = packet
-                    && let ReplyBody::Read { dates, .. } = reply.body
+                    && let ReplyBody::Commit(reply) = &reply.body
                     && *to == connection
-                    && !began_earlier
                 {
-                    rank_clock = dates.rank_clock;
+                    clocks.push(reply.clock + 1);
                 }
             }
             let at = shop.network.iter().position(is_decide);
@@ -189,32 +173,31 @@ fn commit_beside_holds(began_earlier: bool, commit: impl Fn(&[Bytes]) -> Commit)
         }
         shop.network.extend(delayed);
         if shop.finished.contains_key(&ticket) {
-            return drop(shop.end(ticket).expect("the holds kept it out"));
+            return drop(shop.end(ticket).expect("the locks kept it out"));
         }
     }
 }
 
 #[test]
-fn holds_that_overlap_for_ever_keep_no_write_out() {
-    commit_beside_holds(false, |keys| on_all("incr", &keys[..1], &[]));
+fn locks_that_overlap_for_ever_keep_no_write_out() {
+    commit_beside_locks(0, |keys| on_all("incr", &keys[..1], &[]));
 }
 
 #[test]
 fn nor_do_they_cancel_a_commit_of_two_cells_again_and_again() {
-    commit_beside_holds(false, |keys| on_all("incr", keys, &[]));
+    commit_beside_locks(0, |keys| on_all("incr", keys, &[]));
 }
 
-/// On crowded cores, queries that began together reach their holds seconds apart.
+/// On crowded cores, queries that began together reach their locks seconds apart.
 #[test]
 fn nor_do_slow_queries_that_began_before_it() {
-    commit_beside_holds(true, |keys| on_all("incr", &keys[..1], &[]));
+    commit_beside_locks(usize::MAX, |keys| on_all("incr", &keys[..1], &[]));
 }
 
-/// What is left of bug 80.
+/// Bug 80. A query takes its rank two rounds before it locks, however long ago it began.
 #[test]
-#[should_panic(expected = "the holds kept it out")]
 fn nor_do_they_keep_a_commit_of_two_cells_out() {
-    commit_beside_holds(true, |keys| on_all("incr", keys, &[]));
+    commit_beside_locks(10, |keys| on_all("incr", keys, &[]));
 }
 
 #[test]

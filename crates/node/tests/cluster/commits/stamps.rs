@@ -1,4 +1,4 @@
-//! With stamps, a query ends in a few rounds however often its keys are written, and a lost counter stops no write.
+//! By stamps, a query ends in a few rounds however often its keys are written, and a lost counter stops no write.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::shop::{Shop, hashed};
 
 /// With one spare, which has the counter.
 fn open(cells: u32) -> (Shop, Vec<Bytes>) {
-    let mut shop = Shop::empty(Cluster::with_stamps(3 * cells, 3 * cells, hashed()));
+    let mut shop = Shop::empty(Cluster::new(3 * cells, 3 * cells, hashed()));
     shop.servers.push(Default::default());
     shop.start(3 * cells);
     shop.run(seconds(3));
@@ -119,16 +119,19 @@ fn they_add_up_beside_transfers_between_cells() {
     assert_eq!(shop.router().counters().queries_held, 0);
 }
 
-/// Lists of `length` items, which grow and shrink. Says how many queries locked them.
-fn read_lists(cells: u32, length: usize) -> u64 {
+/// Reads lists of `length` items, which grow and shrink. Also says how many queries locked them.
+fn read_lists_beside_writes(cells: u32, length: usize) -> (Vec<Answered>, u64) {
     let (mut shop, keys) = open(cells);
     let item = "x".repeat(100);
     shop.commit(on_all("rpush", &keys, &vec![&item[..]; length])).unwrap();
     let writes = [each("rpush", &keys, &[&item]), each("lpop", &keys, &[])].concat();
-    for answered in query_beside(&mut shop, &writes, lengths_of(&keys)) {
-        assert!(!answered.found.contains(&Found::Unreachable), "{answered:?}");
-    }
-    shop.router().counters().queries_held
+    (query_beside(&mut shop, &writes, lengths_of(&keys)), shop.router().counters().queries_held)
+}
+
+fn read_lists(cells: u32, length: usize) -> u64 {
+    let (all, locked) = read_lists_beside_writes(cells, length);
+    assert!(all.iter().all(|it| !it.found.contains(&Found::Unreachable)), "{all:?}");
+    locked
 }
 
 #[test]
@@ -142,12 +145,20 @@ fn large_ones_are_locked_in_the_last_attempt() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn without_the_lock_they_fail_and_give_no_answers_that_may_not_go_together() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::IgnoreReadLock));
+    for answered in read_lists_beside_writes(3, 2000).0 {
+        let reached = answered.found.iter().filter(|found| **found != Found::Unreachable);
+        assert!(reached.count() <= 1, "{answered:?}");
+    }
+}
+
+#[test]
 fn a_write_takes_two_more_round_trips_and_six_more_messages() {
-    let cost = |cluster| {
-        let mut shop = Shop::empty(cluster);
-        shop.run(seconds(3));
-        // Server 0 has the counter.
-        let write = on_all("set", &shop.keys_of(1, 1), &["1"]);
+    let cost = |cells: u32| {
+        let (mut shop, keys) = open(cells);
+        let write = on_all("set", &keys[..1], &["1"]);
         shop.commit(write.clone()).unwrap();
         shop.run(seconds(1));
         let (start, ticket, mut messages) = (shop.now, shop.begin(write), 0);
@@ -157,16 +168,15 @@ fn a_write_takes_two_more_round_trips_and_six_more_messages() {
         }
         (shop.now - start, messages)
     };
-    let (without, with) =
-        (cost(Cluster::new(6, 6, hashed())), cost(Cluster::with_stamps(6, 6, hashed())));
-    // Each hop takes a millisecond.
-    assert_eq!((with.0 - without.0, with.1 - without.1), (Duration::from_millis(4), 6));
+    // The only cell waits for no stamp, and each hop takes a millisecond.
+    let (without, with) = (cost(1), cost(2));
+    assert_eq!((with.0 - without.0, with.1), (Duration::from_millis(4), 6));
 }
 
 fn is_of_stamps(packet: &Packet) -> bool {
     use huddle_wire::replica::{Body, ReplicaMessage};
     match packet {
-        Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } if cell.0 == 1 => {
+        Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } if cell.0 == 0 => {
             matches!(
                 message,
                 CellMessage::Stamps(_)

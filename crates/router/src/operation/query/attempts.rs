@@ -1,18 +1,22 @@
-//! How a query whose servers take [stamps](huddle_wire::stamps) ends within six rounds. `lifetimes` says when it has.
+//! How a query ends within six rounds. `lifetimes` says when it has.
 //!
-//! Answers that may not go with the others are asked for again as of the highest stamp, so two rounds usually do. A
-//! server that can't tell gives its latest answer instead, and the next round makes the others go with that one.
+//! Answers that may not go with the others are asked for again as of the highest [stamp](huddle_wire::stamps), so two
+//! rounds usually do. A server that can't tell gives its latest answer instead, and the next round makes the others go
+//! with that one.
 //!
-//! Two rounds make an *attempt*. If several keys can't be told as of a stamp, as large collections can't, the last
-//! attempt first locks them, as a script would. If stamps are lacking, it first pauses, so that leaders can find
-//! another counter. What is still in doubt after it has no answer.
+//! Two rounds make an *attempt*. If stamps are lacking, the last attempt first pauses, so that leaders can find another
+//! counter. Otherwise it first locks its keys, since several can't be told as of a stamp, as large collections can't.
+//! What is still in doubt after it has no answer.
+//!
+//! No stamp helps with keys that keep expiring, since cells don't delete them at one instant. They are locked a round
+//! sooner: one round then finds the latest cell's time, the next has all cells reach it, and the last confirms that.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::ServerId;
-use huddle_wire::commit::Lock;
+use huddle_wire::commit::{Lock, Rank};
 
 use super::Query;
 use super::rounds::Round;
@@ -21,7 +25,8 @@ use crate::operation::key_search::Stage;
 use crate::operation::locking::Locking;
 use crate::shared::Shared;
 
-/// The first round of the last attempt, and the first that is never made.
+/// The first rounds of the later attempts, and the first that is never made.
+const SECOND_ATTEMPT: Round = 2;
 const LAST_ATTEMPT: Round = 4;
 const ROUNDS_MAX: Round = 6;
 /// Derived: leaders give a counter up after 0.2 s, and then call the others.
@@ -32,8 +37,17 @@ pub(super) const ROUND_PATIENCE: Duration = Duration::from_millis(400);
 /// The locks end after this long, unless the query ends them. Derived: two such rounds.
 const LOCK_SPAN: Duration = ROUND_PATIENCE.saturating_mul(2);
 
-/// What the last attempt has waited for.
-pub(super) enum Preparation {
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// For its locks. It dates from the second attempt, so that few commits which are older are still under way.
+    rank: Option<Rank>,
+    /// Whether an item has expired between two of its answers.
+    has_met_expiry: bool,
+    /// What the last attempt has waited for, and its first round.
+    last: Option<(Preparation, Round)>,
+}
+
+enum Preparation {
     Pause {
         until: Time,
     },
@@ -41,19 +55,24 @@ pub(super) enum Preparation {
     Locks(Box<Locking>, Vec<ServerId>),
 }
 
+impl Attempts {
+    /// The rank of its locks, if it has asked for any.
+    pub fn lock(&self) -> Option<Rank> {
+        self.rank.filter(|_| matches!(self.last, Some((Preparation::Locks(..), _))))
+    }
+}
+
 impl Query {
     /// Whether the last attempt is due, and can't begin yet.
     pub(super) fn prepares_last_attempt(&mut self, now: Time, shared: &mut Shared) -> bool {
-        if self.rounds.latest() + 1 != LAST_ATTEMPT {
-            return false;
+        let round = self.rounds.latest() + 1;
+        if self.attempts.last.is_none() && (LAST_ATTEMPT - 1..=LAST_ATTEMPT).contains(&round) {
+            self.attempts.last = self.choose_preparation(now, round, shared).map(|it| (it, round));
         }
-        if self.preparation.is_none() {
-            self.preparation = self.choose_preparation(now, shared);
-        }
-        match &mut self.preparation {
+        match self.attempts.last.as_mut().filter(|it| it.1 == round) {
             None => false,
-            Some(Preparation::Pause { until }) => now < *until,
-            Some(Preparation::Locks(locking, servers)) => {
+            Some((Preparation::Pause { until }, _)) => now < *until,
+            Some((Preparation::Locks(locking, servers), _)) => {
                 locking.advance(now, shared);
                 let asked = locking.search.take_servers();
                 self.search.count_also(&asked);
@@ -63,39 +82,45 @@ impl Query {
         }
     }
 
-    fn choose_preparation(&self, now: Time, shared: &mut Shared) -> Option<Preparation> {
-        let (outrun, restless) = (self.rounds.outrun(), self.rounds.restless());
-        if outrun.is_empty() {
+    fn choose_preparation(
+        &self,
+        now: Time,
+        round: Round,
+        shared: &mut Shared,
+    ) -> Option<Preparation> {
+        let outrun = self.rounds.outrun();
+        let keep_expiring = self.attempts.has_met_expiry || self.rounds.has_any_expired(&outrun);
+        if outrun.is_empty() || round < LAST_ATTEMPT && !keep_expiring {
             return None;
         }
         // All queries meet that at once, so their locks would stop the writers of every hot key.
-        if self.rounds.lacks_stamps(&outrun) {
+        if !keep_expiring && self.rounds.lacks_stamps(&outrun) {
             probe::hit("router: a query paused for want of stamps");
             let until = now + PAUSE.min((self.search.deadline - now) / 2);
             return Some(Preparation::Pause { until });
         }
-        (restless.len() > 1).then(|| {
-            probe::hit("router: a query locked its keys");
-            shared.counters.queries_held += 1;
-            let keys = restless.iter().map(|&at| Bytes::copy_from_slice(&self.keys[at])).collect();
-            let lock = Lock { keys, rank: None, hold: LOCK_SPAN, is_bare: true };
-            Preparation::Locks(
-                Locking::new(now, self.search.ticket, lock, shared).into(),
-                Vec::new(),
-            )
-        })
+        probe::hit("router: a query locked its keys");
+        shared.counters.queries_held += 1;
+        let keys = self.standing().map(|at| Bytes::copy_from_slice(&self.keys[at])).collect();
+        let lock = Lock { keys, rank: self.attempts.rank, hold: LOCK_SPAN, is_bare: true };
+        let locking = Locking::for_query(now, self.search.ticket, lock, shared);
+        Some(Preparation::Locks(locking.into(), Vec::new()))
+    }
+
+    fn standing(&self) -> impl Iterator<Item = usize> {
+        (0..self.keys.len()).filter(|&at| self.rounds.stands(at))
     }
 
     /// What takes the replies to its locks.
     pub(super) fn locking(&mut self, sent: &SentRequest) -> Option<&mut Locking> {
-        match (self.preparation.as_mut()?, &sent.purpose) {
-            (Preparation::Locks(locking, _), Purpose::Lock) => Some(locking),
+        match (self.attempts.last.as_mut()?, &sent.purpose) {
+            ((Preparation::Locks(locking, _), _), Purpose::Lock) => Some(locking),
             _ => None,
         }
     }
 
-    /// Asks again for the keys that are `outrun`, or gives them up.
-    pub(super) fn go_on_with_stamps(
+    /// Begins a round for the keys that are `outrun`, unless it has had its last.
+    pub(super) fn ask_again_or_give_up(
         &mut self,
         now: Time,
         mut outrun: Vec<usize>,
@@ -106,14 +131,21 @@ impl Query {
             probe::hit("router: a query had had all its rounds");
             return outrun.into_iter().for_each(|position| self.give_up(position));
         }
+        if round == SECOND_ATTEMPT {
+            self.attempts.rank = Some(shared.lanes.next_rank());
+        }
+        self.attempts.has_met_expiry |= self.rounds.has_any_expired(&outrun);
         // After a wait, its answers are too old to build on.
-        let begins_anew = round == LAST_ATTEMPT && self.preparation.is_some();
+        let begins_anew = self.attempts.last.as_ref().is_some_and(|it| it.1 == round);
         if begins_anew {
-            outrun = (0..self.keys.len()).filter(|&at| self.rounds.stands(at)).collect();
+            outrun = self.standing().collect();
         }
         self.rounds.choose_target(&outrun, !begins_anew);
-        let waits = Vec::from_iter(outrun.iter().map(|&at| self.rounds.clock_wait(at)));
-        self.begin_round(now, &outrun, true, shared);
+        // One that is to find the latest cell's time needs no cell to have reached an earlier.
+        let finds_time = begins_anew && round < LAST_ATTEMPT;
+        let waiting = outrun.iter().filter(|_| !finds_time);
+        let waits = Vec::from_iter(waiting.map(|&at| self.rounds.clock_wait(at)));
+        self.begin_round(now, &outrun, shared);
         for (position, wait) in outrun.into_iter().zip(waits).filter(|it| !it.1.is_zero()) {
             if let Stage::Ready(at) = &mut self.search.per_key[position].stage {
                 *at = (*at).max(now + wait);
@@ -123,7 +155,7 @@ impl Query {
 
     /// Ends its locks, without waiting.
     pub(super) fn unlock(&mut self, now: Time, shared: &mut Shared) {
-        if let Some(Preparation::Locks(locking, servers)) = &self.preparation {
+        if let Some((Preparation::Locks(locking, servers), _)) = &self.attempts.last {
             servers.iter().for_each(|&server| locking.release_at(now, server, shared));
             self.cost.add_requests(servers.len() as u32);
         }

@@ -71,11 +71,8 @@ impl Query {
         copied.retain(|&at| {
             let (at, key_search) = (at as usize, &mut self.search.per_key[at as usize]);
             // Its own copies have no stamps, so a new one would only need a further round.
-            let is_new = || {
-                let copy = held.get(key_search.hash, &self.keys[at]);
-                copy.is_some_and(|it| !self.rounds.has_heard(it.origin.changed()))
-            };
-            self.rounds.has_stamps() && is_new()
+            let copy = held.get(key_search.hash, &self.keys[at]);
+            copy.is_some_and(|it| !self.rounds.has_heard(it.origin.changed()))
                 || !lend(&held, &mut loan, key_search, (at, &self.keys[at]))
         });
         self.borrow(now, loan, self.rounds.latest(), shared);

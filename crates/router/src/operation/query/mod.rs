@@ -29,7 +29,7 @@ use huddle_wire::ask::Ask;
 use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
-use self::attempts::Preparation;
+use self::attempts::Attempts;
 use self::cost::Cost;
 use self::loans::OpenLoan;
 use self::planning::Plan;
@@ -75,7 +75,7 @@ pub(crate) struct Query {
     mark: Option<Mark>,
     rounds: Rounds,
     repeating: Repeating,
-    preparation: Option<Preparation>,
+    attempts: Attempts,
     has_awaited_refill: bool,
     /// The latest round of which a step has been ranked.
     ranked_round: rounds::Round,
@@ -134,7 +134,7 @@ impl Query {
             mark: None,
             rounds,
             repeating: Repeating::new(now, shared.lanes.clock()),
-            preparation: None,
+            attempts: Attempts::default(),
             has_awaited_refill: false,
             ranked_round: 0,
             hashed_fanout,
@@ -272,7 +272,6 @@ impl Query {
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
         self.doubt_signs_of_owners(shared);
-        self.end_hold(now, shared);
         self.unlock(now, shared);
         self.drop_doubtful_answers();
         // Its cell may only have been slow.

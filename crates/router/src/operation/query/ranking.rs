@@ -28,7 +28,7 @@ impl Query {
 
     /// Whom it would ask now.
     fn targets(&self, now: Time, shared: &Shared) -> Vec<Target> {
-        let needs_leaders = shared.options.reads == Reads::Leader || self.repeating.is_holding();
+        let needs_leaders = shared.options.reads == Reads::Leader || self.attempts.lock().is_some();
         let ready = self.search.per_key.iter().filter(|it| it.is_ready(now));
         let owners = ready.map(|it| match needs_leaders || it.needs_leader {
             true => Target::Leader(it.cell),

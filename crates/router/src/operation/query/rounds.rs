@@ -52,8 +52,6 @@ pub(super) struct Known {
     born_in: u32,
     /// Whether it was last asked for as of a stamp.
     goes_back: bool,
-    /// Whether a later round has brought it a new answer that isn't an earlier version.
-    is_restless: bool,
     /// An answer counts only if it was asked in this round, or later.
     wanted_from: Round,
 }
@@ -77,9 +75,7 @@ pub(super) struct Rounds {
     /// The times that all replies so far have in common.
     times: Option<Times>,
     first_copy_expiry: UnixMillis,
-    /// Whether a server that takes stamps has answered.
-    has_stamps: bool,
-    /// The last round in which one has met a gap in what it remembers.
+    /// The last round in which a server has lacked a stamp.
     gap_in: Round,
     /// The stamp as of which the latest round asks.
     target: Option<Stamp>,
@@ -92,7 +88,6 @@ impl Rounds {
         let per_key = vec![Known::default(); keys];
         Self {
             has_young_part,
-            has_stamps: false,
             gap_in: 0,
             target: None,
             times: None,
@@ -215,10 +210,6 @@ impl Rounds {
         self.at_first.includes(entry)
     }
 
-    pub fn has_stamps(&self) -> bool {
-        self.has_stamps
-    }
-
     pub fn drop_answer(&mut self, position: usize) {
         self.per_key[position].part = None;
     }
@@ -298,8 +289,7 @@ impl Rounds {
         self.dating.expiries = self.dating.expiries.and(expiries);
         self.dating.expired_early = self.dating.expired_early.max(expired_early);
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
-        self.has_stamps |= stamps.is_some();
-        if stamps.is_some_and(|it| it.has_gap) {
+        if stamps.is_some_and(|it| it.lacks_stamp) {
             self.gap_in = self.gap_in.max(asked);
         }
         let born = match planted::is_on(Bug::MixOwnersAnswers) {
@@ -331,21 +321,11 @@ impl Rounds {
     pub fn take(&mut self, position: usize) {
         let (known, last) = (&mut self.per_key[position], self.parts.len() as u32 - 1);
         (known.part, known.born_in) = (Some(last), last);
-        let Part { asked, born, .. } = self.parts[last as usize];
-        known.is_restless |= asked > 0 && born.round > asked;
     }
 
     /// The reply says that the key's earlier answer still holds.
     pub fn take_unchanged(&mut self, position: usize) {
-        if self.has_stamps {
-            self.per_key[position].part = Some(self.parts.len() as u32 - 1);
-            return;
-        }
-        // Without stamps, one birth does for all of a part.
-        let round = self.part_of(position).map_or(0, |part| part.born.round);
-        let born = &mut self.parts.last_mut().expect("its reply has begun").born;
-        born.round = born.round.max(round);
-        self.take(position);
+        self.per_key[position].part = Some(self.parts.len() as u32 - 1);
     }
 
     /// What [`Self::take_past`] needs, from before the key's new answer is taken.
@@ -464,7 +444,7 @@ impl Rounds {
         positions.iter().copied().map(would_go).collect()
     }
 
-    /// Whether the last two rounds have met a gap, or any of the keys must go with an answer that has no stamp, or
+    /// Whether a server has lacked a stamp in the last two rounds, or any of the keys must go with an answer that has no stamp, or
     /// one of another counter.
     pub fn lacks_stamps(&self, positions: &[usize]) -> bool {
         self.gap_in + 1 >= self.latest() || self.would_go_at_target(positions).contains(&false)
@@ -497,9 +477,9 @@ impl Rounds {
         known.iter().any(Option::is_some).then(|| Box::new(AsOf { target, known }))
     }
 
-    /// The keys that have changed between its rounds, and didn't get an earlier version.
-    pub fn restless(&self) -> Vec<usize> {
-        (0..self.per_key.len()).filter(|&at| self.per_key[at].is_restless).collect()
+    /// Whether any of these keys' answers shows an item that had expired by the query's time.
+    pub fn has_any_expired(&self, positions: &[usize]) -> bool {
+        positions.iter().any(|&at| self.part_of(at).is_some_and(|it| self.has_expired(it)))
     }
 
     /// If the key awaits its cell's clock, how long that will take to reach the query's time.

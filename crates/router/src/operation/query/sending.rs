@@ -85,7 +85,7 @@ impl Query {
             self.ask_for_copies(now, cell, &positions, copies);
         }
         drop(copies);
-        let needs_leader = self.repeating.is_holding()
+        let needs_leader = self.attempts.lock().is_some()
             || self.has_key_for_leader(&positions)
             || may_seek_advice
                 && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
@@ -128,7 +128,7 @@ impl Query {
         self.slow.retain(|slow| slow.0 != cell);
 
         self.summarized_to.extend(summary.is_some().then_some(cell));
-        let repeat = self.repeat((cell, server), &positions);
+        let repeat = self.repeat(cell, &positions);
         let read = Read { summary, repeat, ..self.read_of(&positions) };
         let mut part = SubRequest { cell, server, positions };
         if may_choose && answerer.is_none() {

@@ -126,8 +126,15 @@ pub enum CommitRequest {
     Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared>, effect: Option<Effect> },
     /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
     Cancel(CommitId),
-    /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
-    Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration, is_bare: bool },
+    /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one. A query's lock
+    /// `is_shared` with those of other queries.
+    Lock {
+        keys: Vec<(Bytes, Option<MoveId>)>,
+        rank: Rank,
+        hold: Duration,
+        is_bare: bool,
+        is_shared: bool,
+    },
     /// Asks for the room of a pooled attempt.
     Reserve(Reservation),
 }
