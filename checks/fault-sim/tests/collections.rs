@@ -34,3 +34,36 @@ fn an_evicted_item_had_an_expiry_and_never_comes_back() {
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     assert!(tally.probes.contains_key("cell: an item was evicted") || !cfg!(debug_assertions));
 }
+
+fn with_bundles(workload: Workload) -> Options {
+    Options { workload, bundles: true, ..Options::default() }
+}
+
+#[test]
+#[ignore = "long"]
+fn copies_answer_commands_on_every_type_as_their_owners_would() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let hashes = ["bundles: a hash or a set was lent", "router: a command ran on its own copy"];
+    let lists = ["bundles: a list or a sorted set was lent", "cell: an item was stored in pages"];
+    for (options, probes) in [
+        (Options { evicts: true, ..with_bundles(Workload::Commands) }, hashes),
+        (Options { reading_threads: true, ..with_bundles(Workload::Collections) }, lists),
+    ] {
+        let tally = run_all(0..60, threads, options);
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        for probe in probes {
+            let has_run = tally.probes.contains_key(probe);
+            assert!(has_run || !cfg!(debug_assertions), "never ran: {probe}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "long"]
+#[cfg(debug_assertions)]
+fn a_copy_that_counts_down_a_life_without_its_leader_is_caught() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let bug = Some(huddle_base::planted::Bug::LendTimeToLive);
+    let options = Options { bug, stop_at_first: true, ..with_bundles(Workload::Commands) };
+    assert!(!run_all(0..1000, threads, options).violations.is_empty());
+}

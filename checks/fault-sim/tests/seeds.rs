@@ -434,6 +434,8 @@ fn every_planted_bug_is_caught() {
             | Bug::UseUnconfirmedBundle
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
+            // `collections.rs` catches these.
+            Bug::LendTimeToLive => continue,
             // Any key of a cache may go. `copies_in_caches::` in the node's tests catches these.
             Bug::KeepUnreadCopies
             | Bug::HideUseOfCopies

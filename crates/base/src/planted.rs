@@ -149,6 +149,8 @@ pub enum Bug {
     UseCopyAfterClosing,
     /// A server doesn't say when the copies in its reply expire.
     LendWithoutExpiry,
+    /// A copy of an item that expires answers `TTL`, without its leader's time of day.
+    LendTimeToLive,
     /// A replica that is catching up forgets both peers' answers when its source falls silent.
     ForgetAnswers,
     /// A cell runs a commit although an item hasn't the version that it expects.

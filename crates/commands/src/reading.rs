@@ -99,7 +99,7 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
     let tell = |ask: &Ask| {
         let key = &mut Key { name, item, pages, context };
         let told = match ask {
-            Ask::Record => {
+            Ask::Record | Ask::Item => {
                 let stored = seen.stored.clone().map(|stored| whole(stored, pages));
                 Told::Record(Seen { stored, ..*seen }.into())
             }
@@ -126,7 +126,7 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
     let told = asks.iter().map(tell).collect();
     let credited_bytes = count * ENTRY_BYTES - context.meter.entry_credit_bytes;
     (
-        Answer::Told { exists: seen.stored.is_some(), told },
+        Answer::Told { exists: seen.stored.is_some(), told, copy: CopyOffer::None },
         context.meter.spent_bytes + credited_bytes,
     )
 }

@@ -291,6 +291,8 @@ pub enum Answer {
         exists: bool,
         /// One for each ask.
         told: Vec<Told>,
+        /// Whether the router should ask for a copy.
+        copy: CopyOffer,
     },
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,

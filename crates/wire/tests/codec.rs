@@ -82,8 +82,13 @@ fn read_reply() -> Reply {
         Answer::Told {
             exists: true,
             told: vec![Told::Reply("large".into()), Told::Reply("".into())],
+            copy: CopyOffer::Advised,
         },
-        Answer::Told { exists: true, told: vec![Told::Reply("small".into())] },
+        Answer::Told {
+            exists: true,
+            told: vec![Told::Reply("small".into())],
+            copy: CopyOffer::None,
+        },
         Answer::Unchanged,
         Answer::Again,
         Answer::AskLeader,
@@ -172,8 +177,11 @@ fn only_long_replies_to_asks_keep_the_buffer_of_their_frame() {
     for (length, is_view) in [(2000, false), (200_000, true)] {
         let mut message = read_reply();
         let ReplyBody::Read { answers, .. } = &mut message.body else { unreachable!() };
-        answers
-            .push(Answer::Told { exists: true, told: vec![Told::Reply(vec![7; length].into())] });
+        answers.push(Answer::Told {
+            exists: true,
+            told: vec![Told::Reply(vec![7; length].into())],
+            copy: CopyOffer::None,
+        });
         let frame = message.to_bytes();
         let decoded = Reply::decode(frame.clone()).unwrap();
         assert!(decoded == message);

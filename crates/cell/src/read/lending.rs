@@ -2,7 +2,7 @@
 //!
 //! A key that has a copy is *lent*, and the reply names the copy's session and origin. The router makes sure that
 //! the session had no fence, and that the answers held together. Any other key is the cell's to answer, so only an
-//! owner or a home ever says "absent".
+//! owner or a home ever says "absent". A copy may be of any type, and answers by its owner's code.
 //!
 //! A write takes many times as long as a visit, so the first reads that miss a revoked copy go on to its owner.
 //! Later ones wait a moment for the new value, since the owner couldn't bear all the reads of a loud key.
@@ -12,15 +12,19 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, prefetch_all, probe};
+use huddle_commands::Stored;
 use huddle_copies::{Copy, Held, Lock};
 use huddle_state::ItemKey;
 use huddle_wire::KeyHash;
+use huddle_wire::ask::Ask;
 use huddle_wire::bundles::Lent;
 use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
+use huddle_wire::item::Kind;
+use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::stamps::ReplyStamps;
 
-use super::answers::{ReadResults, is_within_limits, reply_bytes_max};
+use super::answers::{ReadResults, is_within_limits, reply_bytes_max, value_bytes};
 use super::{Reading, past};
 use crate::log::proposal::Requester;
 use crate::stamps::Recent;
@@ -32,6 +36,8 @@ const WAIT_MAX: Duration = Duration::from_millis(50);
 const WAITING_MAX: usize = 512;
 /// Nor does a read of more keys, which bounds the memory that they take. Derived: more than a set has.
 const WAITING_KEYS_MAX: usize = 256;
+/// Nor one that asks more than this of them. Derived: about what the keys may take.
+const WAITING_ASK_BYTES_MAX: usize = 256 << 10;
 /// While a value is copied, the one so many places later is prefetched, up to so many bytes. Guessed, as in the table.
 const FETCH_AHEAD_VALUES: usize = 2;
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
@@ -62,9 +68,7 @@ fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
     let may_lend = read.borrow.is_some()
         && read.wants_values
         && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.lock.is_none());
-    let keys = read.keys.iter().take(if may_lend { usize::MAX } else { 0 });
-    let has_no_asks = |&(at, _): &(usize, _)| read.asks.of(at).is_empty();
-    keys.enumerate().filter(has_no_asks)
+    read.keys.iter().take(if may_lend { usize::MAX } else { 0 }).enumerate()
 }
 
 /// Whether the read brings news that the bundles' session has ended.
@@ -88,31 +92,38 @@ pub(super) fn look_up(
     let (session, copies) = (held.session(), Vec::with_capacity(count));
     let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
     let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
-    let mut of_copies = ReplyStamps::default();
+    let (mut of_copies, mut work_bytes) = (ReplyStamps::default(), 0);
     let mut wanted = Vec::with_capacity(count);
     wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
     let found = held.get_all(&wanted);
-    let mut block = Vec::with_capacity(likely_block_bytes(&found).min(room_bytes));
-    let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.value);
+    let block_bytes = if read.asks.is_empty() { likely_block_bytes(&found) } else { 0 };
+    let mut block = Vec::with_capacity(block_bytes.min(room_bytes));
+    let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.stored);
     for (((position, key), &(item, _)), copy) in borrowed(read).zip(&wanted).zip(&found) {
+        let asks = read.asks.of(position);
         match copy {
             Some(_) if room_bytes == 0 => break,
+            Some(copy) if !copy.can_answer(asks) => {}
             Some(copy) => {
                 let key = (position, ItemKey { hash: item, bytes: key });
                 let earlier = past::lend(recent, read, key, copy, &mut of_copies);
-                answers[position] = if let Some(answer) = earlier {
-                    room_bytes = room_bytes.saturating_sub(answer.value_bytes().unwrap_or(0));
+                let (answer, spent_bytes) = if let Some(answer) = earlier {
                     answer
                 } else if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
                     probe::hit("bundles: a copy was unchanged");
-                    Answer::Unchanged
+                    (Answer::Unchanged, 0)
                 } else {
-                    room_bytes = room_bytes.saturating_sub(copy.value.len());
                     later
                         .next()
                         .inspect(|it| prefetch_all(&it[..it.len().min(FETCH_AHEAD_BYTES_MAX)]));
-                    answer_from(copy, &mut block)
+                    answer_from(copy, asks, &mut block)
                 };
+                work_bytes += spent_bytes;
+                room_bytes = match work_bytes < REPLY_BYTES_MAX {
+                    true => room_bytes.saturating_sub(value_bytes(&answer)),
+                    false => 0,
+                };
+                answers[position] = answer;
                 if !planted::is_on(Bug::LendWithoutExpiry) {
                     lent.expires_at = lent.expires_at.min(copy.expires_at);
                 }
@@ -167,17 +178,26 @@ fn refer_to_leaders(revoked: &[usize], answers: &mut [Answer]) {
 
 /// The cell's own values are taken to be like the copies.
 fn likely_block_bytes(found: &[Option<&Copy>]) -> usize {
-    let lengths = found.iter().flatten().map(|copy| copy.value.len());
+    let lengths = found.iter().flatten().map(|copy| copy.stored.len());
     let short = lengths.clone().filter(|&length| length < UNCOPIED_BYTES_MIN);
     short.map(framed_bytes).sum::<usize>().div_ceil(lengths.count().max(1)) * found.len()
 }
 
 #[inline]
-fn answer_from(Copy { value, .. }: &Copy, block: &mut Vec<u8>) -> Answer {
-    match value.len() < UNCOPIED_BYTES_MIN {
-        true => Answer::Framed { span: Span::append(block, value), copy: CopyOffer::None },
-        false => Answer::Value { value: value.clone(), copy: CopyOffer::None },
+fn answer_from(copy: &Copy, asks: &[Ask], block: &mut Vec<u8>) -> (Answer, usize) {
+    let Stored { kind, payload, .. } = Stored::parse(&copy.stored);
+    match kind {
+        Kind::String if asks.is_empty() && payload.len() < UNCOPIED_BYTES_MIN => {
+            return (
+                Answer::Framed { span: Span::append(block, payload), copy: CopyOffer::None },
+                0,
+            );
+        }
+        Kind::String => {}
+        Kind::Hash | Kind::Set => probe::hit("bundles: a hash or a set was lent"),
+        Kind::List | Kind::SortedSet => probe::hit("bundles: a list or a sorted set was lent"),
     }
+    copy.answer(asks)
 }
 
 fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
@@ -213,8 +233,10 @@ impl Reading<'_> {
             self.bundles.handle_fence(now, fence);
         }
         let waiting = &mut self.borrowers.0;
-        let is_small = read.keys.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
-        if self.bundles.awaited().is_empty() || waiting.len() >= WAITING_MAX || !is_small {
+        let is_small = || {
+            read.keys.len() <= WAITING_KEYS_MAX && read.asks.size_bytes() <= WAITING_ASK_BYTES_MAX
+        };
+        if self.bundles.awaited().is_empty() || waiting.len() >= WAITING_MAX || !is_small() {
             return Some(read);
         }
         let items = borrowed(&read).map(|(_, key)| KeyHash::of(key));

@@ -422,7 +422,9 @@ impl Reading<'_> {
         let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
         let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) else { return };
         for (key, answer) in read.keys.iter().zip(answers) {
-            if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
+            if let Answer::Value { copy, .. }
+            | Answer::Framed { copy, .. }
+            | Answer::Told { exists: true, copy, .. } = answer
                 && leader.ledger.is_shared(KeyHash::of(key))
             {
                 *copy = CopyOffer::Advised;

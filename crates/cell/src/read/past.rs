@@ -58,27 +58,27 @@ pub(super) fn reply_stamps(
     Box::new(ReplyStamps { born, through, ..stamps })
 }
 
-/// Adds what there is to say of a copy to `stamps`. Returns the answer, unless that is the copy's value.
+/// Adds what there is to say of a copy to `stamps`. Returns the answer and its work, unless the copy itself is to give it.
 pub(super) fn lend(
     recent: &Recent,
     read: &Read,
     (position, key): (usize, ItemKey<'_>),
     copy: &Copy,
     stamps: &mut ReplyStamps,
-) -> Option<Answer> {
+) -> Option<(Answer, usize)> {
     let latest = copy.origin.changed();
     stamps.copies.extend(recent.history.stamp_of(key, latest).map(|it| (position as u16, it)));
     if known(read, position, latest.cell)? >= latest.index {
-        return Some(Answer::Unchanged);
+        return Some((Answer::Unchanged, 0));
     }
     let (past, version) = find(recent, read, (position, key), || latest, (UnixMillis(0), stamps))?;
     let answer = match version {
-        PastVersion::Known => Answer::Unchanged,
+        PastVersion::Known => (Answer::Unchanged, 0),
         // Only an owner says that a key is absent.
-        PastVersion::Later(item) => item
-            .filter(|it| !commands::is_placeholder(it))
-            .map(commands::answer_string)
-            .filter(|it| matches!(it, Answer::Value { .. }))?,
+        PastVersion::Later(item) => {
+            let stored = item.filter(|it| !commands::is_placeholder(it))?;
+            copy.answer_from(stored, read.asks.of(position))
+        }
     };
     probe::hit("stamps: an earlier version was lent");
     stamps.past.push((position as u16, past));

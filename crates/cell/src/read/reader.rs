@@ -328,7 +328,9 @@ impl Reader {
             return;
         }
         for (key, answer) in read.keys.iter().zip(answers) {
-            if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
+            if let Answer::Value { copy, .. }
+            | Answer::Framed { copy, .. }
+            | Answer::Told { exists: true, copy, .. } = answer
                 && self.advised.contains(&KeyHash::of(key))
             {
                 *copy = CopyOffer::Advised;

@@ -6,8 +6,10 @@ use huddle_base::{Time, UnixMillis};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_copies::{Grantor, Wish};
 use huddle_state::{ItemKey, State};
-use huddle_wire::data::{Read, ReadMode};
-use huddle_wire::snapshot::{Age, Entry};
+use huddle_wire::ask::{Ask, Told};
+use huddle_wire::copies::Granted;
+use huddle_wire::data::{Answer, Read, ReadMode};
+use huddle_wire::snapshot::Entry;
 
 use super::answers::ReadResults;
 use super::{PendingKeys, Reading};
@@ -46,7 +48,7 @@ impl Reading<'_> {
                 Err(_) => None,
             };
             let (item, key, cell) = (wish.item, wish.key.clone(), self.context.state.id);
-            let latest = found.as_ref().map(|it| Entry { cell, index: it.1.changed });
+            let latest = found.as_ref().map(|it| Entry { cell, index: it.age.changed });
             let stamps = &self.context.stamps;
             let changes_after =
                 |had| latest.map_or_else(Vec::new, |it| stamps.changes_for_copy(&key, it, had));
@@ -67,9 +69,9 @@ impl Reading<'_> {
             || self.context.state.shares.locks().has(key)
     }
 
-    /// The item's value, age and expiry, if it may be copied. One that is still staged may not: the loss
-    /// of its source would drop it without a revocation.
-    fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
+    /// None if the item may not be copied. One that is still staged may not: the loss of its source would drop
+    /// it without a revocation. Nor may one with pages: a write changes few of them, and a refill would send all.
+    fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<Granted> {
         let (table, time) = (self.context.replica.table(), self.read_time(now));
         let header = State::header(table, ItemKey::new(key))?.owned()?;
         let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
@@ -77,6 +79,7 @@ impl Reading<'_> {
         let noted =
             self.context.state.expiry_noted_by([ItemKey::new(key).hash], time.span.earliest);
         if noted.is_some()
+            || header.has_pages
             || !Grantor::may_copy(
                 header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
                 expires_at,
@@ -85,11 +88,20 @@ impl Reading<'_> {
         {
             return None;
         }
-        let keys = [key].into_iter().collect();
-        let read =
-            Read { mode: ReadMode::Checked, wants_values: true, keys, ..Read::sign_of_life() };
-        let ReadResults { answers, framed, dates, .. } =
+        let (keys, asks) = ([key].into_iter().collect(), [&[Ask::Item][..]].into_iter().collect());
+        let read = Read {
+            mode: ReadMode::Checked,
+            wants_values: true,
+            keys,
+            asks,
+            ..Read::sign_of_life()
+        };
+        let ReadResults { answers, dates, .. } =
             self.look_up(now, &read, time, PendingKeys::Answer);
-        Some((answers.first()?.value(&framed)?, dates.age, expires_at))
+        let Answer::Told { told, .. } = answers.first()? else { return None };
+        let Told::Record(seen) = told.first()? else { return None };
+        // The table's own bytes would keep its old pages in use.
+        let stored = Some(Bytes::copy_from_slice(seen.stored.as_ref()?));
+        Some(Granted { stored, age: dates.age, expires_at, changes: Vec::new() })
     }
 }

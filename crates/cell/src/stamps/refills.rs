@@ -1,8 +1,7 @@
 //! A copy comes with its item's changes since the holder's last one, so that the holder can answer for the past too.
 
 use bytes::Bytes;
-use huddle_base::{Time, UnixMillis};
-use huddle_commands::Stored;
+use huddle_base::Time;
 use huddle_state::ItemKey;
 use huddle_wire::CellId;
 use huddle_wire::copies::Granted;
@@ -36,12 +35,11 @@ impl Stamps {
     pub fn take_changes(&self, now: Time, (cell, key): (CellId, &[u8]), copy: &mut Granted) {
         let history = &mut self.recent.write().history;
         for mut change in std::mem::take(&mut copy.changes) {
-            change.left = match (change.left, &copy.value) {
-                (_, Some(value)) if change.index == copy.age.changed => {
-                    let expires_at = Some(copy.expires_at).filter(|&it| it < UnixMillis::NEVER);
-                    Left::Stored(Stored { expires_at, ..Stored::string(value) }.encode().into())
+            // A slice would keep the whole frame alive.
+            change.left = match (change.left, &copy.stored) {
+                (_, Some(stored)) if change.index == copy.age.changed => {
+                    Left::Stored(Bytes::copy_from_slice(stored))
                 }
-                // A slice would keep the whole frame alive.
                 (Left::Stored(stored), _) => Left::Stored(Bytes::copy_from_slice(&stored)),
                 (other, _) => other,
             };

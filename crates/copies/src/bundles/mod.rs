@@ -215,7 +215,7 @@ impl Bundles {
             }
             GrantorSays::Push(..) => self.counts.pushed += 1,
             GrantorSays::Grant(_, Some(copy)) => {
-                self.counts.refilled += u64::from(copy.value.is_some())
+                self.counts.refilled += u64::from(copy.stored.is_some())
             }
             GrantorSays::Revoke(items) => {
                 probe::hit("bundles: a copy was revoked");

@@ -1,11 +1,9 @@
 //! Answering wishes for copies. Each copy is recorded before it is sent.
 
-use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, UnixMillis, probe};
+use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::copies::{Granted, GrantorSays};
-use huddle_wire::snapshot::Age;
 use huddle_wire::stamps::Change;
 
 use super::Grantor;
@@ -42,13 +40,13 @@ impl Grantor {
         })
     }
 
-    /// Answers a wish with the item's value, age and expiry, if it has them. Says how many routers got a copy.
+    /// Answers a wish with the copy, if there can be one. Says how many routers got a copy.
     /// A server also gets the `changes_after` the version that it had.
     pub fn grant(
         &mut self,
         now: Time,
         wish: Wish,
-        found: Option<(Bytes, Age, UnixMillis)>,
+        found: Option<Granted>,
         changes_after: impl Fn(Option<u64>) -> Vec<Change>,
     ) -> usize {
         let (Wish { item, key, askers }, mut routers) = (wish, 0);
@@ -69,22 +67,22 @@ impl Grantor {
                 }
                 Stage::Leaving | Stage::Ending => false,
             };
-            let copy = found.clone().filter(|_| has_room).map(|(value, age, expires_at)| {
+            let copy = found.clone().filter(|_| has_room).map(|copy| {
                 let (event, bug) = match occasion {
                     Occasion::Asked { .. } => ("cell: a copy was refilled", Bug::ForgetRefill),
                     Occasion::Bought(_) => ("cell: a copy was pushed", Bug::ForgetPush),
                 };
                 probe::hit(event);
                 if !planted::is_on(bug) {
-                    self.records.add(now, item, link.tag_for_grant(), expires_at);
+                    self.records.add(now, item, link.tag_for_grant(), copy.expires_at);
                 }
                 let (version, had) = match occasion {
                     Occasion::Asked { version, revoked } => (version, revoked.or(version)),
                     Occasion::Bought(_) => (None, None),
                 };
                 let changes = link.server().map(|_| changes_after(had)).unwrap_or_default();
-                let value = (version != Some(age.changed)).then_some(value);
-                Granted { value, age, expires_at, changes }
+                let stored = copy.stored.filter(|_| version != Some(copy.age.changed));
+                Granted { stored, changes, ..copy }
             });
             routers += usize::from(copy.is_some() && link.server().is_none());
             places -= usize::from(copy.is_some() && link.server().is_some());

@@ -62,7 +62,12 @@ impl Owner {
             self.grantor.grant(
                 now,
                 wish,
-                Some((Bytes::new(), Age::default(), UnixMillis::NEVER)),
+                Some(huddle_wire::copies::Granted {
+                    stored: Some(Bytes::new()),
+                    age: Age::default(),
+                    expires_at: UnixMillis::NEVER,
+                    changes: Vec::new(),
+                }),
                 |_| Vec::new(),
             );
         }

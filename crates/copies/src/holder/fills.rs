@@ -70,12 +70,12 @@ impl<K: Keeper> Copies<K> {
         }
     }
 
-    /// The value and the version that `cell` last granted, to any session.
+    /// The item and the version that `cell` last granted, to any session.
     fn earlier_copy(&self, cell: CellId, hash: KeyHash, key: &[u8]) -> Option<(Bytes, u64)> {
         let held = self.held.read();
         let copy =
             held.of_any_session(hash).filter(|it| it.key == key && it.origin.cell == cell)?;
-        Some((copy.value.clone(), copy.origin.age.changed))
+        Some((copy.stored.clone(), copy.origin.age.changed))
     }
 
     /// Drops the copies, and asks for refills of those that had paid.
@@ -113,15 +113,15 @@ impl<K: Keeper> Copies<K> {
         let hash = KeyHash::of(key);
         let was_asked = self.channels.entry(cell).or_default().refilling.remove(&hash).is_some();
         let granted = granted.filter(|_| was_asked || terms.is_some());
-        let copy = granted.and_then(|Granted { value, age, expires_at, .. }| {
-            let value = value.or_else(|| {
+        let copy = granted.and_then(|Granted { stored, age, expires_at, .. }| {
+            let stored = stored.or_else(|| {
                 probe::hit("holder: a copy was granted again by its version");
                 self.earlier_copy(cell, hash, key).filter(|it| it.1 == age.changed).map(|it| it.0)
             })?;
             // Slices would keep the whole frame alive.
-            let mut value = Bytes::from([key, &value].concat());
-            let (key, session) = (value.split_to(key.len()), self.session.number);
-            Some(Copy { key, session, value, origin: Origin { cell, age }, expires_at })
+            let mut stored = Bytes::from([key, &stored].concat());
+            let (key, session) = (stored.split_to(key.len()), self.session.number);
+            Some(Copy { key, session, stored, origin: Origin { cell, age }, expires_at })
         });
         match copy {
             Some(copy) => self.keep(now, hash, copy, terms),

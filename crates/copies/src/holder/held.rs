@@ -10,8 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, Time, UnixMillis, prefetch};
+use huddle_commands::{self as commands, HEAD_BYTES_MIN, NO_PAGES};
 use huddle_wire::KeyHash;
+use huddle_wire::ask::Ask;
+use huddle_wire::commit::{Seen, Version};
 use huddle_wire::copies::Session;
+use huddle_wire::data::Answer;
 use huddle_wire::snapshot::Origin;
 
 /// A table that grows is moved whole, so there are several. Derived: with four million copies, one takes 5 ms.
@@ -22,12 +26,48 @@ pub struct Copy {
     pub(super) key: Bytes,
     /// The number of the session that it was granted to.
     pub(super) session: u32,
-    /// The item's value.
-    pub value: Bytes,
+    /// The item, as its cell stores it. It has no pages.
+    pub stored: Bytes,
     /// Its owner, and how new it is.
     pub origin: Origin,
     /// When it expires.
     pub expires_at: UnixMillis,
+}
+
+impl Copy {
+    /// Whether it can stand in for its owner. Only the owner's leader knows the time by which the item expires.
+    #[inline]
+    pub fn can_answer(&self, asks: &[Ask]) -> bool {
+        asks.iter().all(|ask| match ask {
+            Ask::Call { needs_leader: true, .. } => {
+                self.expires_at == UnixMillis::NEVER || planted::is_on(Bug::LendTimeToLive)
+            }
+            _ => !ask.needs_leader(),
+        })
+    }
+
+    /// What its owner would answer, by the same code, and the work that it took.
+    #[inline]
+    pub fn answer(&self, asks: &[Ask]) -> (Answer, usize) {
+        self.answer_from(self.stored.clone(), asks)
+    }
+
+    /// The same for any version of its item.
+    #[inline]
+    pub fn answer_from(&self, stored: Bytes, asks: &[Ask]) -> (Answer, usize) {
+        if asks.is_empty() {
+            return (commands::answer_string(stored), 0);
+        }
+        let version = Version::ABSENT;
+        let seen =
+            Seen { stored: Some(stored), version, wall_time: UnixMillis(0), doubt_millis: 0 };
+        commands::answer(&self.key, &seen, asks, NO_PAGES)
+    }
+
+    /// Its key and its item, counted as their owner counts them.
+    pub(super) fn bytes(&self) -> u64 {
+        (self.key.len() + self.stored.len().saturating_sub(HEAD_BYTES_MIN)) as u64
+    }
 }
 
 /// What a query needs of a holder's copies.

@@ -141,7 +141,7 @@ impl<K: Keeper> Copies<K> {
 
     fn keep(&mut self, now: Time, hash: KeyHash, copy: Copy, terms: Option<Terms>) {
         self.forget(hash);
-        let bytes = (copy.key.len() + copy.value.len()) as u64;
+        let bytes = copy.bytes();
         self.held_count += 1;
         self.held_bytes += bytes;
         self.channels.entry(copy.origin.cell).or_default().items.insert(hash);
@@ -167,7 +167,7 @@ impl<K: Keeper> Copies<K> {
         self.held.read().of_any_session(hash)?;
         let copy = self.held.write().remove(hash)?;
         self.held_count -= 1;
-        self.held_bytes -= (copy.key.len() + copy.value.len()) as u64;
+        self.held_bytes -= copy.bytes();
         self.channels.entry(copy.origin.cell).or_default().items.remove(&hash);
         Some(copy)
     }

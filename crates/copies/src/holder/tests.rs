@@ -25,7 +25,7 @@ fn tell(copies: &mut Copies, position: u64, body: GrantorSays) -> Vec<HolderSays
 fn grant(copies: &mut Copies, version: u64, has_value: bool) {
     let value = has_value.then(|| Bytes::copy_from_slice(&version.to_le_bytes()));
     let copy = Granted {
-        value,
+        stored: value,
         age: Age { changed: version },
         expires_at: UnixMillis::NEVER,
         changes: Vec::new(),
@@ -44,7 +44,7 @@ fn with_a_copy() -> Copies {
 }
 
 fn version(held: &Lock<Held>) -> Option<u64> {
-    let value = held.read().get(KeyHash::of(&KEY), &KEY)?.value.clone();
+    let value = held.read().get(KeyHash::of(&KEY), &KEY)?.stored.clone();
     Some(u64::from_le_bytes(value[..].try_into().unwrap()))
 }
 

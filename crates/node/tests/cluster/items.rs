@@ -45,7 +45,7 @@ pub fn run_all(shop: &mut Shop, changes: Vec<Change>) -> Vec<Value> {
 }
 
 /// What a query asks for a command without its key, such as `HMGET price`.
-fn ask_for(command: &str) -> Ask {
+pub fn ask_for(command: &str) -> Ask {
     let mut words = command.split(' ').map(|word| Bytes::from(word.to_owned()));
     let command = huddle_commands::find(&words.next().unwrap()).unwrap().number().unwrap();
     huddle_commands::ask(Call { command, words: words.collect() }, || 0)
@@ -55,7 +55,7 @@ fn replied(reply: Reply, exists: bool) -> Found {
     Found::Replied { reply: reply.encode(), exists }
 }
 
-fn reply_of(found: &Found) -> Reply {
+pub fn reply_of(found: &Found) -> Reply {
     let Found::Replied { reply, .. } = found else { panic!("{found:?}") };
     Reply::decode(reply.clone())
 }
@@ -65,7 +65,7 @@ fn begin_asking(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Ticket
     shop.router().query(now, QueryRequest { asks, ..QueryRequest::new(keys, want) }).unwrap()
 }
 
-fn project(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Answered {
+pub fn project(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Answered {
     let ticket = begin_asking(shop, asked, want);
     let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
     answered

@@ -151,7 +151,7 @@ fn a_fenced_holder_is_sent_only_the_values_that_have_changed() {
     let told = watch(&mut shop, to_holder);
     read_until_copied(&mut shop);
     let has_value =
-        |it: &&GrantorSays| matches!(it, GrantorSays::Grant(_, Some(it)) if it.value.is_some());
+        |it: &&GrantorSays| matches!(it, GrantorSays::Grant(_, Some(it)) if it.stored.is_some());
     assert_eq!(told.borrow().iter().filter(has_value).count(), 1);
 }
 

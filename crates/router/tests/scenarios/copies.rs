@@ -155,8 +155,9 @@ fn awaiting_a_refill() -> (FakeCluster, Bytes) {
 }
 
 fn refill(cluster: &mut FakeCluster, key: &Bytes, position: u64) {
-    let (value, expires_at) = (Some("refilled".into()), UnixMillis::NEVER);
-    let copy = Granted { value, age: Default::default(), expires_at, changes: Vec::new() };
+    let stored = Some(huddle_commands::Stored::string(b"refilled").encode().into());
+    let expires_at = UnixMillis::NEVER;
+    let copy = Granted { stored, age: Default::default(), expires_at, changes: Vec::new() };
     tell(cluster, position, GrantorSays::Grant(key.clone(), Some(copy)));
 }
 

@@ -203,7 +203,7 @@ impl Message for Reply {
                         _ => Bytes::copy_from_slice(whole_head),
                     });
                     let told = vec![Told::Reply(all.slice(start..start + length))];
-                    answers.push(Answer::Told { exists: true, told });
+                    answers.push(Answer::Told { exists: true, told, copy: CopyOffer::None });
                 }
                 _ => answers.push(take_other_answer(&mut head)?),
             }
@@ -272,14 +272,14 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
         Answer::Framed { span, copy } => put_value(*copy, span.value_bytes()),
         Answer::Present => head.put_u8(PRESENT),
         Answer::NotAString => head.put_u8(NOT_A_STRING),
-        Answer::Told { exists, told } => {
-            if let (true, [Told::Reply(reply)]) = (exists, &told[..]) {
+        Answer::Told { exists, told, copy } => {
+            if let (true, [Told::Reply(reply)], CopyOffer::None) = (exists, &told[..], copy) {
                 head.put_u8(TOLD_ONCE);
                 head.put_u32_le(reply.len() as u32);
                 return head.extend_from_slice(reply);
             }
             head.put_u8(TOLD);
-            put_postcard(head, &(exists, told));
+            put_postcard(head, &(exists, told, copy));
         }
         Answer::Absent => head.put_u8(ABSENT),
         Answer::Redirect(redirect) => {
@@ -297,7 +297,7 @@ fn take_other_answer(head: &mut Cursor) -> Result<Answer, Malformed> {
     match head.byte()? {
         PRESENT => Ok(Answer::Present),
         NOT_A_STRING => Ok(Answer::NotAString),
-        TOLD => head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
+        TOLD => head.postcard().map(|(exists, told, copy)| Answer::Told { exists, told, copy }),
         ABSENT => Ok(Answer::Absent),
         REDIRECT => head.postcard().map(Answer::Redirect),
         UNCHANGED => Ok(Answer::Unchanged),

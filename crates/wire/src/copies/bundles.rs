@@ -15,7 +15,7 @@ pub const COPIES_PER_PERMIT: u32 = 10;
 /// The share of a permit that one copy takes.
 pub const COPY_PRICE: f32 = 1.0 / COPIES_PER_PERMIT as f32;
 
-/// Lets a server answer a read's keys from its copies. Only keys without asks are lent, and none if the read has a
+/// Lets a server answer a read's keys from its copies. None is lent if the read has a
 /// [`since`](crate::snapshot::Repeat::since).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Borrow {

@@ -173,8 +173,8 @@ pub enum GrantorSays {
 /// A copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Granted {
-    /// None if it still has the [`Wanted::version`].
-    pub value: Option<Bytes>,
+    /// The item, of any type, as its cell stores it. None if it still has the [`Wanted::version`].
+    pub stored: Option<Bytes>,
     /// How new it is.
     pub age: Age,
     /// When the item expires.

@@ -9,7 +9,7 @@ use crate::step::{Call, WORD_OVERHEAD_BYTES};
 /// One question about one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ask {
-    /// Its string. A key of which nothing else is asked may be answered by a copy.
+    /// Its string.
     String,
     /// The reply of a command that only reads. Equal asks of one key are answered once.
     Call {
@@ -22,6 +22,8 @@ pub enum Ask {
     },
     /// Its whole record, with its version and its leader's time of day.
     Record,
+    /// Its whole record from any replica or copy. The version and the time that come with it mean nothing.
+    Item,
 }
 
 /// The answer to an [`Ask`].
@@ -37,7 +39,7 @@ impl Ask {
     /// Whether only the leader answers it.
     pub fn needs_leader(&self) -> bool {
         match self {
-            Self::String => false,
+            Self::String | Self::Item => false,
             Self::Call { needs_leader, .. } => *needs_leader,
             Self::Record => true,
         }
@@ -48,7 +50,7 @@ impl Ask {
         match self {
             Self::Call { call, seed: 0, .. } => WORD_OVERHEAD_BYTES + call.size_bytes(),
             Self::Call { call, .. } => 4 * WORD_OVERHEAD_BYTES + call.size_bytes(),
-            Self::String | Self::Record => WORD_OVERHEAD_BYTES,
+            Self::String | Self::Record | Self::Item => WORD_OVERHEAD_BYTES,
         }
     }
 }

@@ -10,11 +10,10 @@ use huddle_wire::bundles::{self, Borrow};
 use huddle_wire::data::{Answer, Read, RequestBody};
 use huddle_wire::stamps::ReplyStamps;
 
-use super::Query;
-use super::loans::{Lent, Loan, Witnesses};
+use super::loans::{Lent, Loan, Value, Witnesses};
 use super::planning::Visit;
 use super::rounds::Round;
-use crate::Found;
+use super::{Query, asks_of};
 use crate::health::holders::Fitness;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{Reason, Stage};
@@ -106,13 +105,16 @@ impl Query {
             let position = sent.positions[usize::from(at)] as usize;
             // That leaves the key as it is.
             let value = match std::mem::replace(answer, Answer::Again) {
-                Answer::Framed { span, .. } => Found::Framed { block: self.last_block(), span },
-                Answer::Value { value, .. } => Found::Value(value),
                 Answer::Unchanged if self.rounds.is_withdrawn(position) => {
-                    self.found[position].clone()
+                    let (found, bytes) = (self.found[position].clone(), self.kept_bytes[position]);
+                    Some(Value { found, told: Vec::new(), bytes: bytes as usize })
                 }
-                _ => continue,
+                answer => {
+                    let asks = asks_of(&self.asks, position).len();
+                    Value::of(answer, asks, origin.cell, self.last_block())
+                }
             };
+            let Some(value) = value else { continue };
             let key_search = &mut self.search.per_key[position];
             if key_search.stage == Stage::Sent(id) {
                 key_search.stage = Stage::AtHolder;

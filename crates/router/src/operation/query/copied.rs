@@ -17,13 +17,13 @@ use huddle_base::{Time, probe};
 use huddle_copies::{Copies, Held, Signal};
 use huddle_placement::CopyChooser;
 
-use super::loans::{Lent, Loan};
-use super::{Query, asks_of};
+use super::loans::{Lent, Loan, Value};
+use super::{Query, asks_of, needs_leader};
+use crate::Want;
 use crate::health::cluster::Cluster;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
-use crate::{Found, Want};
 
 /// After this long the owner is asked. Guessed: a little more than a follower would wait.
 const REFILL_WAIT: Duration = Duration::from_millis(30);
@@ -33,6 +33,8 @@ const SEVERAL_REFILLS: usize = 3;
 const SEVERAL_REFILLS_WAIT: Duration = Duration::from_millis(200);
 /// It looks for them only if copies have answered one in this many of its keys. Guessed.
 const COPIED_SET_PART_MIN: usize = 8;
+/// After so much work on its copies, a query leaves its other keys to servers. Guessed: about a millisecond.
+const WORK_BYTES_MAX: usize = 1 << 20;
 
 impl Query {
     /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have
@@ -42,12 +44,15 @@ impl Query {
             return;
         }
         let held = shared.common.held.read();
-        let mut loan = Loan::new(held.session());
-        for (position, key_search) in copyable(&mut self.search.per_key, &self.asks) {
-            if lend(&held, &mut loan, key_search, (position, &self.keys[position])) {
+        let mut lender = Lender::new(&held, &self.asks);
+        for (position, key_search) in self.search.per_key.iter_mut().enumerate() {
+            if key_search.stage == Stage::NOW
+                && lender.lend(key_search, position, &self.keys[position])
+            {
                 shared.uncounted.add_hit(key_search.hash, key_search.cell);
             }
         }
+        let loan = lender.loan;
         let may_wait = self.may_wait_for_refills(now, &held);
         drop(held);
         self.borrow(now, loan, 0, shared);
@@ -67,15 +72,15 @@ impl Query {
     /// Takes those out of `copied` that the router's own copies can answer once more.
     pub(super) fn read_copies_again(&mut self, now: Time, copied: &mut Vec<u32>, shared: &Shared) {
         let held = shared.common.held.read();
-        let mut loan = Loan::new(held.session());
+        let mut lender = Lender::new(&held, &self.asks);
         copied.retain(|&at| {
             let (at, key_search) = (at as usize, &mut self.search.per_key[at as usize]);
             // Its own copies have no stamps, so a new one would only need a further round.
             let copy = held.get(key_search.hash, &self.keys[at]);
             copy.is_some_and(|it| !self.rounds.has_heard(it.origin.changed()))
-                || !lend(&held, &mut loan, key_search, (at, &self.keys[at]))
+                || !lender.lend(key_search, at, &self.keys[at])
         });
-        self.borrow(now, loan, self.rounds.latest(), shared);
+        self.borrow(now, lender.loan, self.rounds.latest(), shared);
     }
 
     /// Whether a copy of its middle key is on the way. One key stands for a set that has no copies
@@ -138,11 +143,11 @@ impl Query {
         let has_time = self.search.deadline - now > shared.options.deadline / 2;
         let mut copies = shared.common.copies();
         let held = shared.common.held.read();
-        let mut loan = Loan::new(held.session());
+        let mut lender = Lender::new(&held, &self.asks);
         self.awaiting_refills.retain(|&at| {
             let (at, key_search) = (at as usize, &mut self.search.per_key[at as usize]);
             let Stage::Ready(until) = key_search.stage else { return false };
-            if lend(&held, &mut loan, key_search, (at, &self.keys[at])) {
+            if lender.lend(key_search, at, &self.keys[at]) {
                 shared.uncounted.add_hit(key_search.hash, key_search.cell);
                 return false;
             }
@@ -155,31 +160,52 @@ impl Query {
             }
             waits
         });
-        self.borrow(now, loan, self.rounds.latest(), shared);
+        self.borrow(now, lender.loan, self.rounds.latest(), shared);
     }
 }
 
-/// Adds the key's copy to the loan, and says whether there was one.
-#[inline]
-fn lend(
-    held: &Held,
-    loan: &mut Loan,
-    key_search: &mut KeySearch,
-    (position, key): (usize, &[u8]),
-) -> bool {
-    let Some(copy) = held.get(key_search.hash, key) else { return false };
-    let (value, origin, expires_at) =
-        (Found::Value(copy.value.clone()), copy.origin, copy.expires_at);
-    loan.add(key_search, Lent { position, value, origin, expires_at, stamps: None });
-    true
+/// Makes one loan of the router's own copies.
+struct Lender<'a> {
+    held: &'a Held,
+    asks: &'a Option<Asks>,
+    loan: Loan,
+    work_bytes: usize,
 }
 
-/// The keys that are yet to be asked for, and are read as strings.
+impl<'a> Lender<'a> {
+    fn new(held: &'a Held, asks: &'a Option<Asks>) -> Self {
+        Self { held, asks, loan: Loan::new(held.session()), work_bytes: 0 }
+    }
+
+    /// Adds what the key's copy answers to the loan, and says whether it could.
+    #[inline]
+    fn lend(&mut self, key_search: &mut KeySearch, position: usize, key: &[u8]) -> bool {
+        let Some(copy) = self.held.get(key_search.hash, key) else { return false };
+        let asks = asks_of(self.asks, position);
+        if !copy.can_answer(asks) || self.work_bytes >= WORK_BYTES_MAX {
+            return false;
+        }
+        let ((answer, spent_bytes), origin) = (copy.answer(asks), copy.origin);
+        let Some(mut value) = Value::of(answer, asks.len(), origin.cell, 0) else { return false };
+        if asks.is_empty() {
+            // The string shares the copy's memory.
+            value.bytes = 0;
+        } else {
+            probe::hit("router: a command ran on its own copy");
+            self.work_bytes += spent_bytes + copy.stored.len();
+        }
+        let expires_at = copy.expires_at;
+        self.loan.add(key_search, Lent { position, value, origin, expires_at, stamps: None });
+        true
+    }
+}
+
+/// The keys that are yet to be asked for, and that any copy could answer for.
 fn copyable<'a>(
     per_key: &'a mut [KeySearch],
     asks: &'a Option<Asks>,
 ) -> impl Iterator<Item = (usize, &'a mut KeySearch)> {
     per_key.iter_mut().enumerate().filter(|(position, key_search)| {
-        key_search.stage == Stage::NOW && asks_of(asks, *position).is_empty()
+        key_search.stage == Stage::NOW && !needs_leader(asks, *position)
     })
 }

@@ -10,7 +10,9 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_copies::Grantor;
 use huddle_wire::CellId;
+use huddle_wire::ask::Told;
 use huddle_wire::copies::Session;
+use huddle_wire::data::Answer;
 use huddle_wire::panels::panel_cells;
 use huddle_wire::snapshot::{Age, Origin};
 use huddle_wire::stamps::{Past, Stamp};
@@ -43,11 +45,38 @@ pub(super) struct Loan {
 
 pub(super) struct Lent {
     pub position: usize,
-    pub value: Found,
+    pub value: Value,
     pub origin: Origin,
     pub expires_at: UnixMillis,
     /// The latest version's, if it has one, and whether the value is an earlier one.
     pub stamps: Option<Box<(Option<Stamp>, Option<Past>)>>,
+}
+
+/// What a copy has answered.
+pub(super) struct Value {
+    pub found: Found,
+    /// One for each ask. None if the query has them already.
+    pub told: Vec<Told>,
+    /// The memory that the query needs for it.
+    pub bytes: usize,
+}
+
+impl Value {
+    /// None unless a copy can give that answer to so many asks. A framed one lies in `block`.
+    #[inline]
+    pub fn of(answer: Answer, asks: usize, owner: CellId, block: u32) -> Option<Self> {
+        let (found, told) = match answer {
+            Answer::Framed { span, .. } if asks == 0 => (Found::Framed { block, span }, Vec::new()),
+            Answer::Value { value, .. } if asks == 0 => (Found::Value(value), Vec::new()),
+            Answer::NotAString if asks == 0 => (Found::NotAString, Vec::new()),
+            Answer::Told { exists: true, told, .. } if asks > 0 && told.len() == asks => {
+                (Found::Present(owner), told)
+            }
+            _ => return None,
+        };
+        let bytes = found.value_bytes() + told.iter().map(Told::size_bytes).sum::<usize>();
+        Some(Self { found, told, bytes })
+    }
 }
 
 pub(super) struct OpenLoan {
@@ -265,10 +294,12 @@ impl Query {
                 .for_each(|it| self.rounds.take_past(position, former, (origin.cell, it)));
             self.unanswered -= 1;
             shared.counters.copy_hits += u64::from(is_own);
-            // The router's own copy takes no more memory.
-            self.keep(position, if is_own { 0 } else { value.value_bytes() }, value, shared);
+            if let Some(asks) = self.asks.as_mut().filter(|_| !value.told.is_empty()) {
+                asks.keep(position, value.told);
+            }
+            self.keep(position, value.bytes, value.found, shared);
         }
-        if !is_own {
+        if !is_own || self.asks.is_some() {
             self.check_size(shared);
         }
     }

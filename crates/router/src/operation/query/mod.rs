@@ -327,6 +327,12 @@ fn asks_of(asks: &Option<Asks>, position: usize) -> &[Ask] {
     asks.as_ref().map_or(&[], |all| all.of(position))
 }
 
+/// Whether what is asked of the key may need its leader's time of day.
+#[inline]
+fn needs_leader(asks: &Option<Asks>, position: usize) -> bool {
+    asks_of(asks, position).iter().any(Ask::needs_leader)
+}
+
 /// How many of the `cells` the key searches are directed to.
 fn count_cells(per_key: &[KeySearch], cells: usize) -> u32 {
     let mut bits = vec![0_u64; cells.div_ceil(64)];

@@ -14,7 +14,7 @@ use huddle_wire::signs::SignKind;
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::Rng;
 
-use super::Query;
+use super::{Query, needs_leader};
 use crate::health::cluster::Cluster;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::sampling::{Clues, Sampling};
@@ -86,8 +86,11 @@ impl Plan {
 
 impl Query {
     pub(super) fn consult_signs(&mut self, shared: &mut Shared) {
+        // Keys that copies may be unable to answer for are gathered by moves.
+        let for_leaders =
+            || (0..self.keys.len()).filter(|&at| needs_leader(&self.asks, at)).count();
         let may_borrow = self.want == Want::Values
-            && self.asks.is_none()
+            && (self.asks.is_none() || 2 * for_leaders() < self.unanswered)
             && self.keys.len() <= REQUEST_KEYS_MAX
             && shared.options.reads == Reads::AnyReplica
             && shared.options.sign_bytes_max > 0;

@@ -6,14 +6,14 @@
 use bytes::Bytes;
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::RequestId;
-use huddle_wire::ask::{Ask, Told};
+use huddle_wire::ask::Told;
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::item::unshare;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Entry, Origin};
 use huddle_wire::stamps::ReplyStamps;
 
 use super::rounds::Round;
-use super::{Query, asks_of};
+use super::{Query, asks_of, needs_leader};
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::asks::Asks;
@@ -75,7 +75,7 @@ impl Query {
     /// Whether a server's time of day will do, given its witness's. If it was frozen, its own may be from
     /// before the query began.
     pub fn may_go_by(&self, now: Time, own: UnixMillis, witnessed: UnixMillis) -> bool {
-        let tells_time = |at| asks_of(&self.asks, at).iter().any(Ask::needs_leader);
+        let tells_time = |at| needs_leader(&self.asks, at);
         witnessed.since(own.plus(2 * CLOCK_TOLERANCE_MILLIS)) <= now - self.search.began_at
             || !(0..self.keys.len()).any(tells_time)
     }
@@ -85,7 +85,8 @@ impl Query {
         let mut copies = None;
         for (&position, answer) in sent.positions.iter().zip(answers) {
             let (Answer::Value { copy: CopyOffer::Advised, .. }
-            | Answer::Framed { copy: CopyOffer::Advised, .. }) = answer
+            | Answer::Framed { copy: CopyOffer::Advised, .. }
+            | Answer::Told { copy: CopyOffer::Advised, .. }) = answer
             else {
                 continue;
             };
@@ -93,7 +94,7 @@ impl Query {
             let KeySearch { hash, stage, .. } = self.search.per_key[position];
             if self.want != Want::Values
                 || stage == Stage::Done
-                || !asks_of(&self.asks, position).is_empty()
+                || needs_leader(&self.asks, position)
             {
                 continue;
             }
@@ -129,7 +130,7 @@ impl Query {
                     Some((span.value_bytes(), Found::Framed { block, span }))
                 }
                 (Answer::Unchanged, _) if self.rounds.is_withdrawn(position) => None,
-                (Answer::Told { exists, told }, _) if asked > 0 && told.len() == asked => {
+                (Answer::Told { exists, told, .. }, _) if asked > 0 && told.len() == asked => {
                     let value_bytes: usize = told.iter().map(Told::size_bytes).sum();
                     self.asks.as_mut().expect("some were asked").keep(position, told);
                     Some((

@@ -201,7 +201,7 @@ impl Query {
         for position in positions.iter().map(|&position| position as usize) {
             let key_search = &self.search.per_key[position];
             if key_search.reason != Reason::Guess
-                && asks_of(&self.asks, position).is_empty()
+                && !super::needs_leader(&self.asks, position)
                 && copies.wants(now, cell, key_search.hash)
             {
                 copies.fill(now, cell, key_search.hash, &self.keys[position]);

@@ -115,7 +115,7 @@ impl FakeCluster {
         let grant = |Wanted { key, .. }| {
             let value = self.granting.and(self.items.get(&key)).map(|item| item.value.clone());
             let copy = value.is_some().then(|| Granted {
-                value,
+                stored: value.map(|it| huddle_commands::Stored::string(&it).encode().into()),
                 age: Default::default(),
                 expires_at: self.expires_at,
                 changes: Vec::new(),
