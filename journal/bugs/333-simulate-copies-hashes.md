@@ -23,6 +23,6 @@ Each row is one run of the case on a very busy machine. At the same price the me
 One run of six is still over 10% off. But all six had the same queries, and no one number is within 10% of both 4.08 and 5.08. Early moves settle which pages gather where, so a few milliseconds change the result,
 in the model as in the cluster. A capture doesn't show the length of a value that is only read, so the model still copies strings of over 64 KiB.
 
-**Tests.** `record/simulate_copies_hashes` in `checks/finds`. `only_strings_gain_from_copies` and the two after it, in `huddle/tests/cluster/what_if.rs`.
+**Tests.** `record/simulate_copies_hashes` in `checks/finds`. `hashes_gain_from_copies_as_strings_do_but_times_to_live_do_not` and the two about copies after it, in `huddle/tests/cluster/what_if.rs`. [Hashes are copied now](../copying-collections.md), so the rule is left to reads that need a leader.
 
 **Cost.** Reading a capture takes two counters for each key.

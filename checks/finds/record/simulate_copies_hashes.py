@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`huddle simulate` promises a gain from copies for hashes, which a real cluster never copies (D7).
+"""`huddle simulate` must predict what copies gain for hashes. It once promised a gain that no cluster had (D7).
 
 One client reads 150 overlapping pages of 60 products from Redis, each page as one MULTI of HGETALLs, while MONITOR
 captures it. `simulate` predicts the second half's fan-out on 24 servers. The same queries go at the same pace to 24

@@ -85,9 +85,9 @@ fn the_prediction_holds_at_every_price_that_clusters_have_measured() {
 }
 
 #[test]
-fn only_strings_gain_from_copies() {
-    let (of_strings, of_hashes) = (fan_out_of_pages(|_| "GET"), fan_out_of_pages(|_| "HGETALL"));
-    assert!(of_strings < 1.5 && of_hashes > 2.0, "{of_strings} and {of_hashes}");
+fn hashes_gain_from_copies_as_strings_do_but_times_to_live_do_not() {
+    let [strings, hashes, lives] = ["GET", "HGETALL", "TTL"].map(|it| fan_out_of_pages(|_| it));
+    assert!(strings < 1.5 && hashes == strings && lives > 2.0, "{strings}, {hashes} and {lives}");
 }
 
 /// Bug 497. Such pages gather only by copies, which need the spare room of a real server.
@@ -135,22 +135,22 @@ fn the_report_says_what_it_assumed() {
     );
     says(
         &simulate_log("a b\n", "--servers 9"),
-        &["300.0 queries a second, evenly", "holds a string"],
+        &["300.0 queries a second, evenly", "may be copied"],
     );
-    let report = simulate_log("a b\n", "--servers 9 --collections --json");
+    let report = simulate_log("a b\n", "--servers 9 --no-copies --json");
     let assumed = &serde_json::from_str::<serde_json::Value>(&report).unwrap()["assumed"];
-    assert_eq!((&assumed["move_price"], &assumed["collections"]), (&5.0.into(), &2.into()));
+    assert_eq!((&assumed["move_price"], &assumed["uncopied_keys"]), (&5.0.into(), &2.into()));
 }
 
 #[test]
-fn they_do_though_they_are_now_and_then_read_otherwise() {
-    let fan_out = fan_out_of_pages(|number| if number < 23 { "STRLEN" } else { "GET" });
+fn keys_gain_from_copies_though_their_lives_are_now_and_then_read() {
+    let fan_out = fan_out_of_pages(|number| if number < 23 { "TTL" } else { "GET" });
     assert!(fan_out < 1.5, "{fan_out}");
 }
 
 #[test]
-fn nothing_is_spent_on_bundles_of_hashes() {
-    let report = simulate_with(overlapping_pages(|_| "HGETALL"), 0.0002, "--servers 24 --json");
+fn nothing_is_spent_on_bundles_that_could_not_answer() {
+    let report = simulate_with(overlapping_pages(|_| "TTL"), 0.0002, "--servers 24 --json");
     let report: serde_json::Value = serde_json::from_str(&report).unwrap();
     assert!(report["moves"].as_u64() > Some(0));
     assert_eq!(report["peak_moves_per_minute"], report["moves"], "permits went to copies");

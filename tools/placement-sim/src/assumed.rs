@@ -1,7 +1,7 @@
 //! What a replay took for granted, since no log of queries says it. The report lists all of it.
 //!
 //! Nothing here depends on the log's format. A capture adds only two facts: when each query came, and which keys
-//! hold collections.
+//! are read in ways that no copy can answer.
 
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -17,8 +17,8 @@ pub struct Assumed {
     /// Whether the queries came by a capture's own clock, and not evenly.
     own_clock: bool,
     value_bytes: u64,
-    /// How many of the keys hold collections, and so are never copied.
-    collections: usize,
+    /// How many of the keys are never copied.
+    uncopied_keys: usize,
     capacity_bytes: u64,
     slack: f64,
     move_budget: u64,
@@ -42,7 +42,7 @@ impl Assumed {
             rate: config.rate(),
             own_clock: config.query_micros.is_some(),
             value_bytes: config.value_bytes,
-            collections: config.uncopied.len(),
+            uncopied_keys: config.uncopied.len(),
             capacity_bytes: outcome.capacity_bytes,
             slack: outcome.slack,
             move_budget: config.move_budget_items(),
@@ -65,9 +65,9 @@ impl Assumed {
         if hosts > *routers {
             gateways += &format!(", though the clients ran on {hosts} hosts");
         }
-        let kinds = match self.collections {
-            0 => "every key holds a string".to_owned(),
-            count => format!("{count} keys hold collections, which are never copied"),
+        let kinds = match self.uncopied_keys {
+            0 => "every key may be copied".to_owned(),
+            count => format!("{count} keys are never copied"),
         };
         let (capacity, percent) = (ByteSize(self.capacity_bytes), 100.0 / (1.0 + self.slack));
         let catalogue =
@@ -80,7 +80,7 @@ impl Assumed {
             ("--routers", gateways),
             ("--rate", format!("{rate:.1} queries a second, {clock}")),
             ("--value-bytes", format!("every value has {}", ByteSize(self.value_bytes))),
-            ("--collections", kinds),
+            ("--no-copies", kinds),
             (
                 "--slack",
                 format!("a server may hold {capacity}, and the keys fill {percent:.1}% of that"),

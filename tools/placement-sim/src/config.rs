@@ -75,10 +75,10 @@ pub struct Config {
     #[arg(long, default_value_t = 2048)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub value_bytes: u64,
-    /// The keys hold hashes or other collections, which are moved but never copied. A MONITOR capture shows
-    /// which do.
+    /// The keys are moved but never copied, as are large collections. A MONITOR capture shows which keys are so
+    /// because they are read with TTL, or in scripts and transactions that write.
     #[arg(long)]
-    pub collections: bool,
+    pub no_copies: bool,
     /// Give each server one core, on which a visit takes this long. The read limit auto then works
     /// as in a real cluster, and the JSON has the 99th percentile of queries' waits.
     #[arg(long, value_name = "MICROS")]
@@ -119,7 +119,7 @@ impl Config {
             }
             self.uncopied = capture.uncopied.clone().into();
         }
-        if self.collections {
+        if self.no_copies {
             self.uncopied = Arc::new((0..input.trace.catalogue().len() as Item).collect());
         }
     }

@@ -44,6 +44,30 @@ fn reads_that_a_connection_sent_together_are_one_query() {
 }
 
 #[test]
+fn a_script_is_a_query_of_all_its_keys_and_only_leaders_answer_reads_beside_a_write() {
+    let lines = [
+        r#"a:1] "EVALSHA" "digest" "1" "list""#,
+        r#"lua] "LRANGE" "list" "0" "-1""#,
+        r#"lua] "HGETALL" "listed""#,
+        r#"a:2] "EVAL" "text" "1" "lone""#,
+        r#"lua] "INCR" "lone""#,
+        r#"a:3] "MULTI""#,
+        r#"a:3] "MGET" "m1" "m2""#,
+        r#"a:3] "INCR" "views""#,
+        r#"a:3] "EXEC""#,
+        r#"a:4] "EVAL" "text" "2" "stock" "cart""#,
+        r#"lua] "SADD" "cart" "tea""#,
+    ];
+    let capture = String::from_iter((1..).zip(lines).map(|(at, it)| format!("{at}.0 [0 {it}\n")));
+    assert_eq!(
+        read(&capture).unwrap(),
+        "list listed | !lone | m1 m2 | !views | stock cart | !cart"
+    );
+    let input = Input::read(capture.as_bytes(), &InputOptions::default()).unwrap();
+    assert_eq!(input.capture.unwrap().uncopied.len(), 4);
+}
+
+#[test]
 fn hidden_logins_are_taken_to_be_right_and_a_database_is_that_of_its_line() {
     let lines = [
         r#"[0 a:1] "AUTH" "(redacted)" "(redacted)""#,

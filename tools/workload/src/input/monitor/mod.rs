@@ -230,7 +230,8 @@ impl Recording {
             events.joined_commands, events.joined_queries,
         );
         let lacking = self.lacking.into_counts();
-        let uncopied = self.reads.into_iter().filter(|&(_, [plain, other])| other > plain / 2);
+        let uncopied =
+            self.reads.into_iter().filter(|&(_, [all, at_leaders])| at_leaders > all / 3);
         let uncopied = uncopied.map(|(item, _)| item).collect();
         let (hosts, doubts) = (self.hosts.len(), events.doubts);
         let capture = Some(Capture { query_micros, uncopied, hosts, commands, lacking, doubts });

@@ -40,6 +40,18 @@ pub struct Connection {
     judge: Judge,
     /// Whether its open transaction has read.
     has_read: bool,
+    /// Where that transaction's reads begin among its items, and whether it has written.
+    transaction: Option<(usize, bool)>,
+}
+
+/// A call of a script, whose own commands follow it in a capture.
+struct Script {
+    connection: usize,
+    micros: i64,
+    /// All that it has declared or touched.
+    items: IndexSet<Item, FxBuildHasher>,
+    /// Whether it has written, or depends on the time. Only leaders can then give it its items.
+    needs_leaders: bool,
 }
 
 /// What all the captures hold. Each capture is of one *node*.
@@ -53,11 +65,12 @@ pub struct Recording {
     pub slots: Vec<u16>,
     /// Whether some command read keys of several slots, which Redis Cluster refuses.
     pub has_read_across_slots: bool,
-    /// How often each item has been read by `GET` or `MGET`, and how often otherwise.
+    /// How often each item has been read, and how many of those reads no copy could have answered.
     pub reads: FxHashMap<Item, [u32; 2]>,
     pub commands: usize,
     pub lacking: Lacking,
     scripts_judge: Judge,
+    script: Option<Script>,
 }
 
 impl Recording {
@@ -80,6 +93,7 @@ impl Recording {
             };
             outcome.map_err(|problem| TraceError::Line { line, problem })?;
         }
+        self.end_script();
         self.nodes += 1;
         Ok(())
     }
@@ -98,8 +112,9 @@ impl Recording {
         if command.client == "lua" {
             let refused = self.scripts_judge.judge_call(*database, spec, name, arguments);
             refused.into_iter().for_each(|it| self.lacking.add(it, true));
-            return Ok(());
+            return spec.map_or(Ok(()), |spec| self.add_call(spec, &command));
         }
+        self.end_script();
         self.commands += 1;
         let index = self.connection(command.client);
         let Connection { judge, has_read, .. } = &mut self.connections[index];
@@ -108,27 +123,69 @@ impl Recording {
             .into_iter()
             .for_each(|it| self.lacking.add(it, false));
         *has_read &= judge.is_queueing();
+        self.follow_transaction(index);
         let Some(spec) = spec else { return Ok(()) };
         let Some(keys) = spec.keys_in(arguments).filter(|it| it.len() <= COMMAND_KEYS_MAX) else {
             return Ok(());
         };
-        if spec.writes() {
+        if let Action::Eval { .. } = spec.action {
+            let (items, micros) =
+                (self.items(*database, keys)?.into_iter().collect(), command.micros);
+            self.script = Some(Script { connection: index, micros, items, needs_leaders: false });
+        } else if spec.writes() {
             let items = self.items(*database, keys)?;
-            self.connections[index]
-                .writes
-                .extend(items.into_iter().map(|item| (command.micros, item)));
+            self.add_writes(index, command.micros, &items);
         } else if matches!(spec.action, Action::Data(_) | Action::Own(Own::Fetch)) {
             let items = self.items(*database, keys)?;
-            let is_other = matches!(spec.action, Action::Data(row) if !row.is_plain_read());
-            for &item in &items {
-                self.reads.entry(item).or_default()[usize::from(is_other)] += 1;
-            }
-            self.add_read(index, command.micros, items);
+            self.add_read(index, command.micros, items, tells_time(spec));
         }
         Ok(())
     }
 
-    fn add_read(&mut self, connection: usize, micros: i64, items: Vec<Item>) {
+    /// Takes a command of the script that is running.
+    fn add_call(&mut self, spec: &Spec, call: &Command) -> Result<(), LineError> {
+        let Some(mut script) = self.script.take() else { return Ok(()) };
+        let items =
+            self.items(call.database, spec.keys_in(&call.arguments).into_iter().flatten())?;
+        if spec.writes() {
+            self.add_writes(script.connection, call.micros, &items);
+        }
+        script.needs_leaders |= spec.writes() || tells_time(spec);
+        script.items.extend(items);
+        self.script = Some(script);
+        Ok(())
+    }
+
+    /// As at a gateway, a script is a query, unless it only needs one key from its leader.
+    fn end_script(&mut self) {
+        if let Some(Script { connection, micros, items, needs_leaders }) = self.script.take()
+            && (usize::from(needs_leaders) + 1..=COMMAND_KEYS_MAX).contains(&items.len())
+        {
+            self.add_read(connection, micros, items.into_iter().collect(), needs_leaders);
+        }
+    }
+
+    /// Once a transaction that has written is over, its reads turn out to have needed leaders.
+    fn follow_transaction(&mut self, connection: usize) {
+        let Connection { judge, items, transaction, .. } = &mut self.connections[connection];
+        if judge.is_queueing() {
+            transaction.get_or_insert((items.len(), false));
+        } else if let Some((start, true)) = transaction.take() {
+            items[start..].iter().for_each(|&item| self.reads.entry(item).or_default()[1] += 1);
+        }
+    }
+
+    fn add_writes(&mut self, connection: usize, micros: i64, items: &[Item]) {
+        let Connection { writes, transaction, .. } = &mut self.connections[connection];
+        writes.extend(items.iter().map(|&item| (micros, item)));
+        transaction.iter_mut().for_each(|(_, has_written)| *has_written = true);
+    }
+
+    fn add_read(&mut self, connection: usize, micros: i64, items: Vec<Item>, needs_leaders: bool) {
+        for &item in &items {
+            let [all, at_leaders] = self.reads.entry(item).or_default();
+            (*all, *at_leaders) = (*all + 1, *at_leaders + u32::from(needs_leaders));
+        }
         let mut slots = items.iter().map(|&item| self.slots[item as usize]);
         let Some(first_slot) = slots.next() else { return };
         self.has_read_across_slots |= slots.any(|slot| slot != first_slot);
@@ -179,6 +236,10 @@ impl Recording {
         });
         index
     }
+}
+
+fn tells_time(spec: &Spec) -> bool {
+    matches!(spec.name, "ttl" | "pttl" | "time")
 }
 
 impl Connection {
