@@ -135,6 +135,8 @@ pub struct Options {
     pub siblings: bool,
     /// Whether an operator keeps ordering bundles.
     pub bundles: bool,
+    /// Whether the queries beside transactions ask for whole items, as a script does that only reads.
+    pub reads_items: bool,
     /// Whether machines are paused with their clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.

@@ -36,6 +36,9 @@ struct Args {
     /// Keep ordering bundles, beside the few that ledgers buy.
     #[arg(long)]
     bundles: bool,
+    /// Have the queries beside transactions ask for whole items, as a script does that only reads.
+    #[arg(long)]
+    reads_items: bool,
     /// Pause servers and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         siblings: args.siblings,
         evicts: args.evicts,
         bundles: args.bundles,
+        reads_items: args.reads_items,
         freezes: args.freezes,
         ambushes: args.ambushes,
         panels: args.panels,

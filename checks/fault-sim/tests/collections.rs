@@ -67,3 +67,29 @@ fn a_copy_that_counts_down_a_life_without_its_leader_is_caught() {
     let options = Options { bug, stop_at_first: true, ..with_bundles(Workload::Commands) };
     assert!(!run_all(0..1000, threads, options).violations.is_empty());
 }
+
+fn as_scripts_read(workload: Workload) -> Options {
+    Options { reads_items: true, freezes: true, ..with_bundles(workload) }
+}
+
+#[test]
+#[ignore = "long"]
+fn the_items_that_a_script_reads_by_one_query_held_together() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    for (seeds, workload) in [(40, Workload::Transactions), (15, Workload::Expiries)] {
+        let tally = run_all(0..seeds, threads, as_scripts_read(workload));
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        let has_lent = tally.probes.contains_key("bundles: answered from a copy");
+        assert!(has_lent || !cfg!(debug_assertions));
+    }
+}
+
+#[test]
+#[ignore = "long"]
+#[cfg(debug_assertions)]
+fn a_holder_that_runs_a_command_on_a_later_version_is_caught() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let bug = Some(huddle_base::planted::Bug::LendLatestForPast);
+    let options = Options { bug, stop_at_first: true, ..as_scripts_read(Workload::Transactions) };
+    assert!(!run_all(0..1000, threads, options).violations.is_empty());
+}

@@ -435,7 +435,9 @@ fn every_planted_bug_is_caught() {
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
             // `collections.rs` catches these.
-            Bug::LendTimeToLive => continue,
+            Bug::LendTimeToLive | Bug::LendLatestForPast => continue,
+            // No run's script has two keys. `attempt::` in the tests of scripts catches these.
+            Bug::MixScriptsQueries | Bug::ShowScriptOwnClock => continue,
             // Any key of a cache may go. `copies_in_caches::` in the node's tests catches these.
             Bug::KeepUnreadCopies
             | Bug::HideUseOfCopies
@@ -528,6 +530,7 @@ fn every_planted_bug_is_caught() {
             bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),
             freezes,
             siblings: false,
+            reads_items: false,
             ambushes: false,
             panels: false,
             stalls: matches!(

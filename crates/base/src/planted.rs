@@ -151,6 +151,12 @@ pub enum Bug {
     LendWithoutExpiry,
     /// A copy of an item that expires answers `TTL`, without its leader's time of day.
     LendTimeToLive,
+    /// A holder runs a command on its copy, though it says that the answer is an earlier version's.
+    LendLatestForPast,
+    /// A script that goes as a query keeps its earlier items when it reads more.
+    MixScriptsQueries,
+    /// Such a script may depend on the time, which is then its gateway's.
+    ShowScriptOwnClock,
     /// A replica that is catching up forgets both peers' answers when its source falls silent.
     ForgetAnswers,
     /// A cell runs a commit although an item hasn't the version that it expects.

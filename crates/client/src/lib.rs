@@ -31,7 +31,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use huddle_net::clock;
-use huddle_router::{QueryRequest, Router, Want};
+pub use huddle_router::Want;
+use huddle_router::{QueryRequest, Router};
 use huddle_wire::RouterId;
 use huddle_wire::channels::Era;
 use huddle_wire::keyspace::unqualified;

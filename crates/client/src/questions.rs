@@ -135,9 +135,18 @@ impl Client {
         keys: Vec<Bytes>,
         value_bytes_max: usize,
     ) -> Result<Vec<Option<Seen>>, Error> {
-        let asks = vec![Ask::Record; keys.len()];
-        let request =
-            QueryRequest { asks, value_bytes_max, ..QueryRequest::new(keys, Want::Presence) };
+        self.records_by(keys, (Ask::Record, Want::Presence), value_bytes_max).await
+    }
+
+    /// The same by [`Ask::Record`] or [`Ask::Item`], in a query for any purpose.
+    pub async fn records_by(
+        &self,
+        keys: Vec<Bytes>,
+        (ask, want): (Ask, Want),
+        value_bytes_max: usize,
+    ) -> Result<Vec<Option<Seen>>, Error> {
+        let asks = vec![ask; keys.len()];
+        let request = QueryRequest { asks, value_bytes_max, ..QueryRequest::new(keys, want) };
         let seen = |found| if let Found::Record(seen) = found { Some(*seen) } else { None };
         match self.ask(request).await? {
             Answered { value_bytes, .. } if value_bytes > value_bytes_max => {

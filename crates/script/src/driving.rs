@@ -13,8 +13,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use huddle_base::UnixMillis;
-use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted};
+use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted, Want};
 use huddle_commands::{Error, Reply};
+use huddle_wire::ask::Ask;
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, HOLD_MAX, Lock, Seen};
 use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::attempt::{Attempt, Circumstances, Next};
 use crate::cache::Cache;
+use crate::habits::Habits;
 use crate::lock;
 use crate::performing::perform_if_light;
 use crate::runners::{Caller, Runners};
@@ -91,6 +93,7 @@ pub(crate) struct Call {
 pub(crate) struct Driver {
     pub cache: Mutex<Cache>,
     pub runners: Runners,
+    habits: Habits,
     /// One permit is one byte.
     room: Semaphore,
     room_bytes: usize,
@@ -108,6 +111,7 @@ impl Driver {
         Self {
             cache,
             runners,
+            habits: Habits::default(),
             room: Semaphore::new(room_bytes),
             room_bytes,
             scouts: Semaphore::new(SCOUTS_MAX),
@@ -123,10 +127,12 @@ impl Driver {
         let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (time, seed) =
             (UnixMillis(since_1970.as_millis() as i64), RandomState::new().hash_one(0));
-        let given = Circumstances { time, micros, seed, ..call.given.clone() };
+        let will_only_read = self.habits.will_only_read(&call.tasks);
+        let given = Circumstances { time, micros, seed, will_only_read, ..call.given.clone() };
         let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
         let result = self.go_on(call, &mut attempt, next, &mut last_run, seeks).await;
         last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
+        attempt.suits_query().into_iter().for_each(|it| self.habits.note(&call.tasks, it));
         let has_conflicted = attempt.has_conflicted();
         if let Some(unlock) = attempt.into_unlock() {
             let client = call.client.clone();
@@ -157,8 +163,23 @@ impl Driver {
                 seeks(Lacks::new());
             }
             next = match next {
+                Next::Read(keys) if has_guessed && attempt.is_query() => {
+                    let seen = read_guesses(client, (&keys, Ask::Item), tasks.len() - 1, *deadline);
+                    match seen.await?.into_iter().collect() {
+                        Some(seen) => attempt.seen(seen, None),
+                        None => {
+                            seeks(Lacks::new());
+                            attempt.turn_to_leaders()
+                        }
+                    }
+                }
+                Next::Read(keys) if attempt.is_query() => {
+                    attempt.seen(read(client, (keys, Ask::Item), tasks.len() - 1).await?, None)
+                }
                 Next::Read(keys) if has_guessed && keys.len() > 1 => {
-                    let mut seen = read_guesses(client, &keys, tasks.len() - 1, *deadline).await?;
+                    let mut seen =
+                        read_guesses(client, (&keys, Ask::Record), tasks.len() - 1, *deadline)
+                            .await?;
                     if seen[0].is_none() {
                         seen.fill(None);
                     }
@@ -173,7 +194,7 @@ impl Driver {
                     }
                 }
                 Next::Read(keys) => {
-                    let seen = read(client, keys, tasks.len() - 1).await?;
+                    let seen = read(client, (keys, Ask::Record), tasks.len() - 1).await?;
                     clock.note(Instant::now(), &seen, attempt.reads_all_keys());
                     attempt.seen(seen, None)
                 }
@@ -218,11 +239,17 @@ impl Driver {
                     }
                     drop(work);
                     if let Some(ran) = ran.filter(|_| self.extend_room(&mut room, bytes)) {
-                        if let Ending::Wants { lacks, .. } = &ran.ending {
+                        let (was_query, ending) =
+                            (attempt.is_query(), &last_run.insert(ran).ending);
+                        let next = attempt.ran(ending.clone());
+                        // One that has turned to the leaders is back at its declared keys.
+                        if let Ending::Wants { lacks, .. } = ending
+                            && attempt.is_query() == was_query
+                        {
                             is_after_guesses = true;
                             seeks(lacks.clone());
                         }
-                        attempt.ran(last_run.insert(ran).ending.clone())
+                        next
                     } else {
                         // It keeps nothing while it waits, so it waits for nobody who waits for it.
                         (room, *last_run) = (None, None);
@@ -254,7 +281,8 @@ impl Driver {
         let caller = Caller { client: reader.as_ref(), ..Caller::default() };
         let run = (self.runners.run(work, &caller, call.deadline), &caller.begun);
         let lock = |lock| call.client.lock(lock).map(Result::ok);
-        let ran = guard(run, (patience_with(work), call.last_start), attempt, lock).await;
+        let patience = patience_with(work).filter(|_| !attempt.is_query());
+        let ran = guard(run, (patience, call.last_start), attempt, lock).await;
         ran.transpose().map_err(|why| failed(ClientError::Unavailable(why)))
     }
 
@@ -330,8 +358,12 @@ impl Driver {
     }
 }
 
-async fn read(client: &Client, keys: Vec<Bytes>, last_task: usize) -> Result<Vec<Seen>, Unrun> {
-    let seen = records(client, &keys, last_task).await?;
+async fn read(
+    client: &Client,
+    (keys, ask): (Vec<Bytes>, Ask),
+    last_task: usize,
+) -> Result<Vec<Seen>, Unrun> {
+    let seen = records(client, (&keys, ask), last_task).await?;
     let unread = keys.into_iter().zip(&seen).filter(|(_, seen)| seen.is_none()).map(|(key, _)| key);
     let unread: Vec<_> = unread.collect();
     seen.into_iter().collect::<Option<_>>().ok_or_else(|| unreachable(unread))
@@ -341,11 +373,11 @@ async fn read(client: &Client, keys: Vec<Bytes>, last_task: usize) -> Result<Vec
 /// are too large.
 async fn read_guesses(
     client: &Client,
-    keys: &[Bytes],
+    (keys, ask): (&[Bytes], Ask),
     last_task: usize,
     deadline: Instant,
 ) -> Result<Vec<Option<Seen>>, Unrun> {
-    match records(&for_guesses(client, deadline), keys, last_task).await {
+    match records(&for_guesses(client, deadline), (keys, ask), last_task).await {
         Err(Unrun::Stopped { .. }) => Ok(vec![None; keys.len()]),
         seen => seen,
     }
@@ -357,12 +389,16 @@ fn for_guesses(client: &Client, deadline: Instant) -> Client {
 
 async fn records(
     client: &Client,
-    keys: &[Bytes],
+    (keys, ask): (&[Bytes], Ask),
     last_task: usize,
 ) -> Result<Vec<Option<Seen>>, Unrun> {
-    client.records(keys.to_vec(), RECORD_BYTES_MAX).await.map_err(|error| match error {
-        ClientError::Refused(_) => too_large(last_task),
-        other => failed(other),
+    // One key teaches placement nothing, and only an item may come from a copy.
+    let want = if keys.len() > 1 || ask == Ask::Item { Want::Values } else { Want::Presence };
+    client.records_by(keys.to_vec(), (ask, want), RECORD_BYTES_MAX).await.map_err(|error| {
+        match error {
+            ClientError::Refused(_) => too_large(last_task),
+            other => failed(other),
+        }
     })
 }
 

@@ -2,12 +2,13 @@
 //!
 //! They run on records that have been read from the owning cells. What they changed is then committed,
 //! if every key that they touched still has the version that was read. If not, they run again, with
-//! their keys locked first. Servers never run Lua.
+//! their keys locked first. One that only reads needs no commit. Servers never run Lua.
 //!
 //! | module | what it does |
 //! |---|---|
 //! | `eval`, `cache` | `EVAL` and `SCRIPT` as clients write them, and scripts by their SHA-1 |
 //! | `attempt` | the loop of read, run and commit, without I/O |
+//! | `habits` | which scripts are likely only to read |
 //! | `work`, `performing`, `overlay`, `stand_ins` | one run of all the parts, on given records |
 //! | `lua` | the sandbox and its libraries |
 //! | `runners`, `runner` | the child processes that run Lua, and one such process |
@@ -23,6 +24,7 @@ mod attempt;
 mod cache;
 mod driving;
 mod eval;
+mod habits;
 mod lua;
 mod overlay;
 mod passing;

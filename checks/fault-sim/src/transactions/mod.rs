@@ -25,6 +25,8 @@ use huddle_commands::{Command, Reply};
 use huddle_router::{
     Answered, Dating, Found, Output, QueryRequest, Resolution, Ticket, Uncommitted, Want,
 };
+use huddle_wire::CellId;
+use huddle_wire::ask::Ask;
 use huddle_wire::commit::{Commit, Committed};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
@@ -198,6 +200,15 @@ pub(crate) fn step(name: &str, key: &Bytes, words: impl IntoIterator<Item = Vec<
         .remove(0)
 }
 
+/// No check asks which cell has found a key absent.
+fn take_string_of_item(found: &mut Found) {
+    if let Found::Record(seen) = found {
+        let string =
+            |it: &Bytes| Found::Value(it.slice_ref(huddle_commands::Stored::parse(it).payload));
+        *found = seen.stored.as_ref().map_or(Found::Absent(CellId(0)), string);
+    }
+}
+
 impl World {
     fn transactions(&mut self) -> &mut Transactions {
         self.transactions.as_mut().expect("this is their workload")
@@ -223,7 +234,8 @@ impl World {
         // One router's open queries share no key, which is how the observer tells them apart.
         keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));
         let names = Vec::from_iter(keys.iter().map(|&key| self.clients.keys[key].clone()));
-        let request = QueryRequest::new(names.clone(), Want::Values);
+        let asks = vec![Ask::Item; if self.reads_items { names.len() } else { 0 }];
+        let request = QueryRequest { asks, ..QueryRequest::new(names.clone(), Want::Values) };
         if !keys.is_empty()
             && let Some(Ok(ticket)) = self.give_router(router, |it, now| it.query(now, request))
         {
@@ -311,7 +323,10 @@ impl World {
     }
 
     /// Takes the end of a query or of a commit.
-    pub fn transaction_ended(&mut self, router: usize, output: Output) -> Checked {
+    pub fn transaction_ended(&mut self, router: usize, mut output: Output) -> Checked {
+        if let Output::Answered(_, answered) = &mut output {
+            answered.found.iter_mut().for_each(take_string_of_item);
+        }
         self.note(format_args!("router {router}: {output:?}"));
         let instant = self.transactions().instant;
         self.digest(instant);

@@ -3,6 +3,7 @@
 //! Such a read waits like any other, so the server has every change up to that stamp, and the latest version. It goes
 //! back from there. Where it can't, it gives the latest, which the router may then make the others go with.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
 use huddle_commands as commands;
 use huddle_copies::Copy;
@@ -77,7 +78,9 @@ pub(super) fn lend(
         // Only an owner says that a key is absent.
         PastVersion::Later(item) => {
             let stored = item.filter(|it| !commands::is_placeholder(it))?;
-            copy.answer_from(stored, read.asks.of(position))
+            let asks = read.asks.of(position);
+            let takes_latest = !asks.is_empty() && planted::is_on(Bug::LendLatestForPast);
+            copy.answer_from(if takes_latest { copy.stored.clone() } else { stored }, asks)
         }
     };
     probe::hit("stamps: an earlier version was lent");

@@ -61,9 +61,10 @@ impl Writing<'_> {
         };
         match (known, request) {
             (Some(outcome), _) => reply(now, context, requester, outcome),
-            (_, CommitRequest::Decide { id, share, prepared, expiry_seen, manner })
+            (_, CommitRequest::Decide { id, share, prepared, expiry_seen, manner, summary })
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
+                self.observe_reads(now, summary.as_deref(), &share.commit);
                 self.admit_share(
                     now,
                     requester,
@@ -75,12 +76,13 @@ impl Writing<'_> {
                     },
                 )?;
             }
-            (_, CommitRequest::Prepare { id, share, patience, is_pooled, manner }) => {
+            (_, CommitRequest::Prepare { id, share, patience, is_pooled, manner, summary }) => {
                 let mut sharing = sharing(id.commit.decider, &share);
                 if is_pooled {
                     sharing =
                         pooled(&context.state, context.replica.table(), &share.commit, sharing);
                 }
+                self.observe_reads(now, summary.as_deref(), &share.commit);
                 let role = Role::Prepare { id, sharing, patience };
                 self.admit_share(
                     now,

@@ -13,9 +13,13 @@ mod dating;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_state::{Command, Phase};
+use huddle_commands::only_reads;
+use huddle_state::{Command, Header, ItemKey, Phase, State};
 use huddle_wire::KeyHash;
+use huddle_wire::commit::Commit;
+use huddle_wire::commit::shares::SHARE_KEYS_MAX;
 use huddle_wire::data::Refusal;
+use huddle_wire::policy::Summary;
 
 use crate::copies::{Change, Copies};
 use crate::log::context::Context;
@@ -54,6 +58,21 @@ impl Writing<'_> {
         }
         items.iter().for_each(|&item| leader.ledger.written(item));
         Ok(())
+    }
+
+    /// Shows the ledger the items that a share reads. Only their owners can run it, so they pay for moves, not for copies.
+    fn observe_reads(&mut self, now: Time, summary: Option<&Summary>, commit: &Commit) {
+        let Some((leader, summary)) = self.leader.as_mut().zip(summary) else { return };
+        let table = self.context.replica.table();
+        let is_here = |&key: &ItemKey<'_>| {
+            State::header(table, key).and_then(Header::owned).is_some_and(|it| it.exists)
+        };
+        let read = commit.steps.iter().take(SHARE_KEYS_MAX).filter(|it| only_reads(it));
+        let mut items =
+            Vec::from_iter(read.map(|it| ItemKey::new(&it.key)).filter(is_here).map(|it| it.hash));
+        items.sort_unstable();
+        items.dedup();
+        leader.ledger.observe(now, summary, &items);
     }
 
     /// Sends on the changes that need wait no longer.

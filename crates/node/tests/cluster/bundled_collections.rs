@@ -1,5 +1,6 @@
-//! Copies of collections.
+//! Copies of collections, and the reads of scripts and transactions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use huddle_wire::ask::Ask;
 use huddle_wire::{ServerId, Settings};
 
 use crate::bundles::{LARGE, bundle, counts, open};
-use crate::commits::{on_all, replies};
+use crate::commits::{on_all, replies, step};
 use crate::items::{ask_for, project, reply_of};
 use crate::shop::{ITEMS, Shop, hashed, key};
 
@@ -181,4 +182,49 @@ fn a_router_copies_a_hash_that_is_on_every_page() {
     assert!((0..5000).any(is_copied), "it has no copy");
     run(&mut shop, "hset price 4", PAGE);
     assert_eq!(price(&mut shop, 0), Reply::bulk("4"));
+}
+
+fn gathers_by_moves(read_page: impl Fn(&mut Shop)) {
+    let mut shop = open(LARGE, Settings::default());
+    run(&mut shop, "hset price 3", PAGE);
+    let is_gathered = |_| {
+        for _ in 0..10 {
+            read_page(&mut shop);
+            shop.run(REFILLING);
+        }
+        BTreeSet::from_iter(shop.locate(PAGE)).len() == 1
+    };
+    assert!((0..40).any(is_gathered));
+}
+
+#[test]
+fn records_that_a_script_reads_at_leaders_are_gathered() {
+    gathers_by_moves(|shop| _ = read(shop, &[Ask::Record]));
+}
+
+#[test]
+fn so_are_the_keys_that_a_transaction_reads_beside_a_write() {
+    gathers_by_moves(|shop| {
+        let mut commit = on_all("hget", &Vec::from_iter(PAGE.map(key)), &["price"]);
+        commit.steps.push(step("incr", &"views".into(), &[]));
+        assert_eq!(replies(shop.commit(commit))[..PAGE.len()], vec![Reply::bulk("3"); PAGE.len()]);
+    });
+}
+
+/// Each of 169 hashes is on three pages, and no two pages share more than one. No moves could gather those.
+#[test]
+fn hashes_that_are_each_on_three_pages_come_to_be_read_in_one_visit() {
+    const SIDE: u32 = 13;
+    let mut shop = open(LARGE, Settings::default());
+    run(&mut shop, "hset price 3", PAGE.start..PAGE.start + SIDE * SIDE);
+    let mut read_page = |page: u32| {
+        let item = |x| PAGE.start + x * SIDE + (page + page / SIDE * x) % SIDE;
+        let asked = (0..SIDE).map(|x| (key(item(x)), ask_for("hget price")));
+        let answered = project(&mut shop, asked.collect(), Want::Values);
+        assert!(answered.found.iter().all(|it| reply_of(it) == Reply::bulk("3")));
+        shop.run(Duration::from_millis(5));
+        answered.fanout as f32
+    };
+    let mean = |_| (0..3 * SIDE).map(&mut read_page).sum::<f32>() / (3 * SIDE) as f32;
+    assert!((0..100).map(mean).any(|fanout| fanout <= 1.2));
 }

@@ -1,6 +1,6 @@
 //! When a run counts, and the commit that makes it so.
 //!
-//! **What was seen.** Records are read one cell at a time, so they may never have existed together. No
+//! **What was seen.** Records may come from several reads, so they may never have existed together. No
 //! ending is given out until a commit has shown that they did, even one that changes nothing or is an
 //! error. One record alone needs no such commit.
 //!
@@ -41,13 +41,14 @@ impl Attempt {
     /// Takes the ending of the work.
     pub fn ran(&mut self, ending: Ending) -> Next {
         self.awaited_time = None;
+        self.judge_for_query(&ending);
+        if self.is_query {
+            return self.ran_as_query(ending);
+        }
         match ending {
             Ending::Wants { keys, has_read_clock, .. } => {
-                probe::hit("script: a run wanted more keys");
                 self.is_time_pinned |= has_read_clock;
-                self.keep_only(keys);
-                let used = self.keys.values().filter(|it| it.seen.is_some()).count();
-                self.guessing.note_run(used, self.keys.len() - used);
+                self.want(keys);
                 self.fetch()
             }
             Ending::Stopped(stop) => {

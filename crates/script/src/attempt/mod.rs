@@ -1,11 +1,12 @@
 //! The loop that reads records, runs tasks on them, and commits with the versions that it saw.
 //!
 //! It does no I/O: each of its methods says what is to be done [`Next`]. `ending` has the rules for when
-//! a run counts. After a conflict the keys are locked as they are read, for longer than a run takes and always
+//! a run counts, and `querying` the short way of one that only reads. After a conflict the keys are locked as they are read, for longer than a run takes and always
 //! with the first rank, so every attempt gets its turn.
 
 mod ending;
 mod guessing;
+mod querying;
 mod units;
 
 use std::sync::Arc;
@@ -50,6 +51,8 @@ pub struct Circumstances {
     pub seed: u64,
     /// Whether to lock at once, since a conflict is likely.
     pub is_contended: bool,
+    /// Whether the tasks are likely neither to write nor to depend on the time.
+    pub will_only_read: bool,
 }
 
 /// What the caller must do, and then tell the attempt.
@@ -92,6 +95,10 @@ pub struct Attempt {
     misses: u32,
     longest_run: Duration,
     guessing: Guessing,
+    is_query: bool,
+    suits_query: Option<bool>,
+    /// The runs that have wanted more keys.
+    wanting_runs: u32,
     sent: Sent,
 }
 
@@ -127,6 +134,10 @@ impl Attempt {
         let keys =
             tasks.iter().flat_map(Task::keys).map(|key| (key.clone(), Held::default())).collect();
         let (is_time_pinned, new_times, rank, locked, conflicts) = Default::default();
+        let is_query = given.will_only_read
+            && !given.is_contended
+            && given.watched.is_empty()
+            && given.passed.is_empty();
         let mut attempt = Self {
             tasks,
             given,
@@ -141,6 +152,9 @@ impl Attempt {
             misses: 0,
             longest_run: Duration::ZERO,
             guessing: Guessing::default(),
+            is_query,
+            suits_query: None,
+            wanting_runs: 0,
             sent: Sent::Nothing,
         };
         let next = attempt.fetch();
@@ -196,7 +210,7 @@ impl Attempt {
         for (held, seen) in missing.zip(all) {
             (held.seen, held.is_late) = (Some(seen), self.is_time_pinned);
         }
-        if !self.is_time_pinned {
+        if !self.is_time_pinned && !self.is_query {
             let times = self
                 .keys
                 .values()
@@ -324,6 +338,14 @@ impl Attempt {
         self.is_time_pinned = false;
         self.keys.values_mut().for_each(|held| held.seen = None);
         self.fetch()
+    }
+
+    /// A run has touched these keys, and lacked some of them.
+    fn want(&mut self, keys: Vec<Bytes>) {
+        probe::hit("script: a run wanted more keys");
+        self.keep_only(keys);
+        let used = self.keys.values().filter(|it| it.seen.is_some()).count();
+        self.guessing.note_run(used, self.keys.len() - used);
     }
 
     /// Drops the keys that were only guessed at.

@@ -96,11 +96,24 @@ impl Caller {
         Self::of(Task::Script(script.into()), Vec::new())
     }
 
+    /// One that is expected only to read.
+    fn reader(text: &'static str, keys: &[&'static str]) -> Self {
+        let Self(Attempt { tasks, given, .. }, _) = Self::script(text, keys);
+        let (attempt, next) =
+            Attempt::begin(tasks, Circumstances { will_only_read: true, ..given });
+        Self(attempt, next)
+    }
+
     /// Takes steps until the next is one that `stops`, or the end.
     fn run_until(&mut self, store: &mut Store, stops: impl Fn(&Next) -> bool) {
         let Self(attempt, next) = self;
         while !stops(next) {
             *next = match &*next {
+                Next::Read(keys) if attempt.is_query() => {
+                    let (version, wall_time) = (Version::ABSENT, UnixMillis(0));
+                    let items = store.read(keys).into_iter();
+                    attempt.seen(items.map(|it| Seen { version, wall_time, ..it }).collect(), None)
+                }
                 Next::Read(keys) => attempt.seen(store.read(keys), None),
                 Next::Lock(lock) => attempt.seen(store.read(&lock.keys), Some(Rank::default())),
                 Next::Run(work) => attempt.ran(perform(work, &drop).ending),
@@ -534,4 +547,57 @@ fn a_loop_over_two_kinds_of_key_with_short_prefixes_takes_few_runs() {
     let turn = "local line = cjson.decode(redis.call('get', 'l:' .. 1000 + id))
         sum = sum + redis.call('get', 'p:' .. line.item)";
     assert_eq!(sum_in_few_runs(store, turn), Reply::Integer(100));
+}
+
+/// `head` names the key that holds the only coin, which moves after the script's first run.
+fn follow_a_moving_coin() -> (Reply, usize) {
+    let store = &mut Store::default();
+    store.set("head", "a");
+    store.set("a", "coin");
+    let mut caller =
+        Caller::reader("return redis.call('GET', redis.call('GET', 'head'))", &["head"]);
+    caller.run_until(store, |next| matches!(next, Next::Run(_)));
+    [("head", "b"), ("a", "none"), ("b", "coin")].into_iter().for_each(|it| store.set(it.0, it.1));
+    (caller.finish(store), store.commits)
+}
+
+#[test]
+fn one_that_goes_as_a_query_sees_all_its_keys_at_one_instant_without_a_commit() {
+    assert_eq!(follow_a_moving_coin(), (Reply::bulk("coin"), 0));
+}
+
+fn show_the_second() -> Reply {
+    let store = &mut Store { millis: 5000, ..Store::default() };
+    store.set("a", "1");
+    Caller::reader("return redis.call('TIME')[1]", &["a"]).finish(store)
+}
+
+#[test]
+fn one_that_turns_out_to_read_the_time_or_to_write_begins_again_at_the_leaders() {
+    assert_eq!(show_the_second(), Reply::bulk("5"));
+    let store = &mut Store::default();
+    store.set("a", "1");
+    let caller = Caller::reader("return redis.call('INCR', 'a')", &["a"]).pause(store);
+    assert_eq!((caller.0.is_query(), caller.0.suits_query()), (false, Some(false)));
+    store.set("a", "5");
+    assert_eq!(caller.finish(store), Reply::Integer(6));
+}
+
+#[test]
+fn so_does_one_that_keeps_wanting_more_keys() {
+    let store = &mut Store::default();
+    (0..20).for_each(|link| store.set(link.to_string(), &(link + 1).to_string()));
+    let text = "local at = '0' for _ = 1, 20 do at = redis.call('GET', at) end return at";
+    assert_eq!((Caller::reader(text, &["0"]).finish(store), store.commits), (Reply::bulk("20"), 1));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_query_that_keeps_old_items_or_shows_its_gateways_time_is_caught() {
+    use huddle_base::planted::{self, Bug};
+
+    planted::plant(Some(Bug::MixScriptsQueries));
+    assert_eq!(follow_a_moving_coin().0, Reply::bulk("none"));
+    planted::plant(Some(Bug::ShowScriptOwnClock));
+    assert_ne!(show_the_second(), Reply::bulk("5"));
 }

@@ -10,6 +10,7 @@ use huddle_wire::commit::shares::{
     CommitId, CommitRequest, Manner, Prepared, SILENCE_MAX, Share, ShareId,
 };
 use huddle_wire::commit::{Committed, Times};
+use huddle_wire::policy::Summary;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 use huddle_wire::{CellId, RequestId};
 
@@ -57,15 +58,18 @@ pub(super) struct ShareCall {
     pub progress: Progress,
     /// Whether it is being run again, as of the attempt's time.
     is_repeated: bool,
+    /// It goes with the first request.
+    summary: Option<Box<Summary>>,
 }
 
 impl ShareCall {
-    fn new(cut: Cut) -> Self {
+    fn new(cut: Cut, summary: Option<Box<Summary>>) -> Self {
         Self {
             call: Call::new(cut.cell, PROMPT),
             cut,
             progress: Progress::Open,
             is_repeated: false,
+            summary,
         }
     }
 }
@@ -98,12 +102,16 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(cuts: Vec<Cut>, cutter: &Cutter, shared: &mut Shared) -> Self {
+    pub fn new(
+        (cuts, summary): (Vec<Cut>, Option<Box<Summary>>),
+        cutter: &Cutter,
+        shared: &mut Shared,
+    ) -> Self {
         let decider = cuts.last().expect("a commit that is attempted has a key").cell;
         Self {
             id: shared.lanes.begin(decider),
             reserving: Reserving::new(cuts.iter().filter(|_| cutter.is_pooled).map(|it| it.cell)),
-            shares: cuts.into_iter().map(ShareCall::new).collect(),
+            shares: cuts.into_iter().map(|cut| ShareCall::new(cut, summary.clone())).collect(),
             cancel: Call::new(decider, PROMPT),
             patience: SILENCE_MAX + Duration::from_secs_f64(cutter.bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
@@ -211,7 +219,8 @@ impl Attempt {
                 continue;
             }
             contacts.push(Contact { server, positions: cut.positions.clone() });
-            let request = self.request(number, cutter, search);
+            let summary = self.shares[number].summary.take();
+            let request = self.request((number, summary), cutter, search);
             let purpose =
                 Purpose::Commit { attempt: self.id.number, part: Part::Share(number as u32) };
             let links = (&mut shared.cluster, &mut shared.in_flight);
@@ -233,7 +242,12 @@ impl Attempt {
         contacts
     }
 
-    fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {
+    fn request(
+        &self,
+        (number, summary): (usize, Option<Box<Summary>>),
+        cutter: &Cutter,
+        search: &Search,
+    ) -> CommitRequest {
         let follows_others = number == self.shares.len() - 1 || self.shares[number].is_repeated;
         let times = self.time.filter(|_| follows_others).max(self.awaited_time).map(|from| {
             let until = self.runs().map(|run| run.times.until).min();
@@ -255,6 +269,7 @@ impl Attempt {
                 patience: self.patience,
                 is_pooled: cutter.is_pooled,
                 manner: self.manner,
+                summary,
             };
         }
         CommitRequest::Decide {
@@ -263,6 +278,7 @@ impl Attempt {
             prepared: self.prepared(),
             expiry_seen: self.runs().map(|run| run.expiry_seen).max().unwrap_or_default(),
             manner: self.manner,
+            summary,
         }
     }
 

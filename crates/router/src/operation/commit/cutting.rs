@@ -101,6 +101,15 @@ impl Cutter {
         })
     }
 
+    /// The first position of each key that some step only reads, in order.
+    pub fn read_keys(&self) -> Vec<usize> {
+        let reads = (0..).zip(&self.commit.steps).filter(|(_, step)| only_reads(step));
+        let mut firsts = Vec::from_iter(reads.map(|(position, _)| self.first(position)));
+        firsts.sort_unstable();
+        firsts.dedup();
+        firsts
+    }
+
     /// The first position of each key.
     pub fn firsts(&self) -> impl Iterator<Item = usize> {
         (0..self.loads.len()).filter(|&position| self.loads[position].weight > 0)

@@ -35,9 +35,10 @@ use huddle_wire::commit::shares::{
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::keyspace::unmarked;
+use huddle_wire::policy::Summary;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX, UNHEARD_LEAD_MILLIS};
 use huddle_wire::step::Limit;
-use huddle_wire::{CellId, RequestId};
+use huddle_wire::{CellId, Placement, RequestId};
 
 use self::attempt::{Attempt, Progress, Run};
 pub(crate) use self::closing::Closings;
@@ -249,9 +250,24 @@ impl Committing {
             |&it: &CellId| !lanes.renew_mark(now, it, MARK_LIFETIME, (cluster, in_flight));
         let unmarked = Vec::from_iter(cells.filter(lacks_mark));
         match unmarked.is_empty() {
-            true => self.attempt = Some(Attempt::new(self.cutter.cut(&keys), &self.cutter, shared)),
+            true => {
+                let (cuts, summary) = (self.cutter.cut(&keys), self.summarize(shared));
+                self.attempt = Some(Attempt::new((cuts, summary), &self.cutter, shared));
+            }
             false => self.blamed = unmarked,
         }
+    }
+
+    /// Its reads are evidence for placement, once, if they are of several keys.
+    fn summarize(&self, shared: &mut Shared) -> Option<Box<Summary>> {
+        if !self.contacts.is_empty()
+            || shared.cluster.map().settings.placement != Placement::Adaptive
+        {
+            return None;
+        }
+        let read = self.cutter.read_keys().into_iter().map(|at| &self.search.per_key[at]);
+        let items = Vec::from_iter(read.map(|it| (it.hash, it.cell)));
+        (items.len() > 1).then(|| shared.planner.summarize(&items))?.map(Box::new)
     }
 
     pub fn handle_reply(

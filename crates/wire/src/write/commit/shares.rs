@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use super::verdict::Verdict;
 use super::{Commit, Committed, Rank, Seen, Times};
 use crate::channels::Era;
+use crate::policy::Summary;
 use crate::stamps::Effect;
 use crate::step::Limit;
 use crate::{CellId, MoveId, Redirect, RouterId};
@@ -104,7 +105,7 @@ pub struct Manner {
     pub era: Option<Era>,
 }
 
-/// What a router asks of a cell's leader.
+/// What a router asks of a cell's leader. A `summary` is of the keys that the whole commit reads, as a query's would be.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum CommitRequest {
@@ -112,7 +113,14 @@ pub enum CommitRequest {
     Mark,
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
     /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
-    Prepare { id: ShareId, share: Share, patience: Duration, is_pooled: bool, manner: Manner },
+    Prepare {
+        id: ShareId,
+        share: Share,
+        patience: Duration,
+        is_pooled: bool,
+        manner: Manner,
+        summary: Option<Box<Summary>>,
+    },
     /// Runs the last share, and records the outcome. The others are `prepared`, and have seen no expiry after
     /// `expiry_seen`.
     Decide {
@@ -121,6 +129,7 @@ pub enum CommitRequest {
         prepared: Vec<Prepared>,
         expiry_seen: UnixMillis,
         manner: Manner,
+        summary: Option<Box<Summary>>,
     },
     /// Ends a prepared share. If its commit has taken effect, the `others` may not have heard so yet.
     Settle { id: ShareId, verdict: Verdict, others: Vec<Prepared>, effect: Option<Effect> },
