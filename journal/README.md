@@ -55,6 +55,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 |---|---|
 | [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
 | [holding-bundles](holding-bundles.md) | How do servers hold millions of copies cheaply, and what does one cost? |
+| [copying-collections](copying-collections.md) | How do copies answer any command, and how are the reads of scripts gathered? |
 | [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
 | [fence-storms](fence-storms.md) | How does a large cluster end many sessions without collapsing? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |

@@ -1,0 +1,70 @@
+# Copying collections, and gathering what scripts read
+
+**A copy holds its item as the cell stores it, and answers by the owner's code. A script that has lately only read is one query.** What is read beside
+a write is gathered by moves.
+
+## The problem
+
+A trial of 0.7 as a catalog and a feature store sent the same overlapping pages to 16 cells as strings and as hashes. Strings reached a fan-out of 1.2, and
+hashes stayed at 9. A script's reads stayed at 16. There were four causes.
+
+| cause | where |
+|---|---|
+| A copy held a string's payload. One key with any other command kept its whole query from bundles, and from buying any. | `planning.rs`, `lending.rs` |
+| A script read its records by a query that asked only for presence, and placement hears nothing of those. | `Client::records` |
+| It then checked them by a commit in every owner, even if it had written nothing. That dates from before queries were snapshots. A commit revokes the copies of all its keys, so even a gathered read would have destroyed its own bundle. | `attempt/ending.rs` |
+| No commit carried a summary, so the reads of a `MULTI` that writes paid no rent. | `operation/commit` |
+
+## What a copy holds
+
+The options that lost did so by argument, and weren't built.
+
+| option | verdict |
+|---|---|
+| the reply of one command on one key | It is small if one field of many is read. But each distinct `HMGET` needs its own copy, rent and revocation, and the owner must keep the commands to refill them. |
+| the stored item, and the owner's `commands::answer` | **Chosen.** Types, errors, limits and random choices need no code of their own, since the router sends the seed. The history that stamps keep already had stored items, so a holder answers for the past too. |
+| the same, refilled by the write's own commands | A refill would be as small as the write. But the holder would have to run them as the owner's log did, with its time and its seed. |
+
+No new way of revoking was needed. A leader revokes by the key's hash before any entry that names the key, whatever it holds. Rights are checked at the gateway, and LRU's uses go by hash.
+
+**Small** means no pages and at most 64 KiB. That is a hash or a set of up to 512 short fields, or a list or a sorted set of up to 16 KiB. A write to a paged item changes
+a page or two, where its refill would send all. Pages also aren't fetched ahead, so the leader's thread could wait for the disk. If a bought copy never
+comes, the buyer already backs off and lets the item move.
+
+A write to one field has the whole item sent again, so a shelf now charges a write 0.15 visits more for each further 2 KB. That is derived, and wasn't tuned. Its space is priced by the byte as before.
+
+**`TTL` of a key that expires isn't lent.** A life is counted from the query's time, which must be no earlier than the owner's leader's. A holder whose clock is behind would show more than
+was ever set. A first design let such queries borrow anyway, and fall back key by key. But the holder does have the copy, so its sign would never be withdrawn, and each query would pay for a useless probe.
+So a query borrows only if under half of its keys need a leader. Overlapping pages that ask every key's `TTL` still gather only by moves.
+
+## Scripts
+
+Only a run shows whether a script writes, but its items must be read first.
+
+| option | verdict |
+|---|---|
+| Give copies versions, and commit with those. | It was written first, and taken out. A script that writes must visit every owner anyway, so a bundle saves it little, and hides the rent that would have made its commit local. |
+| Trust `EVAL_RO` and `no-writes` alone. | Few clients send them. |
+| Always try a query first. | Every lock and limiter would read and run twice. |
+| **Go by what the script did lately.** | A table of 4,096 counters, by digest. A script goes as a query after one call that only read, or eight after it has done more. |
+
+As a query, it gets neither versions nor its leaders' time. If it then writes or depends on the time, the run counts for nothing, and it begins again the old way. If it wants undeclared keys, all its keys are read again
+with them, so that they are one snapshot. After three such runs it takes the old way too. Scripts on the old way, and commits that read two keys or more, now show their reads to the ledgers, for moves only.
+
+Reading the change again found one bug before any test did. After turning back to the leaders, the driver took the declared keys for guesses, which it may do without.
+
+## Measured
+
+On 24 servers, pages of 100 hashes that are each on three pages went from a fan-out of 6.3 to 1.0, and the same pages read by a script from 8.0 to 1.0.
+
+## Tests
+
+The fault simulation's `commands` and `collections` workloads run with bundles, and must show that each kind was lent. With `--reads-items` its transactions are read as a script reads them.
+It catches a copy that counts down a life, and a holder that runs a command on a later version than it names. No simulated script has two keys, so the tests of `attempt` catch the other two planted bugs:
+keeping items from an earlier query, and showing the gateway's time.
+
+## What is left
+
+- A commit still revokes the copies of keys that it only reads. So a transaction that reads a page beside a write disturbs that page's bundle for other readers. Sparing them needs care with items that the entry finds expired.
+- Such transactions on overlapping pages gather only as far as moves can.
+- The buyer doesn't know an item's size, so it pays for a few copies of large collections that never come.
