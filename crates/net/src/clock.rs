@@ -16,7 +16,7 @@ const CLOCK: ClockId = ClockId::Monotonic;
 
 /// No timer is set further ahead than this, so that [`Time::NEVER`] is a valid deadline. Any large
 /// value would do.
-const WAIT_MAX: Duration = Duration::from_secs(3600);
+pub(crate) const WAIT_MAX: Duration = Duration::from_secs(3600);
 /// Readings of the two clocks count as simultaneous within this. Derived: a tenth of an expiry's unit.
 const READING_SPAN_MAX: Duration = Duration::from_micros(100);
 /// Guessed: a thread isn't stalled so often in a row.

@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+mod alarm;
 pub mod allocator;
 mod assembly;
 pub mod clock;
@@ -39,6 +40,7 @@ mod spare_buffers;
 mod strangers;
 mod tcp_state;
 
+pub use alarm::Alarm;
 pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_net::{Caller, Connection, Error, FrameReader, FrameWriter, Hello, clock};
+use huddle_net::{Alarm, Caller, Connection, Error, FrameReader, FrameWriter, Hello, clock};
 use huddle_node::Node;
 use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
@@ -30,7 +30,6 @@ use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::sleep_until;
 
 use crate::cpu::CpuMeter;
 use crate::data_port::RequestHandler;
@@ -380,12 +379,11 @@ fn try_data_ports(shared: &Shared) {
 
 /// Advances the node after every batch of inputs, when a disk has made progress, and when its
 /// timeout is due. It never returns.
-pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
+pub async fn drive(server: Shared, mut cpu_meter: CpuMeter, mut alarm: Alarm) {
     let wake = server.borrow().wake.clone();
     let mut sweep_at = clock::now() + LINK_IDLE;
     let (mut status_log, mut status_log_at) = (StatusLog::default(), Time::ZERO);
-    let (mut wait_meter, mut timer_at) = (WaitMeter::new(), Time::NEVER);
-    let mut timer = pin!(sleep_until(clock::instant(timer_at)));
+    let mut wait_meter = WaitMeter::new();
     loop {
         let now = clock::now();
         wait_meter.note_turn(now);
@@ -412,15 +410,11 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
             tokio::task::yield_now().await;
             continue;
         }
-        if due != timer_at {
-            // A timer that is only reset to a later time still wakes the thread at the earlier one.
-            timer.set(sleep_until(clock::instant(due)));
-            timer_at = due;
-        }
+        alarm.set(now, due);
         tokio::select! {
             biased;
             () = wake.notified() => {}
-            () = &mut timer => timer_at = Time::NEVER,
+            () = alarm.rings() => {}
         }
     }
 }

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use args::{Args, REPLACED_BY_RECOVER, SettingsArgs, default_threads};
-use huddle_net::{Password, Security, clock, http};
+use huddle_net::{Alarm, Password, Security, clock, http};
 use huddle_node::Node;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
@@ -142,7 +142,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     spawn_local(ports::serve_data(accept_config.clone(), server.clone(), data_port));
     spawn_local(ports::serve_peers(accept_config, server.clone(), peer_port));
     spawn_local(metrics::serve(server.clone(), http_requests, password, args.dir.clone()));
-    spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope)));
+    spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope), Alarm::new()?));
 
     let stop_gracefully = async {
         terminate.recv().await;
