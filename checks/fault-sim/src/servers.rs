@@ -17,12 +17,15 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId};
 use rand::Rng;
 
-use crate::checks::{Checked, MoveEvent};
+use crate::checks::{Checked, MoveEvent, Promise, Violation};
 use crate::folder::{Backup, Folder};
 use crate::network::{Process, ToRouter, ToServer};
 use crate::reading_threads::ReadingThreads;
 use crate::scenario::{Scenario, pick};
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
+
+/// So many messages between servers are checked for a turn that was spared though due. That takes further turns.
+const CHECKED_MESSAGE_SHARE: f64 = 0.05;
 
 pub(crate) struct Server {
     pub entry: ServerEntry,
@@ -179,19 +182,38 @@ impl World {
 
     /// Gives a running server an input, lets it work, and checks what it did.
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
+        self.step_server_if(server, |node, now| {
+            input(node, now);
+            Ok(true)
+        })
+    }
+
+    /// The `input` says whether the node needs a turn, or what one that it was spared would have done.
+    fn step_server_if(
+        &mut self,
+        server: usize,
+        input: impl FnOnce(&mut Node, Time) -> Result<bool, String>,
+    ) -> Checked {
         let wall_clock = self.wall_clock_of(server);
         let host = &mut self.servers[server];
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         wall_clock.into_iter().for_each(|it| node.set_wall_clock(it));
         let affiliation_before = node.affiliation();
-        input(node, now);
+        let needs_turn = input(node, now).map_err(|it| {
+            Violation::new(
+                Promise::Invariants,
+                format!("a turn that server {server} was spared would have {it}"),
+            )
+        })?;
         // A real shell takes in several inputs before it lets the node work.
         if self.random.random_bool(0.05) {
             self.wake_server_at(server, self.now + 50);
             return Ok(());
         }
-        host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
-        node.advance(now);
+        if needs_turn {
+            host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
+            node.advance(now);
+        }
         let may_exit = host.is_stopping && node.may_exit(now);
         host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
         let mut outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
@@ -333,7 +355,11 @@ impl World {
         self.note_message_for_survival(from.server.0 as usize, to, &message);
         self.note_message_for_revivals(from.server.0 as usize, to, &message);
         self.flushes.iter_mut().for_each(|it| it.silences.note_received(to, &message));
-        self.step_server(to, |node, now| node.handle_peer(now, from, *message))
+        let checks = self.random.random_bool(CHECKED_MESSAGE_SHARE);
+        self.step_server_if(to, |node, now| match checks {
+            true => node.receive_and_check(now, from, *message),
+            false => Ok(node.receive(now, from, *message)),
+        })
     }
 
     pub fn deliver_to_server(&mut self, link: usize) -> Checked {

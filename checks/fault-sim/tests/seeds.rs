@@ -363,6 +363,7 @@ fn every_planted_bug_is_caught() {
             | Bug::BundleKeepsRevoked
             | Bug::ForgetRefill
             | Bug::SkipRevocation => &[Promise::Latest],
+            Bug::SpareDueTurn => &[Promise::Invariants],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             // A lost write shows at whichever of these comes first.

@@ -17,6 +17,8 @@ pub enum Bug {
     CountHeldAsSynced,
     /// A replica without a lease reads on a peer's answer, although that peer's log is longer.
     VouchForShorterLog,
+    /// A node takes no turn after any message of its cell's log.
+    SpareDueTurn,
     /// A replica serves reads after its lease has run out.
     ReadOnExpiredLease,
     /// A replica answers on its lease, without the check that its router relies on.

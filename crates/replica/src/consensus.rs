@@ -212,6 +212,11 @@ impl Consensus {
         }
     }
 
+    /// Whether every entry is at least on its way to a follower.
+    pub fn has_sent_all(&self, peer: Seat) -> bool {
+        self.raft.prs().get(raft_id(peer)).is_some_and(|it| it.next_idx > self.log().last().index)
+    }
+
     /// Stops counting anything that a follower has acknowledged.
     pub fn forget_progress(&mut self, peer: Seat) {
         let next_index = self.log().last().index + 1;

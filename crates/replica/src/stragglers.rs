@@ -43,16 +43,18 @@ pub(crate) struct Stragglers {
 struct Batch {
     last_index: u64,
     sent_at: Time,
+    /// It is fixed when they are sent, so that the quicker follower's answer moves no deadline.
+    patience: Duration,
 }
 
 impl Stragglers {
     /// The leader's log ends at `last_index`, and the followers' disks at `synced_indexes`.
     pub fn note_progress(&mut self, now: Time, last_index: u64, synced_indexes: [u64; 2]) {
         if std::mem::replace(&mut self.sent_index, last_index) < last_index {
-            let is_full = self.batches.len() >= BATCHES_MAX;
+            let (is_full, patience) = (self.batches.len() >= BATCHES_MAX, self.patience());
             match self.batches.back_mut() {
                 Some(newest) if is_full => newest.last_index = last_index,
-                _ => self.batches.push_back(Batch { last_index, sent_at: now }),
+                _ => self.batches.push_back(Batch { last_index, sent_at: now, patience }),
             }
         }
         let [first, second] = synced_indexes;
@@ -70,8 +72,8 @@ impl Stragglers {
     /// When a follower is late, or was, unless both have synced everything by then.
     pub fn late_at(&self) -> Time {
         let is_expected = self.late_in_a_row >= LATE_BATCHES_FOR_NO_PATIENCE;
-        let patience = if is_expected { Duration::ZERO } else { self.patience() };
-        self.batches.front().map_or(Time::NEVER, |oldest| oldest.sent_at + patience)
+        let patience = |it: &Batch| if is_expected { Duration::ZERO } else { it.patience };
+        self.batches.front().map_or(Time::NEVER, |oldest| oldest.sent_at + patience(oldest))
     }
 
     /// When a follower will become late.

@@ -1,7 +1,7 @@
 //! The thread that runs the node: it hands the node its inputs, and sends its outputs.
 //!
 //! Each connection has a task that hands the node its frames. One more task ([`drive`]) runs after
-//! all that were ready, and advances the node once for the whole batch. All share one thread, so
+//! all that were ready, and advances the node once for the whole batch, if that needs it. All share one thread, so
 //! nothing is locked. With more threads, the data port's connections go to `readers` instead.
 //!
 //! The clock is read *after* a frame has left the socket, and the node's state can't change during
@@ -125,11 +125,15 @@ impl Server {
 
     /// Takes a frame from another server, whichever of the two opened the connection.
     pub fn handle_peer(&mut self, sender: Sender, frame: Bytes) -> Result<(), Error> {
-        self.node.handle_peer(clock::now(), sender, Message::decode(frame)?);
+        let needs_turn = self.node.receive(clock::now(), sender, Message::decode(frame)?);
         if let Some(id) = self.node.poll_duplicate_id() {
             tracing::warn!(%id, "two machines have one --id: ignoring the later one");
         }
-        self.after_input();
+        if needs_turn {
+            self.after_input()
+        } else {
+            self.queue_outputs()
+        }
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `relaying` connects the relay, and `status` and `waits` only look.
+//! `relaying` connects the relay, and `status` and `waits` only look. `sparing` says which messages need no turn.
 //! `generations` has the server's part in a recovery, and `forwarding` a way round a broken link.
 //! A message that the server addresses to itself never leaves it.
 
@@ -13,6 +13,7 @@ mod peers;
 mod publishing;
 mod relaying;
 mod requests;
+mod sparing;
 mod status;
 mod waits;
 

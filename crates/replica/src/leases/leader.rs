@@ -228,6 +228,10 @@ impl LeaderLeases {
         self.handover_since.get_or_insert(now);
     }
 
+    pub fn is_handing_over(&self) -> bool {
+        self.handover_since.is_some()
+    }
+
     /// Whether it takes proposals: until it is handing over and all its grants have run out.
     pub fn accepts_proposals(&self, now: Time) -> bool {
         self.handover_since.is_none() || now < self.granted_until

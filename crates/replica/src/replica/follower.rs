@@ -89,6 +89,7 @@ impl Replica {
             Role::Candidate if has_voted => {
                 self.election_timer.wait_for_votes(self.now, &mut self.random);
             }
+            Role::Leader => self.note_followers_progress(),
             _ => {}
         }
     }

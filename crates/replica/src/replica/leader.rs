@@ -62,6 +62,25 @@ impl Replica {
         }
     }
 
+    /// If this replica leads two sound followers, and can only wait for them: the last committed entry, and when one
+    /// is late. An answer of theirs that leaves this as it was needs no [`Replica::advance`].
+    pub fn resting_at(&self, now: Time) -> Option<(Position, Time)> {
+        let leases = self.leader_leases.as_ref()?;
+        let is_resting = self.leads()
+            && self.events.is_empty()
+            && self.applied.index == self.consensus.committed_index()
+            && leases.are_followers_sound(now)
+            && !leases.is_handing_over()
+            && self.peers().into_iter().all(|peer| self.consensus.has_sent_all(peer));
+        is_resting.then_some((self.applied, self.stragglers.late_at()))
+    }
+
+    /// Times the followers' disks. It must not wait for a turn.
+    pub(super) fn note_followers_progress(&mut self) {
+        let synced_indexes = self.peers().map(|peer| self.consensus.matched_index(peer));
+        self.stragglers.note_progress(self.now, self.last_index(), synced_indexes);
+    }
+
     /// Raft says that this replica leads.
     pub(super) fn note_leading(&mut self) {
         if !self.is_leader() {
@@ -91,8 +110,7 @@ impl Replica {
 
     pub(super) fn advance_leader(&mut self) {
         let (now, table_is_full) = (self.now, self.table_is_full());
-        let synced_indexes = self.peers().map(|peer| self.consensus.matched_index(peer));
-        self.stragglers.note_progress(now, self.last_index(), synced_indexes);
+        self.note_followers_progress();
         self.openings.advance(now, self.applied.index);
         let disk_is_behind = self.disk_is_behind_followers();
         let read_is_late = self.read_delay >= self.config.timing.disk_stall;
