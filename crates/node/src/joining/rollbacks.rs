@@ -1,7 +1,7 @@
 //! Notices that all of a cell's disks have gone back in time, as they do if its machines are restored from snapshots.
 //!
 //! A leader tells a few servers outside its cell, its *keepers*, how far its log has been applied: one of them
-//! whenever it has applied more, and all with each heartbeat. No write waits for them. They save that, and tell it
+//! whenever it has applied more, and the rest within two heartbeats. No write waits for them. They save that, and tell it
 //! back in their answers to a [roll call](crate::joining::roll_call), which a cell awaits if all its servers have restarted.
 //! The cell's log then judges it.
 
@@ -17,7 +17,7 @@ use huddle_wire::{CellId, CellStage, Map, ServerId};
 const KEEPERS_MAX: usize = 6;
 /// A keeper syncs what it has heard at most this often. Guessed: far less often than a busy log is synced.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// An entry that follows such a lull may be the last, so all keepers hear of it. Guessed.
+/// An entry that follows such a lull may be the last, so a keeper in each of the two cells hears of it. Guessed.
 const LULL: Duration = Duration::from_millis(100);
 
 /// A keeper's part: the last entry that each cell is known to have applied.
@@ -66,14 +66,38 @@ pub(crate) struct Told {
     pub index: u64,
     at: Time,
     turn: usize,
+    /// How many turns there have been since the last heartbeat.
+    recent_turns: usize,
+    /// The last entry of which all were told at once.
+    known_to_all: Position,
 }
 
 impl Told {
     /// Those of `keepers` who are to hear of the new entry `index`.
-    pub fn choose(&mut self, now: Time, index: u64, keepers: Vec<ServerId>) -> Vec<ServerId> {
+    pub fn choose(&mut self, now: Time, index: u64, keepers: &[ServerId]) -> Vec<ServerId> {
         let follows_lull = now - self.at >= LULL;
-        *self = Self { index, at: now, turn: (self.turn + 1) % keepers.len().max(1) };
-        if follows_lull { keepers } else { Vec::from_iter(keepers.get(self.turn).copied()) }
+        (self.index, self.at) = (index, now);
+        self.recent_turns += 1;
+        let mut chosen = Vec::from_iter(self.next_in_turn(keepers));
+        let opposite = keepers.iter().cycle().nth(self.turn + keepers.len() / 2);
+        chosen.extend(opposite.filter(|it| follows_lull && !chosen.contains(it)));
+        chosen
+    }
+
+    /// Those who are to hear of `entry` with a heartbeat. If it is no news, one still does, in case its word was lost.
+    pub fn choose_for_heartbeat(&mut self, entry: Position, keepers: &[ServerId]) -> Vec<ServerId> {
+        if std::mem::take(&mut self.recent_turns) >= keepers.len() {
+            Vec::new()
+        } else if std::mem::replace(&mut self.known_to_all, entry) != entry {
+            keepers.to_vec()
+        } else {
+            Vec::from_iter(self.next_in_turn(keepers))
+        }
+    }
+
+    fn next_in_turn(&mut self, keepers: &[ServerId]) -> Option<ServerId> {
+        self.turn = (self.turn + 1) % keepers.len().max(1);
+        keepers.get(self.turn).copied()
     }
 }
 

@@ -100,7 +100,10 @@ impl Node {
             && map.cell(id).is_some_and(|it| it.stage != CellStage::New)
         {
             let all = keepers(map, id);
-            let chosen = if is_heartbeat { all } else { self.told.choose(now, entry.index, all) };
+            let chosen = match is_heartbeat {
+                true => self.told.choose_for_heartbeat(entry, &all),
+                false => self.told.choose(now, entry.index, &all),
+            };
             for keeper in chosen {
                 self.outputs.push_front(Output::Peer(keeper, PeerMessage::Reached(id, entry)));
             }
