@@ -472,6 +472,8 @@ fn every_planted_bug_is_caught() {
             Bug::UndecidedBesideMark => continue,
             // `salvaged_tails::` in the node's tests catches these.
             Bug::CompareSalvagedEpochs | Bug::TrustSalvagedRelease => continue,
+            // `many_clocks::` in the node's tests catches this.
+            Bug::StayCalm => continue,
             // `backups::` in the node's tests catches these.
             Bug::CutBesideShares | Bug::CutBesideFlush => continue,
             // Only `commits::panics::` in the node's tests has that key.

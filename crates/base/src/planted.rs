@@ -329,6 +329,8 @@ pub enum Bug {
     TakeLaterClock,
     /// A late answer counts as the time nearest to the asker's own.
     SharpenLateAnswer,
+    /// A server that has asked only some outside clocks asks the others no sooner, though those disagree.
+    StayCalm,
 }
 
 impl Bug {

@@ -9,6 +9,7 @@
 //! been set right, as after a freeze. It serves nobody until a peer has answered. If no peer
 //! remembers a time, as after a power cut, it gives all the others a moment to answer too.
 
+mod calm;
 mod census;
 mod outsiders;
 mod verdict;
@@ -105,6 +106,11 @@ pub(crate) struct AgreedTime {
     outsiders: Vec<ServerId>,
     tellers: Vec<ServerId>,
     asks_outsiders_at: Time,
+    /// Which third of those it has asked last, and whether that was all of the last round.
+    turn: usize,
+    was_calm: bool,
+    /// Whether a reading has ended that calm.
+    is_alarmed: bool,
     /// The latest time by which any cell is known to delete keys.
     foremost: Option<i64>,
     /// Whether `agreed` has leapt ahead, and nobody has been told.
@@ -116,8 +122,8 @@ pub(crate) struct AgreedTime {
 
 impl AgreedTime {
     /// Takes what the last process had from [`Self::poll_disputed_lead`].
-    pub fn new(disputed_lead: Option<i64>) -> Self {
-        Self { disputed_lead, saved_lead: disputed_lead, ..Self::default() }
+    pub fn new(me: ServerId, disputed_lead: Option<i64>) -> Self {
+        Self { disputed_lead, saved_lead: disputed_lead, turn: me.0 as usize, ..Self::default() }
     }
 
     /// What to save, if that has changed. A restart would otherwise settle the dispute.
@@ -185,12 +191,18 @@ impl AgreedTime {
         })
     }
 
-    pub fn poll_timeout(&self) -> Time {
+    fn is_urgent(&self) -> bool {
         let has_drifted = self.own.abs_diff(self.own_when_asked) > OWN_DRIFT_MICROS_MAX;
         let is_sure = self.is_settled && self.agreed.is_some_and(|span| span.width() == 0);
-        let is_urgent =
-            !is_sure || has_drifted || self.awaits_prompt_answer || self.order.is_some();
-        let interval = if is_urgent { URGENT_INTERVAL } else { ASK_INTERVAL };
+        !is_sure
+            || has_drifted
+            || self.awaits_prompt_answer
+            || self.order.is_some()
+            || self.is_alarmed
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let interval = if self.is_urgent() { URGENT_INTERVAL } else { ASK_INTERVAL };
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
@@ -202,6 +214,8 @@ impl AgreedTime {
         outsiders: Vec<ServerId>,
         tellers: Vec<ServerId>,
     ) -> Vec<ServerId> {
+        let last = self.asked_at.filter(|_| !self.is_urgent()).map(|(_, last)| last);
+        (self.was_calm, self.is_alarmed) = (false, false);
         self.asked_at.get_or_insert((now, now)).1 = now;
         self.own_when_asked = self.own;
         if now - self.agreed_at > AGREEMENT_SPAN {
@@ -219,6 +233,10 @@ impl AgreedTime {
         self.find_foremost(now);
         if now < self.asks_outsiders_at {
             return self.peers.clone();
+        }
+        if let Some(asked) = last.and_then(|last| self.take_calm_turn(now, last)) {
+            self.was_calm = true;
+            return asked;
         }
         self.asks_outsiders_at = now + OUTSIDERS_INTERVAL;
         self.all_asked()
@@ -241,7 +259,11 @@ impl AgreedTime {
         if let Some(reading) = self.readings.get_mut(&from) {
             reading.foremost =
                 reading.foremost.max(Some(micros.saturating_sub_unsigned(now.micros)));
+            let foremost = reading.foremost;
             self.find_foremost(now);
+            // After calm rounds, its reading may be too old to count there.
+            self.foremost = self.foremost.max(foremost);
+            self.end_calm_unless_all_agree();
         }
     }
 
@@ -325,6 +347,7 @@ impl AgreedTime {
         if peers.any(|it| it.asked_at >= asked_at) {
             self.agree(now);
         }
+        self.end_calm_unless_all_agree();
     }
 
     /// What it tells its peers with every message of its replica. It shows a step back at once.

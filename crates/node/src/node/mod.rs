@@ -108,7 +108,7 @@ impl Node {
         config.seed = random.random();
         let counter = Counter::new(config.seed);
         let duplicates = Duplicates::default();
-        let time_of_day = AgreedTime::new(storage.load_disputed_lead());
+        let time_of_day = AgreedTime::new(config.server.id, storage.load_disputed_lead());
         let mut replicas = Replicas::new(config, storage);
         replicas.halted = halted;
         replicas.follow_map(now, &membership);

@@ -6,9 +6,9 @@ use huddle_wire::peer::PeerMessage;
 use crate::harness::{Cluster, Packet};
 use crate::seconds;
 
-/// The questions, answers and votes of two rounds of three servers, with six outsiders and three tellers. The
+/// The questions, answers and votes of two calm rounds of three servers, with two outsiders and a teller. The
 /// average nears that from below, since the coordinator's neighbours need fewer.
-const CLOCK_MESSAGES_MAX: usize = 2 * 3 * (6 * 2 + 3 * 3);
+const CLOCK_MESSAGES_MAX: usize = 2 * 3 * (2 * 2 + 3);
 
 fn is_about_clocks(packet: &&Packet) -> bool {
     use PeerMessage::{AskTimeOfDay, ClockVote, TimeOfDay};
@@ -21,7 +21,7 @@ fn is_about_clocks(packet: &&Packet) -> bool {
 /// How many other messages an idle cell sends to other cells in 4 s, on average.
 fn messages_of_an_idle_cell(cells: u32) -> usize {
     let mut cluster = Cluster::new(3 * cells, 3 * cells, Settings::default());
-    cluster.run(seconds(6));
+    cluster.run(seconds(8));
     let (map, end, mut count) = (cluster.map(), cluster.now + seconds(4), 0);
     let mut clock_count = 0;
     while cluster.now < end {

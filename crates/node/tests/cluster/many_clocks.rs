@@ -1,6 +1,10 @@
 //! A cluster with more clocks than one cell hears, in which neighbouring cells are wrong together.
 
+use std::collections::BTreeSet;
+
+use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, RequestId};
 
 use crate::commits::on_all;
@@ -94,6 +98,37 @@ fn nor_when_the_coordinators_servers_come_back_from_being_cut_off() {
             cut_off_hosts(shop, millis);
         });
     }
+}
+
+/// How many of its 18 links to outsiders the fourth cell asks on, in the round after their clocks get so far ahead.
+fn questions_after_a_leap(ahead_millis: i64, calm_seconds: u64) -> usize {
+    let mut shop = Shop::open(SERVERS, SERVERS);
+    let (own, outsiders) = (servers_of(&shop, 3..4), servers_of(&shop, 4..6));
+    shop.run(seconds(calm_seconds));
+    set_clocks(&mut shop, outsiders.iter().copied(), ahead_millis);
+    let (end, mut asked) = (shop.now + seconds(2060) / 1000, BTreeSet::new());
+    while shop.now < end {
+        shop.step();
+        for packet in &shop.network {
+            if let Packet::Peer { from, to, message: PeerMessage::AskTimeOfDay { .. } } = *packet
+                && own.contains(&from.0)
+                && outsiders.contains(&to.0)
+            {
+                asked.insert((from, to));
+            }
+        }
+    }
+    asked.len()
+}
+
+#[test]
+fn a_calm_cell_asks_two_outsiders_in_a_round_and_all_six_once_those_disagree() {
+    for calm_seconds in [9, 10] {
+        assert!(questions_after_a_leap(0, calm_seconds) <= 12);
+        assert_eq!(questions_after_a_leap(2 * HOUR_MILLIS, calm_seconds), 18);
+    }
+    planted::plant(Some(Bug::StayCalm));
+    assert!(questions_after_a_leap(2 * HOUR_MILLIS, 9) < 18);
 }
 
 fn cut_off_hosts(shop: &mut Shop, millis: u64) {
