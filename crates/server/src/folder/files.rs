@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -9,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
 const CHECKSUM_BYTES: usize = 18;
+
+/// The most that a disk is sure to write whole.
+const SECTOR_BYTES: usize = 512;
 
 /// A file that other threads write too.
 #[derive(Default)]
@@ -38,7 +42,12 @@ impl SyncedFile {
         let wanted = self.wanted.lock().expect("nothing panics with it").take();
         if let Some(encoded) = wanted {
             let save = if self.is_hasty { write } else { write_and_sync };
-            save(folder, name, &encoded).unwrap_or_else(on_failure);
+            let saved = overwrite(folder, name, &encoded).and_then(|file| match file {
+                Some(_) if self.is_hasty => Ok(()),
+                Some(file) => file.sync_data(),
+                None => save(folder, name, &encoded),
+            });
+            saved.unwrap_or_else(on_failure);
         }
     }
 
@@ -63,6 +72,19 @@ impl SyncedFile {
         // In this order, since a writer holds the second before it empties the first.
         wanted.lock().expect("nothing panics with it").is_some() || writing.try_lock().is_err()
     }
+}
+
+/// Replaces a file in place, if it keeps its length and lies in one sector. That can't tear, and costs far less.
+fn overwrite(folder: &Path, name: &str, contents: &[u8]) -> io::Result<Option<File>> {
+    let length = contents.len() + CHECKSUM_BYTES;
+    let Some(file) = or_missing(File::options().write(true).open(folder.join(name)))? else {
+        return Ok(None);
+    };
+    if length > SECTOR_BYTES || file.metadata()?.len() != length as u64 {
+        return Ok(None);
+    }
+    file.write_all_at(&[contents, checksum(contents).as_bytes()].concat(), 0)?;
+    Ok(Some(file))
 }
 
 /// A file's contents; none if it is missing or fails its checksum.

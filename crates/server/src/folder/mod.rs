@@ -215,15 +215,24 @@ impl Folder {
         highest
     }
 
-    /// Saves that, with a sync on another thread.
+    /// Saves that, with a sync on another thread. It needs a runtime.
     pub fn sync_reached_soon(
         &self,
         reached: &BTreeMap<CellId, Position>,
         on_failure: fn(io::Error) -> !,
     ) {
         let encoded = self.encode(&(self.generation(), reached));
-        self.last_reached.write_soon(&self.path, LAST_REACHED_FILE, encoded.clone(), on_failure);
-        self.reached.write_soon(&self.path, REACHED_FILE, encoded, on_failure);
+        let both = [(&self.last_reached, LAST_REACHED_FILE), (&self.reached, REACHED_FILE)];
+        let unclaimed = both.into_iter().filter(|(file, _)| file.want(encoded.clone()));
+        let unclaimed = Vec::from_iter(unclaimed.map(|(file, name)| (Arc::clone(file), name)));
+        if !unclaimed.is_empty() {
+            let path = self.path.clone();
+            let write = move |(file, name): (Arc<SyncedFile>, _)| {
+                file.write(&path, name, |it| on_failure(it))
+            };
+            // A thread of its own each second would cost as much as the writes.
+            tokio::task::spawn_blocking(move || unclaimed.into_iter().for_each(write));
+        }
     }
 
     /// None if the file is missing, damaged, another cluster's or of another version.
