@@ -94,7 +94,10 @@ def answers_in(frame):
     _relied = take_varint(file) and take_varint(file)
     _rank = take_varint(file)
     skip_word(file)
-    _nothing_lent, _no_stamps = take_varint(file), take_varint(file)
+    _nothing_lent = take_varint(file)
+    if take_varint(file):  # stamps
+        _born, _through = skip_option(file, 2), skip_option(file, 2)
+        _no_copies, _nothing_past, _lacks_none = (take_varint(file) for _ in range(3))
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))
