@@ -27,3 +27,5 @@ Each append has about 35 more bytes. A disk has one more file, and the log one m
 **Review.** A review showed the case of the very last sync, and added the second sync. It also moved folders back and forth between 0.5 and 0.3, and 0.5 and 0.4,
 with kills under writes, in 14 rounds each. No write was lost, and no disk was called damaged.
 A second review checked the bound of 2 s beside the second sync. One server with slow syncs stopped its cell for 0.07 s.
+
+**In 0.8.** A short record [shows by itself](../one-sync.md) whether it was torn, so it takes one sync again.
