@@ -21,10 +21,15 @@ pub(crate) fn config(server: usize) -> BundleConfig {
     BundleConfig { memory: BundleMemory::Bytes(1 << 20), list_page_copies: 2, misses_max }
 }
 
-/// In three seeds of four, the budget doesn't soon put an end to copies.
+/// In three seeds of four, the budget doesn't soon put an end to copies. One in three has zones, and all its
+/// routers but the first know theirs.
 pub(crate) fn plan(scenario: &mut Scenario, seed: u64) {
     if !seed.is_multiple_of(4) {
         scenario.settings.move_budget = MoveBudget::Items(60_000);
+    }
+    scenario.has_zones = seed.is_multiple_of(3) && !scenario.replaces;
+    for router in (1..scenario.routers.len()).filter(|_| scenario.has_zones) {
+        scenario.routers[router].domain = Some(scenario.domain(router).into());
     }
 }
 

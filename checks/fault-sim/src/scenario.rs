@@ -46,6 +46,8 @@ pub(crate) struct Scenario {
     /// Whether spares take over seats, at random and for silent servers. Only in the wide mode does
     /// such a run spoil disks as well.
     pub replaces: bool,
+    /// Whether each cell has a server in each of three zones, so that bundles get twins.
+    pub has_zones: bool,
     /// Whether faults are aimed at the founding, before the fault phase.
     pub has_founding_faults: bool,
     /// Whether the run ends with the three first hosts emptied at once.
@@ -86,6 +88,7 @@ impl Scenario {
             sync_max: pick(random, &[300, 5000, 40_000]),
             reshapes,
             replaces,
+            has_zones: false,
             timing: timing(random),
             has_founding_faults: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
@@ -107,6 +110,7 @@ impl Scenario {
 
     pub fn domain(&self, server: usize) -> &'static str {
         match server {
+            _ if self.has_zones => ["a", "b", "c"][server % 3],
             _ if !self.has_domains() => "",
             2 => "a",
             _ if server >= self.founders => "c",

@@ -453,6 +453,8 @@ fn every_planted_bug_is_caught() {
             | Bug::RepeatEras => continue,
             // Any write may be refused beside faults. `room_for_writes::` in the node's tests catches these.
             Bug::GatherUntilFull | Bug::KeepGuestsUntilFull | Bug::RefuseBesideGuests => continue,
+            // Few runs last long enough for twins to pass the budget. `zones::` in the node's tests catches this.
+            Bug::TwinWithoutPermit => continue,
             // No answer rests on a lease. `random::` in the replica's tests catches this.
             Bug::ReadOnExpiredLease => continue,
             // `siblings.rs` catches these.

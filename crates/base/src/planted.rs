@@ -125,6 +125,8 @@ pub enum Bug {
     BundleKeepsRevoked,
     /// A server keeps its bundles when its own items need the room.
     BundleBeyondCapacity,
+    /// A ledger sends a copy that a holder wishes for, and takes nothing from its purse.
+    TwinWithoutPermit,
     /// LRU keeps every key that has a copy, whether or not that is read.
     KeepUnreadCopies,
     /// A holder doesn't tell owners which copies are read.

@@ -87,16 +87,21 @@ impl MoveHistory {
 
     /// The moves that still count as recent. Each doubles what the next move must save.
     pub fn recent_moves_at(self, seconds: u32) -> u8 {
-        let units =
-            (seconds / CLOCK_UNIT_SECONDS).wrapping_sub(self.moved_at_seconds / CLOCK_UNIT_SECONDS);
-        let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
-        // Cells hear of the clock at different times, so a new tag may be one unit in the future.
-        let is_in_future = units & CLOCK_MASK == CLOCK_MASK;
         let recent_seconds = match self.motive {
             Motive::Unanchored => RECENT_UNANCHORED_SECONDS,
             Motive::Anchored | Motive::Watched { .. } => RECENT_SECONDS,
         };
         let recent_seconds = (recent_seconds << self.recent_moves).min(RECENT_MAX_SECONDS);
-        if is_in_future || stayed_seconds < recent_seconds { self.recent_moves } else { 0 }
+        if self.has_moved_within(recent_seconds, seconds) { self.recent_moves } else { 0 }
+    }
+
+    /// Whether it moved in the `span_seconds` before the coordinator's clock showed `seconds`.
+    pub fn has_moved_within(self, span_seconds: u32, seconds: u32) -> bool {
+        let units =
+            (seconds / CLOCK_UNIT_SECONDS).wrapping_sub(self.moved_at_seconds / CLOCK_UNIT_SECONDS);
+        let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
+        // Cells hear of the clock at different times, so a new tag may be one unit in the future.
+        let is_in_future = units & CLOCK_MASK == CLOCK_MASK;
+        self.recent_moves > 0 && (is_in_future || stayed_seconds < span_seconds)
     }
 }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_copies::{Signal, Uncounted};
-use huddle_placement::Planner;
+use huddle_placement::{Planner, Zones};
+use huddle_wire::Map;
 use huddle_wire::commit::shares::Writer;
+use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
 
 use crate::common::Common;
@@ -64,6 +66,8 @@ impl Shared {
         let mut cluster = Cluster::new(Arc::clone(&common), seed);
         let mut guard = Guard::new(Arc::clone(&common.contacts), Arc::clone(&signal));
         guard.follow_map(&cluster.map().clone(), &mut cluster.random);
+        let mut planner = Planner::default();
+        follow_map(&mut planner, cluster.map(), &common.options);
         Self {
             id: common.id,
             lanes: Lanes::new(Writer(common.id, number)),
@@ -75,7 +79,7 @@ impl Shared {
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             holders: Holders::default(),
             doubts: Vec::new(),
-            planner: Planner::new(cluster.map().live_cells().count()),
+            planner,
             counters: Counters::default(),
             hedge_budget: Budget::default(),
             fallback_budget: Budget::default(),
@@ -112,7 +116,7 @@ impl Shared {
         let map = (latest.map.version > self.cluster.map().version).then(|| latest.map.clone());
         drop(latest);
         if let Some(map) = map {
-            self.planner.set_cells(map.live_cells().count());
+            follow_map(&mut self.planner, &map, &self.options);
             self.guard.follow_map(&map, &mut self.cluster.random);
             self.cluster.set_map(map);
         }
@@ -139,4 +143,13 @@ impl Shared {
         }
         true
     }
+}
+
+fn follow_map(planner: &mut Planner, map: &Map, options: &Options) {
+    planner.set_cells(map.live_cells().count());
+    let seats = map.live_cells().flat_map(|(cell, entry)| {
+        let servers = entry.seats.servers.into_iter().enumerate();
+        servers.filter_map(move |(at, id)| Some((SeatId::new(cell, at), &*map.server(id)?.domain)))
+    });
+    planner.set_zones(Zones::new(seats, options.domain.as_deref()));
 }

@@ -265,6 +265,10 @@ pub struct Counters {
     pub queries_held: u64,
     /// Keys asked for.
     pub keys_read: u64,
+    /// The bytes of the values that servers have sent for queries.
+    pub read_bytes: u64,
+    /// Those from servers outside the router's [domain](crate::Options::domain), if it has one.
+    pub read_bytes_from_other_domains: u64,
     /// The sum of the queries' fan-outs.
     pub fanout: u64,
     /// The sum of their [requests](Answered::requests).

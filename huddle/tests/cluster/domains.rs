@@ -3,7 +3,8 @@
 use huddle_launch::{Process, Signal};
 use redis::Commands;
 
-use crate::support::{TestCluster, fill, keys, wait_until};
+use crate::gateway_floods::metric;
+use crate::support::{TestCluster, fetch, fill, keys, wait_until};
 
 const NEAR: u32 = 2;
 const QUERIES: usize = 200;
@@ -71,4 +72,35 @@ fn the_status_shows_domains_and_fails_while_a_cell_is_at_risk_or_down() {
     [0, 3].into_iter().for_each(|server| cluster.kill(Process::Server(server)));
     await_code(&cluster, 4);
     assert_eq!(cluster.status()["verdict"], "down");
+}
+
+/// The bytes of values that the gateway has read, and those of them that came from other domains.
+fn bytes_read(cluster: &TestCluster) -> [f64; 2] {
+    ["huddle_read_bytes_total", "huddle_cross_domain_bytes_total"]
+        .map(|name| metric(cluster, name) as f64)
+}
+
+#[test]
+#[ignore = "long"]
+fn gathered_reads_stay_in_their_zone() {
+    let cluster = TestCluster::start_adjusted(
+        24,
+        |options, _| options.gateway_args.extend(["--domain=zone-0".into(), "--copies=0".into()]),
+        |manifest| {
+            for server in &mut manifest.servers {
+                server.command.push(format!("--domain=zone-{}", server.id % 3));
+            }
+        },
+    );
+    let (mut redis, keys) = (cluster.redis(), keys("product", 1200));
+    fill(&mut redis, &keys);
+    wait_until("pages are read at one server, and a tenth of their bytes cross at most", || {
+        let before = bytes_read(&cluster);
+        let pages = keys.chunks(100).cycle().take(120);
+        let visits: u32 = pages.map(|page| fetch(&mut redis, page)).sum();
+        let after = bytes_read(&cluster);
+        visits <= 130 && after[1] - before[1] <= 0.1 * (after[0] - before[0])
+    });
+    let [read, crossed] = bytes_read(&cluster);
+    assert!(crossed > 0.0 && crossed < read, "no first holder was in another zone");
 }

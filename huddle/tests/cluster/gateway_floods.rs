@@ -18,7 +18,7 @@ fn start(gateway_option: &str) -> TestCluster {
     TestCluster::start_with(3, |options, _| options.gateway_args.push(gateway_option.into()))
 }
 
-fn metric(cluster: &TestCluster, name: &str) -> usize {
+pub fn metric(cluster: &TestCluster, name: &str) -> usize {
     let (_, text) = http_get(&cluster.manifest.gateways[0].http, "/metrics", None).unwrap();
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     value.unwrap().parse().unwrap()

@@ -13,6 +13,7 @@ use crate::{Config, Outcome};
 pub struct Assumed {
     servers: u32,
     routers: usize,
+    zones: u16,
     rate: f64,
     /// Whether the queries came by a capture's own clock, and not evenly.
     own_clock: bool,
@@ -39,6 +40,7 @@ impl Assumed {
         Self {
             servers: config.servers,
             routers: config.routers,
+            zones: config.zones,
             rate: config.rate(),
             own_clock: config.query_micros.is_some(),
             value_bytes: config.value_bytes,
@@ -78,6 +80,7 @@ impl Assumed {
             ("--stands-for-items", catalogue),
             ("--servers", format!("{servers} servers")),
             ("--routers", gateways),
+            ("--zones", format!("{} zone{}", self.zones, if self.zones == 1 { "" } else { "s" })),
             ("--rate", format!("{rate:.1} queries a second, {clock}")),
             ("--value-bytes", format!("every value has {}", ByteSize(self.value_bytes))),
             ("--no-copies", kinds),

@@ -119,9 +119,14 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
         .map(|fanout| format!("\n  unseen queries  {fanout:.2} servers a query, at the end"));
     let unseen = unseen.unwrap_or_default();
     let causes = outcome.causes.map(describe_causes).unwrap_or_default();
+    let zones = outcome.fanout_without_a_zone.map_or(String::new(), |fanout| {
+        let percent = 100.0 * outcome.crossing_share;
+        format!("\n  zones           {percent:.1}% of the items cross; a zone's death takes the fan-out to {fanout:.2}")
+    })
+;
     format!(
         "Second half of the queries
-  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
+  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}{zones}
   moves           {moves_per_query:.4} items a query
   copies          {copies:.4} a query, at {copy_price} of a move each; {copy_mib:.1} MiB at the end
   revocations     {revocations:.4} a query; {delayed:.1}% of writes wait for one

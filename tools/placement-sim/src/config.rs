@@ -71,6 +71,9 @@ pub struct Config {
     /// Gateways, each with its own hints and copies. Each operation goes to one at random.
     #[arg(long, default_value_t = 1)]
     pub routers: usize,
+    /// Zones, over which each cell's servers and the gateways are spread. Each gateway knows its own.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub zones: u16,
     /// The size of every value.
     #[arg(long, default_value_t = 2048)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]

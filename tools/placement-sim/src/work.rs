@@ -43,6 +43,11 @@ impl Work {
         self.add(holder, COPY_VISITS);
     }
 
+    /// One message, which costs each end about as much as a copy does.
+    pub fn wished(&mut self, holder: SeatId, owner: CellId) {
+        self.copied(owner, holder);
+    }
+
     /// A copy was revoked, at a server or else at a router.
     pub fn revoked(&mut self, owner: CellId, holder: Option<SeatId>) {
         self.add(SeatId::new(owner, 0), REVOCATION_VISITS);

@@ -5,7 +5,7 @@
 use huddle_base::Time;
 use huddle_copies::Address;
 use huddle_wire::ServerId;
-use huddle_wire::copies::{GrantorSays, ToGrantor, ToHolder};
+use huddle_wire::copies::{GrantorSays, HolderSays, ToGrantor, ToHolder};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::policy::ShelfReport;
 
@@ -36,6 +36,11 @@ impl Cell {
 
     /// Takes a message from a server that holds copies of this cell's items.
     pub fn handle_holder(&mut self, now: Time, from: ServerId, message: ToGrantor) {
+        if let (HolderSays::Wish(wishes), Some(leader)) = (&message.body, &mut self.leader)
+            && message.cell == self.context.state.id
+        {
+            return wishes.iter().for_each(|&wish| leader.ledger.wished(now, wish));
+        }
         self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
     }
 

@@ -13,13 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, TokenBucket, probe};
 use huddle_copies::Grantor;
-use huddle_placement::Purchase;
 use huddle_state::{Command, ItemHeader, ItemKey, State};
 use huddle_wire::ServerId;
 use huddle_wire::bundles::COPIES_PER_PERMIT;
 use huddle_wire::control::Notice;
 use huddle_wire::limits::COPY_BYTES_MAX;
-use huddle_wire::policy::Terms;
+use huddle_wire::policy::{Purchase, Terms};
 
 use super::Leader;
 use super::orders::{ORDERS_MAX, PERMIT_WAIT, abandon, sort_out};

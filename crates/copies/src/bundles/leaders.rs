@@ -31,7 +31,7 @@ impl Leaders {
         if search.unanswered.take_if(|(since, _)| now - *since >= SILENCE_MAX).is_some() {
             (search.leader, search.seat) = (None, (search.seat + 1) % 3);
         }
-        if !matches!(request.body, HolderSays::Used(_)) {
+        if !matches!(request.body, HolderSays::Used(_) | HolderSays::Wish(_)) {
             search.unanswered.get_or_insert_with(|| (now, request.clone()));
         }
         search.leader.or(Some(map.cell(request.cell)?.seats.servers[search.seat]))

@@ -8,7 +8,7 @@
 
 mod leaders;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
@@ -242,6 +242,22 @@ impl Bundles {
         }
         if self.copies.due() <= now {
             self.outbox.extend(self.copies.take_messages(now).into_iter().map(|it| (None, it)));
+        }
+        self.send_wishes();
+    }
+
+    /// Asks the owners for the copies that its bundles' twins lack.
+    fn send_wishes(&mut self) {
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for wish in self.copies.keeper.shelf.take_wishes() {
+            if let Some(owner) = self.held.read().owner_of(wish.hash) {
+                by_owner.entry(owner).or_default().push(wish);
+            }
+        }
+        for (cell, wishes) in by_owner {
+            probe::hit("bundles: a holder wished for a twin");
+            let (session, body) = (self.copies.session(), HolderSays::Wish(wishes));
+            self.outbox.push_back((None, ToGrantor { cell, session, body }));
         }
     }
 

@@ -194,6 +194,8 @@ impl Grantor {
                 link.server().into_iter().for_each(|server| self.accept(now, server, session))
             }
             HolderSays::Closed => self.close(now, session),
+            // It is for the ledger.
+            HolderSays::Wish(_) => {}
             HolderSays::Used(items) => {
                 items.iter().for_each(|&item| self.records.note_used(now, item, link.tags()));
                 self.used.extend(items);

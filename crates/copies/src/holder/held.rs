@@ -153,6 +153,11 @@ impl Held {
         copy.key == key && self.is_current(copy)
     }
 
+    /// The cell that granted the item's copy.
+    pub(crate) fn owner_of(&self, hash: KeyHash) -> Option<huddle_wire::CellId> {
+        self.of_any_session(hash).map(|copy| copy.origin.cell)
+    }
+
     /// The present session.
     pub fn session(&self) -> Session {
         self.session

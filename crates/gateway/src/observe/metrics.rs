@@ -14,10 +14,12 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 23] = [
+const ROUTER_COUNTERS: [RouterMetric; 25] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
+    ("read_bytes", "Bytes of values that servers have sent", |all| all.read_bytes),
+    ("cross_domain_bytes", "Those from other domains", |all| all.read_bytes_from_other_domains),
     ("hashed_fanout", "Servers that hashing would have cost", |all| all.hashed_fanout),
     ("round_trips", "Queries' requests that had to follow one another", |all| all.round_trips),
     ("writes", "Keys set or deleted, failed ones included", |all| all.changes),

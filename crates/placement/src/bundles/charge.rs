@@ -3,7 +3,9 @@
 //! A copy is bought when `forecast reads x (rent - writes x their cost)`, both for one read, exceeds its
 //! price, and it would save more each second than the holder asks for the space.
 
-use huddle_wire::policy::{ClusterPrices, Gain, SeatId, Standing, Summary, Targets, Terms};
+use huddle_wire::policy::{
+    ClusterPrices, Gain, SeatId, SeatPrices, Standing, Summary, Targets, Terms,
+};
 use huddle_wire::{CellId, KeyHash};
 
 use super::rents::{Counts, Rent, Rents, Toward};
@@ -123,15 +125,20 @@ impl<'a> Charge<'a> {
             is_shared,
             is_announced: is_shared || short_rank_of(wanted.hash) <= self.targets.first_rank_max,
         };
-        // What gives way for it would have saved something too.
-        let displaced = match holder.space_price {
-            Gain(0) => 0.0,
-            price => price.value() / (per_second * SPACE_PRICE_SECONDS),
-        };
-        let worth = worth * (1.0 - displaced);
+        let worth = net_of_space(worth, per_second, holder);
         (holder.open
             && (!is_shared || holder.load_percent <= SHARED_LOAD_PERCENT_MAX)
             && worth >= 1.0)
             .then_some((worth, terms))
+    }
+}
+
+/// What is left of the worth of a copy that saves so many visits a second, since what gives way for it would have
+/// saved something too.
+#[inline]
+pub(super) fn net_of_space(worth: f32, per_second: f32, holder: &SeatPrices) -> f32 {
+    match holder.space_price {
+        Gain(0) => worth,
+        price => worth * (1.0 - price.value() / (per_second * SPACE_PRICE_SECONDS)),
     }
 }

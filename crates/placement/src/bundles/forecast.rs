@@ -10,13 +10,16 @@
 use huddle_wire::policy::{Gain, Reached, Standing};
 
 /// The numbers of reads at which copies are counted.
-const STEPS: [u16; 16] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256];
+pub(super) const STEPS: [u16; 16] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256];
 /// The most items that a query lacks at its anchor in each class of size but the last. Guessed.
 const SIZE_CLASS_ITEMS: [u16; 3] = [2, 12, 48];
-const SIZE_CLASSES: usize = SIZE_CLASS_ITEMS.len() + 1;
+pub(super) const SIZE_CLASSES: usize = SIZE_CLASS_ITEMS.len() + 1;
 /// Each [`Standing`], and items that many sets share.
 const KINDS: usize = 4;
 const BINS: usize = KINDS * SIZE_CLASSES * STEPS.len();
+
+/// The class of a copy that sees only part of its set's reads, and so isn't counted.
+pub(super) const UNCOUNTED: u8 = u8::MAX;
 
 /// With no evidence, this share of items is read a second time, and the next share goes on from each
 /// later step. Guessed.
@@ -30,8 +33,17 @@ const COPIES_MAX: f32 = 50_000.0;
 #[inline]
 pub(super) fn class_of(standing: Standing, is_shared: bool, items_lacking: u16) -> u8 {
     let kind = if is_shared { KINDS - 1 } else { standing as usize };
-    let size_class = SIZE_CLASS_ITEMS.iter().filter(|&&most| items_lacking > most).count();
-    (kind * SIZE_CLASSES + size_class) as u8
+    (kind * SIZE_CLASSES + size_class_of(items_lacking)) as u8
+}
+
+#[inline]
+pub(super) fn size_class_of(items: u16) -> usize {
+    SIZE_CLASS_ITEMS.iter().filter(|&&most| items > most).count()
+}
+
+/// The class of a copy of an item that isn't shared.
+pub(super) fn class_of_size(standing: Standing, size_class: usize) -> u8 {
+    (standing as usize * SIZE_CLASSES + size_class) as u8
 }
 
 /// Whether copies of this class were bought for a second holder.

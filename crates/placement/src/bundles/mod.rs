@@ -8,6 +8,7 @@
 //!   `forecast` of further reads pays for it and for its writes, out of a `purse` of permits.
 //! - The holder's [`Shelf`] tells routers of a few keys, keeps a copy through writes while its reads pay
 //!   for them, and drops the least useful when it is full.
+//! - A bundle that is read from several zones, or that lasts, gets further holders (`twins`).
 //! - The market passes on the forecast, and each server's load and price of space (`market/seats.rs`).
 //!
 //! A constant here that is marked as neither guessed nor derived was measured: `journal/bundle-policy.md`.
@@ -18,8 +19,8 @@ pub(crate) mod forecast;
 mod purse;
 mod rents;
 mod shelf;
+pub(crate) mod twins;
 
-pub use self::buyer::Purchase;
 pub(crate) use self::buyer::{Buyer, Verdict};
 pub use self::shelf::Shelf;
 

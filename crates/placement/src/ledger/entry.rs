@@ -5,7 +5,7 @@
 //! also have reached the price, times the market's noise factor, and be statistically significant.
 
 use huddle_wire::CellId;
-use huddle_wire::policy::Gain;
+use huddle_wire::policy::{Gain, Terms};
 
 use super::copying::Copying;
 use super::read_rate::ReadRate;
@@ -52,6 +52,8 @@ const HOT_GAPS_MIN: f32 = 8.0;
 const SHARED_VISITS: f32 = 2.0;
 /// Guessed: four writes in a row end the advice to copy.
 const UNCLAIMED_MAX_VISITS: f32 = 8.0;
+/// A claimed item counts as one of so many that together save a visit, so its target needs the spare load for all. Guessed.
+const CLAIMED_SET_ITEMS: f32 = 100.0;
 
 /// What an item's tag says about its next move.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +70,8 @@ pub(super) enum Stage {
     New,
     /// It has had its one chance of that.
     Considered,
+    /// Its rent is only a holder's [word](Entry::claim).
+    Claimed,
     /// It is in a plan.
     Leaving,
 }
@@ -139,6 +143,17 @@ impl Entry {
         if let Some(nominee) = visit.nominee {
             self.nominate(nominee, gain, 1.0, visit.random);
         }
+    }
+
+    /// Takes the word of a holder in `cell`, which has seen the item's reads, that a move there would save `gain`.
+    pub fn claim(&mut self, millis: u32, cell: CellId, gain: f32, terms: Terms) {
+        let mut counter = RentCounter::new(cell, gain * FORECAST_TRUST);
+        counter.reads = (counter.rent * CLAIMED_SET_ITEMS) as u16;
+        self.counters = [counter, RentCounter::default(), RentCounter::default()];
+        let reads_per_second = 1000.0 / (terms.gap_millis as f32 + 1.0);
+        self.rate = ReadRate::restored(millis, reads_per_second, terms.reads);
+        (self.anchor, self.streak) = (cell, STREAK_IF_SHARED);
+        (self.stage, self.past) = (Stage::Claimed, None);
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use huddle_base::Time;
-use huddle_wire::policy::{Demand, Gain, Queue, Reason};
+use huddle_wire::policy::{Demand, Gain, Purchase, Queue, Reason};
 use huddle_wire::{CellId, KeyHash};
 
 use super::entry::{Entry, Past, Stage};
@@ -29,6 +29,10 @@ const LIVENESS_MIN: f32 = 0.01;
 const ANCHOR_PREFERENCE: f32 = 2.0;
 /// An item that saves a third of a visit on each read is one of the last of its set. Guessed.
 const STRAGGLER_GAIN_VISITS: f32 = 1.0 / 3.0;
+/// A move in the place of twins counts as saving this many times its price. Guessed: other moves come first.
+const WISHED_GAIN_PRICES: f32 = 1.9;
+/// It is made only if the item has stayed for so long, or the holders of two bundles would pull it back and forth. Guessed.
+const CLAIM_SECONDS_MIN: u32 = 3600;
 
 /// An item that would move now, given a permit.
 struct Candidate {
@@ -51,6 +55,22 @@ pub(super) fn may_move(entry: &Entry, threshold: &MoveThreshold, forecast: &[Gai
 }
 
 impl Ledger {
+    /// A holder wishes for a copy of an item at its bundle's twin. If that has no room, the item may move to their cell.
+    pub fn wished(&mut self, now: Time, wish: Purchase) {
+        if !self.is_adaptive || !self.buyer.wished(wish, &self.prices) {
+            return;
+        }
+        let index = self.table.find(wish.hash);
+        let index = index.unwrap_or_else(|| self.table.insert(wish.hash, millis(now)));
+        let entry = self.table.at(index);
+        if entry.stage != Stage::Leaving {
+            let gain = WISHED_GAIN_PRICES * self.threshold.price;
+            entry.claim(millis(now), wish.seat.cell(), gain, wish.terms);
+            self.table.set_due(index, true);
+            self.has_bids = true;
+        }
+    }
+
     pub(super) fn demand_gathering(
         &mut self,
         now: Time,
@@ -129,6 +149,12 @@ impl Ledger {
         let entry = self.table.at(index);
         if entry.past.is_none() {
             let history = MoveHistory::of(holdings.item(hash)?.tag);
+            if entry.stage == Stage::Claimed
+                && history.has_moved_within(CLAIM_SECONDS_MIN, self.prices.seconds)
+            {
+                self.table.remove(hash);
+                return None;
+            }
             entry.past = Some(Past {
                 recent_moves: history.recent_moves_at(self.prices.seconds),
                 was_unanchored: history.recent_moves > 0 && history.motive == Motive::Unanchored,

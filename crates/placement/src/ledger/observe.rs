@@ -158,7 +158,7 @@ impl Ledger {
     fn count_visit(&mut self, summary: &Summary, items: &[KeyHash]) {
         self.load.visited(items.len());
         self.shedding.visit(summary, items);
-        if summary.bundling == Bundling::Probe {
+        if matches!(summary.bundling, Bundling::Probe(_)) {
             return;
         }
         // Each cell of the query counts an equal share, so that the shares add up to the whole.

@@ -11,6 +11,7 @@
 mod cover;
 mod route;
 mod targets;
+mod zones;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -19,6 +20,8 @@ use huddle_wire::policy::{CellPrices, ClusterPrices, SeatId, Summary};
 use huddle_wire::{CellId, KeyHash};
 
 pub use self::route::{Route, SignAt};
+pub use self::zones::Zones;
+use crate::bundles::twins::Thresholds;
 use crate::first_keys::rank_of;
 use crate::load_levels::LoadLevels;
 
@@ -49,6 +52,8 @@ pub struct Planner {
     prices: Arc<ClusterPrices>,
     levels: LoadLevels,
     cells: usize,
+    zones: Zones,
+    twins: Thresholds,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
     /// The cells of the current query, with those counts.
@@ -70,12 +75,19 @@ impl Planner {
         self.cells = cells;
     }
 
+    /// Tells where the servers and this router are.
+    pub fn set_zones(&mut self, zones: Zones) {
+        self.zones = zones;
+        self.price_twins();
+    }
+
     /// Tells of new prices and loads. About once a second is often enough.
     pub fn set_prices(&mut self, prices: &Arc<ClusterPrices>) {
         // Most calls bring nothing new, and threads would contend for the reference count.
         if !Arc::ptr_eq(&self.prices, prices) {
             self.levels = LoadLevels::of(prices);
             self.prices = Arc::clone(prices);
+            self.price_twins();
         }
     }
 

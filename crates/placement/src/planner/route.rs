@@ -6,7 +6,7 @@
 //! Owners don't see the reads that a holder answers. So now and then a query passes a holder by: one that
 //! is busy, so that its set gets a second holder, or one that has the rest of a set, so that the two merge.
 
-use huddle_wire::policy::{SeatId, SeatPrices, Sketch};
+use huddle_wire::policy::{SeatId, SeatPrices, Sketch, Twin};
 use huddle_wire::{CellId, KeyHash};
 
 use super::Planner;
@@ -65,6 +65,10 @@ pub struct Route {
     /// Whether its set has several holders, and whether it has passed them by because they are busy.
     pub(super) has_choice: bool,
     pub(super) is_spilled: bool,
+    /// The twin that its latest probe asks for.
+    pub(super) twin: Option<Twin>,
+    /// Whether the router has left out the signs of holders that it can't ask just now. Those need no twin.
+    pub is_detour: bool,
 }
 
 impl Route {
@@ -112,6 +116,9 @@ impl Planner {
         let owner_load = owners.clone().map(|seat| self.seat(seat).load_percent).max();
         let has_easy_owner = owner_load.is_some_and(|load| route.probes > 0 || load < EASY_PERCENT);
         let most_signs = self.find_holders(route, signs);
+        let is_exposed = sole_owner.is_none() && self.are_holders_exposed();
+        let has_choice = self.are_holders_apart();
+        self.keep_near_holders(sole_owner);
         if has_easy_owner && (route.probes > 0 || self.signed_seats.len() < RELIEVERS_MIN) {
             return None;
         }
@@ -138,7 +145,8 @@ impl Planner {
         let seat = drawn.into_iter().flatten().min_by_key(|&seat| queue(seat));
         let seat = seat.filter(|seat| Some(seat.cell()) != sole_owner)?;
         route.holders.push((seat, 0));
-        route.has_choice |= self.signed_seats.len() > 1;
+        route.has_choice |= has_choice;
+        route.twin = self.lacked_twin(route, seat, is_exposed);
         (route.probes, route.is_probing) = (route.probes + 1, true);
         Some(seat)
     }

@@ -56,7 +56,12 @@ impl Planner {
         if route.is_probing {
             let (items, cells_if_hashed) =
                 (size.min(u16::MAX.into()) as u16, self.cells_if_hashed(size));
-            return Some(Summary { bundling: Bundling::Probe, items, cells_if_hashed, ..summary });
+            return Some(Summary {
+                bundling: Bundling::Probe(route.twin),
+                items,
+                cells_if_hashed,
+                ..summary
+            });
         }
         let mut route = Cow::Borrowed(route);
         if !route.is_described {
@@ -129,12 +134,18 @@ impl Planner {
         let seats = self.prices.bundles.seats.len() as u64;
         let drawn = (0..ANCHOR_TRIES).map(|turn| SeatId((mix(rank ^ turn) % seats) as u16));
         let first = self.seat_in(cell, route);
+        // Routers of all zones must agree on a first holder, or each would buy it a part of the set.
+        let place = |seat| if route.is_spilled { self.zones.nearest(seat) } else { seat };
         let is_quiet = |&seat: &SeatId| {
             let prices = self.seat(seat);
             prices.open
                 && prices.load_percent < QUIET_PERCENT
                 && !(route.is_spilled && seat.cell() == cell)
         };
-        std::iter::once(first).chain(drawn).find(is_quiet).unwrap_or(first)
+        std::iter::once(first)
+            .chain(drawn.clone().map(place))
+            .chain(drawn)
+            .find(is_quiet)
+            .unwrap_or(first)
     }
 }

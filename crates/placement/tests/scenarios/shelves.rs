@@ -34,7 +34,7 @@ fn shelf_with(sets: u32) -> Shelf {
 
 /// Answers a probe for 20 keys with these, and returns what is announced.
 fn probe(shelf: &mut Shelf, now: Time, lent: &[KeyHash]) -> Vec<SignKind> {
-    let summary = Summary { items: 20, bundling: Bundling::Probe, ..Summary::default() };
+    let summary = Summary { items: 20, bundling: Bundling::Probe(None), ..Summary::default() };
     shelf.read(now, Some(&summary), 0, lent);
     shelf.take_news().iter().map(|sign| sign.kind).collect()
 }

@@ -108,6 +108,8 @@ pub enum HolderSays {
     Closed,
     /// These copies have answered reads since its last such report. It gets no answer.
     Used(Vec<KeyHash>),
+    /// It wishes that the cell's ledger would buy these copies for other servers. It gets no answer.
+    Wish(Vec<crate::policy::Purchase>),
 }
 
 /// Some of a holder's copies from one cell: all from the hash that was asked for, up to the `next`.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::{Bid, Ledger, Market, Plan, Purchase, Supply};
+use huddle_placement::{Bid, Ledger, Market, Plan, Supply};
 use huddle_wire::panels::{PANEL_CELLS, PANELS_MIN};
-use huddle_wire::policy::{ClusterPrices, Demand, SeatId, ShelfReport, Summary};
+use huddle_wire::policy::{ClusterPrices, Demand, Purchase, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 
@@ -169,6 +169,12 @@ impl Policy for Adaptive {
             purchases.extend(ledger.purchases());
         }
         purchases
+    }
+
+    fn wished(&mut self, now: Time, owner: CellId, wish: Purchase) -> Vec<Purchase> {
+        let ledger = &mut self.leader(owner).ledger;
+        ledger.wished(now, wish);
+        ledger.purchases()
     }
 
     fn prices(&self) -> Option<&Arc<ClusterPrices>> {

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use huddle_base::Time;
-use huddle_placement::Purchase;
-use huddle_wire::policy::{ClusterPrices, SeatId, ShelfReport, Summary};
+use huddle_wire::policy::{ClusterPrices, Purchase, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 use serde::Serialize;
@@ -55,6 +54,11 @@ impl PolicyName {
 pub trait Policy {
     /// One round of a query was answered. Returns the copies that this has bought.
     fn round(&mut self, _now: Time, _summary: &Summary, _round: &Round) -> Vec<Purchase> {
+        Vec::new()
+    }
+
+    /// A holder wishes for a copy of an item of `owner`. Returns what that buys.
+    fn wished(&mut self, _now: Time, _owner: CellId, _wish: Purchase) -> Vec<Purchase> {
         Vec::new()
     }
 

@@ -8,6 +8,7 @@ mod hard;
 mod proportions;
 mod reference;
 mod rivals;
+mod zones;
 
 use clap::{CommandFactory, FromArgMatches};
 use huddle_placement_sim::{Config, Outcome, replay};

@@ -4,7 +4,7 @@ use crate::{Run, run};
 
 const REAL: &str = "--stands-for-items 200000000 --routers 400 --evidence-bytes 64MiB";
 
-fn real(workload: &str, options: &str) -> Run {
+pub fn real(workload: &str, options: &str) -> Run {
     run(&format!("{workload},hours=1,seed=7"), &format!("{REAL} {options}"))
 }
 

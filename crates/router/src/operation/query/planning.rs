@@ -186,7 +186,7 @@ impl Query {
         }
         let mut signs = renumbered(signs, &positions);
         let Shared { planner, holders, cluster, .. } = shared;
-        let mut choose = |signs: &[SignAt], cluster: &mut Cluster| {
+        let mut choose = |route: &Route, signs: &[SignAt], cluster: &mut Cluster| {
             let (mut route, everything) =
                 (route.clone(), |seat| (seat, (0..keys.len() as u32).collect()));
             let visits = match step {
@@ -202,12 +202,12 @@ impl Query {
             (visits, route)
         };
         // Nearly always all are fit, and a look at each of a best-seller's holders would be dear.
-        let mut chosen = choose(&signs, cluster);
+        let mut chosen = choose(route, &signs, cluster);
         if chosen.0.iter().any(|&(seat, _)| holders.fitness(now, seat, cluster).is_none()) {
             probe::hit("router: a holder was passed over");
-            *is_detour = true;
+            (*is_detour, route.is_detour) = (true, true);
             signs.retain(|sign| holders.may_be_fit(now, sign.seat, cluster));
-            chosen = choose(&signs, cluster);
+            chosen = choose(route, &signs, cluster);
         }
         let mut visits;
         (visits, *route) = chosen;

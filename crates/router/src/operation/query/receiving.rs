@@ -35,6 +35,10 @@ impl Query {
         self.waits.note_ended(now, &sent);
         self.search.ranking.note_answer();
         self.waited = self.waited.max(reply.waited());
+        let bytes = reply.body.value_bytes() as u64;
+        shared.counters.read_bytes += bytes;
+        shared.counters.read_bytes_from_other_domains +=
+            bytes * u64::from(shared.cluster.server(sent.server).is_remote);
         let round = self.rounds.round_of(reply.id);
         let ReplyBody::Read { mut answers, framed, dates, lent, stamps, .. } = reply.body else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);

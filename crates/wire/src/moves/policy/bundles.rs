@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Gain, Traffic};
-use crate::CellId;
+use crate::{CellId, KeyHash};
 
 /// One of a cell's three seats, and so whichever server sits there. Seats are numbered densely, cell by cell.
 #[derive(
@@ -37,10 +37,23 @@ pub enum Bundling {
     /// The query can't use any, so only moves would help it.
     #[default]
     None,
-    /// It asks one holder for all of its keys, without knowing which that has.
-    Probe,
+    /// It asks one holder for all of its keys, without knowing which that has. It may lack a twin of that bundle.
+    Probe(Option<Twin>),
     /// Its items pay rent toward these servers.
     Toward(Targets),
+}
+
+/// A further holder that a router would like a bundle to have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twin {
+    /// Which.
+    pub seat: SeatId,
+    /// It pays once the bundle's copies have had so many reads.
+    pub reads_min: u16,
+    /// The bundle's row in [`BundlePrices::forecast`].
+    pub class: u8,
+    /// What a copy there would save for each read of the bundle, in 255ths of a visit.
+    pub rent: u8,
 }
 
 /// The servers on which a query would like to find its items.
@@ -110,6 +123,17 @@ impl Terms {
         is_shared: false,
         is_announced: true,
     };
+}
+
+/// One copy that a ledger has bought, or that a holder wishes it would buy for a [`Twin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    /// The item.
+    pub hash: KeyHash,
+    /// Its holder.
+    pub seat: SeatId,
+    /// What to tell that.
+    pub terms: Terms,
 }
 
 /// How many copies, bought or only wanted, have reached some number of reads.

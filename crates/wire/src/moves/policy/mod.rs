@@ -5,8 +5,8 @@ mod bundles;
 use serde::{Deserialize, Serialize};
 
 pub use self::bundles::{
-    BundlePrices, Bundling, Reached, SeatId, SeatPrices, ShelfReport, Sketch, Standing, Targets,
-    Terms,
+    BundlePrices, Bundling, Purchase, Reached, SeatId, SeatPrices, ShelfReport, Sketch, Standing,
+    Targets, Terms, Twin,
 };
 use crate::CellId;
 

@@ -13,8 +13,8 @@ mod shape;
 mod ski_rental;
 
 use huddle_base::Time;
-use huddle_placement::Purchase;
 use huddle_wire::CellId;
+use huddle_wire::policy::Purchase;
 use huddle_wire::policy::Summary;
 use huddle_workload::Item;
 
