@@ -139,7 +139,7 @@ impl World {
             PeerMessage::Cell {
                 message:
                     CellMessage::Replica(ReplicaMessage::Linked {
-                        body: Body::Applied(_) | Body::Ping(_),
+                        body: Body::Applied(..) | Body::Ping(_),
                         ..
                     }),
                 ..

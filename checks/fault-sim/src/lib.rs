@@ -30,6 +30,7 @@ mod folder;
 mod foreign;
 mod founding;
 mod freezes;
+mod hot_keys;
 mod network;
 mod operator;
 mod races;
@@ -137,6 +138,8 @@ pub struct Options {
     pub bundles: bool,
     /// Whether the queries beside transactions ask for whole items, as a script does that only reads.
     pub reads_items: bool,
+    /// Whether keys are written so often that most queries are overtaken. Only with a workload of transactions.
+    pub hot_keys: bool,
     /// Whether machines are paused with their clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.

@@ -39,6 +39,9 @@ struct Args {
     /// Have the queries beside transactions ask for whole items, as a script does that only reads.
     #[arg(long)]
     reads_items: bool,
+    /// Write keys so often that most queries are overtaken. Only with a workload of transactions.
+    #[arg(long, conflicts_with_all = ["death", "wide"])]
+    hot_keys: bool,
     /// Pause servers and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
@@ -105,6 +108,7 @@ fn main() -> ExitCode {
         evicts: args.evicts,
         bundles: args.bundles,
         reads_items: args.reads_items,
+        hot_keys: args.hot_keys,
         freezes: args.freezes,
         ambushes: args.ambushes,
         panels: args.panels,

@@ -141,7 +141,7 @@ impl World {
                 other => (other, 0),
             };
             self.network.links[link].to_server.push_back(what);
-            let at = self.now + delay + self.latency();
+            let at = self.now + delay + self.delay_of_request() + self.latency();
             self.schedule(at, Event::AtServer(link));
         }
     }

@@ -9,10 +9,12 @@ use huddle_base::probe;
 use huddle_wire::CellId;
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::stamps::{AskStamps, StampedEntries};
+use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::stamps::{AskStamps, Issued, StampedEntries};
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, ensure};
+use crate::hot_keys;
 use crate::world::{MILLISECOND, Micros, World};
 
 /// In one seed of so many, half of the servers can't reach the first counter.
@@ -54,6 +56,15 @@ impl Stamps {
     }
 }
 
+fn stamps_in(message: &CellMessage) -> &[StampedEntries] {
+    match message {
+        CellMessage::Replica(ReplicaMessage::Linked {
+            body: Body::Applied(_, Some(news)), ..
+        }) => &news.entries,
+        _ => &[],
+    }
+}
+
 impl World {
     /// In some seeds, stamps are often long on their way. Other cells' later entries are then seen first.
     pub fn delay_of_stamps(&mut self, message: &PeerMessage) -> Micros {
@@ -61,6 +72,7 @@ impl World {
             && matches!(message, PeerMessage::Issued(_))
             && self.should_inject(0.5)
         {
+            true if self.has_hot_keys => self.random.random_range(0..hot_keys::DELAY_MAX),
             true => self.random.random_range(0..150 * MILLISECOND),
             false => 0,
         }
@@ -83,12 +95,15 @@ impl World {
         );
         for output in outputs.iter().filter(|_| !is_foreign) {
             match output {
-                Output::Peer(_, PeerMessage::Issued(it)) if it.number != AskStamps::CALL.number => {
-                    let progress = stamps.progress.clone();
-                    stamps.issued.insert((it.first.counter, it.first.count), progress);
+                Output::Peer(_, PeerMessage::Issued(Issued { number, first: Some(first) }))
+                    if *number != AskStamps::CALL.number =>
+                {
+                    stamps.issued.insert((first.counter, first.count), stamps.progress.clone());
                 }
-                Output::Peer(_, PeerMessage::Cell { cell, message: CellMessage::Stamps(news) }) => {
-                    stamps.check((*cell, generation), news.entries)?
+                Output::Peer(_, PeerMessage::Cell { cell, message }) => {
+                    for &entries in stamps_in(message) {
+                        stamps.check((*cell, generation), entries)?;
+                    }
                 }
                 _ => {}
             }

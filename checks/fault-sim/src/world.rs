@@ -153,6 +153,7 @@ pub(crate) struct World {
     pub has_freezes: bool,
     has_bundles: bool,
     pub reads_items: bool,
+    pub has_hot_keys: bool,
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
@@ -195,6 +196,9 @@ impl World {
             Workload::Transactions | Workload::Expiries | Workload::Clocks | Workload::Overwrites
         )
         .then(|| Transactions::plan(&mut scenario, workload, seed));
+        if options.hot_keys {
+            crate::hot_keys::plan(&mut scenario);
+        }
         if options.siblings {
             crate::siblings::plan(&mut scenario);
         }
@@ -238,6 +242,7 @@ impl World {
             has_freezes: options.freezes,
             has_bundles: options.bundles,
             reads_items: options.reads_items,
+            has_hot_keys: options.hot_keys,
             has_siblings: options.siblings,
             ambushes,
             stalls: options.stalls.then(Stalls::default),

@@ -549,6 +549,7 @@ fn every_planted_bug_is_caught() {
             recoveries: RECOVERY_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,
             cutoffs: false,
+            hot_keys: false,
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

@@ -12,6 +12,10 @@ fn usual() -> Options {
     Options { workload, bundles: true, freezes: true, ..Options::default() }
 }
 
+fn hot() -> Options {
+    Options { hot_keys: true, freezes: false, ..usual() }
+}
+
 #[test]
 #[ignore = "long"]
 fn queries_as_of_a_stamp_are_snapshots_and_no_stamp_contradicts_real_time() {
@@ -22,7 +26,7 @@ fn queries_as_of_a_stamp_are_snapshots_and_no_stamp_contradicts_real_time() {
         "stamps: entries went without, since no counter answered",
     ];
     let expiries = Options { workload: Workload::Expiries, reading_threads: true, ..usual() };
-    for (seeds, options) in [(50, usual()), (20, expiries)] {
+    for (seeds, options) in [(30, usual()), (20, expiries), (30, hot())] {
         let tally = run_all(0..seeds, threads(), options);
         assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
         for probe in probes.into_iter().filter(|_| cfg!(debug_assertions)) {
@@ -43,6 +47,8 @@ fn planted_bugs_in_stamps_are_caught() {
         Bug::TakeLateStamp,
         Bug::StampInheritedEntries,
         Bug::ApplyBeforeLeader,
+        Bug::LeaderReadsPastStamp,
+        Bug::WordOmitsStamp,
         Bug::SettleWithOwnStamp,
         Bug::ReadPastLock,
         Bug::BundleKeepsRevoked,
@@ -53,7 +59,12 @@ fn planted_bugs_in_stamps_are_caught() {
         Bug::JudgeByLaterStamp,
         Bug::TakeUnstampedForOld,
     ] {
-        let options = Options { bug: Some(bug), stop_at_first: true, ..usual() };
+        let needs_faults = matches!(
+            bug,
+            Bug::StampWithoutConfirming | Bug::TakeLateStamp | Bug::StampInheritedEntries
+        );
+        let options = if needs_faults { usual() } else { hot() };
+        let options = Options { bug: Some(bug), stop_at_first: true, ..options };
         let found = run_all(0..1000, threads(), options).violations;
         assert!(found.values().any(|it| it.promise == Promise::Serializable), "{bug:?}: {found:?}");
         println!("{bug:?}: {:?}", found.keys());

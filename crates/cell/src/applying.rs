@@ -40,9 +40,11 @@ impl Cell {
         let shares = &self.context.state.shares;
         self.context.replica.note_unsettled(|index| shares.has_any_through(index));
         self.context.replica.advance(now);
+        let mut news = None;
         while let Some(event) = self.context.replica.poll_event() {
             match event {
-                Event::Send(to, message) => {
+                Event::Send(to, mut message) => {
+                    self.context.add_stamp_news(&mut message, &mut news);
                     self.context.send(to, CellMessage::Replica(message));
                     // It shares that message's write.
                     if self.context.replica.leader() == Some(to) {

@@ -26,7 +26,8 @@ impl Cell {
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: CellMessage) {
         let context = &mut self.context;
         match (message, &mut self.leader) {
-            (CellMessage::Replica(message), _) => {
+            (CellMessage::Replica(mut message), _) => {
+                context.take_stamp_news(&mut message);
                 context.replica.handle_message(now, from, message)
             }
             (CellMessage::Move { from: cell, term, sender, messages }, Some(leader))
@@ -96,7 +97,6 @@ impl Cell {
             (CellMessage::Signs(message), _) => {
                 self.signs.handle_message(now, context, &mut self.feed.signs, (from, message));
             }
-            (CellMessage::Stamps(news), _) => context.handle_stamp_news(news),
             (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
             (CellMessage::Move { .. } | CellMessage::Detour { .. }, _) | (_, None) => {}
         }
@@ -247,6 +247,7 @@ impl Cell {
     /// What was on its way to that server may have been lost with a connection.
     pub fn handle_broken_link(&mut self, server: ServerId) {
         self.context.replica.handle_broken_link(server);
+        self.context.stamps.give_up_counter(server);
     }
 
     /// Nobody listens at that server's peer port.

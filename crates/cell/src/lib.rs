@@ -252,7 +252,7 @@ impl Cell {
         if self.context.has_unpromised_capacity() {
             self.context.cramped_through = self.context.replica.last_index();
         }
-        self.context.advance_stamps(now);
+        self.context.advance_stamps(now, &self.pending);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);

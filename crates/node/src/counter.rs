@@ -18,9 +18,10 @@ impl Counter {
         Self { next: Stamp { counter, count: 1 } }
     }
 
-    pub fn issue(&mut self, AskStamps { number, count }: AskStamps) -> Issued {
+    /// It refuses while its server `is_stopping`, so that no write is waiting for it when that exits.
+    pub fn issue(&mut self, AskStamps { number, count }: AskStamps, is_stopping: bool) -> Issued {
         let first = self.next;
         self.next = first.plus(count.into());
-        Issued { number, first }
+        Issued { number, first: (!is_stopping).then_some(first) }
     }
 }

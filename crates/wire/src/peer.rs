@@ -19,7 +19,7 @@ use crate::founding::Sender;
 use crate::moves::MoveMessage;
 use crate::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use crate::signs::SignMessage;
-use crate::stamps::{AskStamps, Issued, StampNews};
+use crate::stamps::{AskStamps, Issued};
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
@@ -158,7 +158,7 @@ impl PeerMessage {
                 ..
             }
             | Self::CoordinatorReplica(ReplicaMessage::Linked { body, .. }) => match body {
-                Body::Raft(RaftMessage::Append { .. }) | Body::Applied(_) | Body::Pulled(_) => {
+                Body::Raft(RaftMessage::Append { .. }) | Body::Applied(..) | Body::Pulled(_) => {
                     Precedence::InOrder
                 }
                 Body::Parcel { .. } => Precedence::Unordered,
@@ -223,8 +223,6 @@ pub enum CellMessage {
     Signs(SignMessage),
     /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own.
     Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
-    /// From a leader to its followers.
-    Stamps(StampNews),
 }
 
 /// Something for the shell to send.

@@ -238,8 +238,8 @@ pub enum Body {
     /// sender's log, synced or not, and `asked` is there if it wants a read lease: its clock, plus an
     /// offset that differs in each incarnation.
     Pong { sent: Time, last: Position, asked: Option<Time>, promises: bool },
-    /// The leader has applied this entry, so followers may.
-    Applied(Position),
+    /// The leader has applied this entry, so followers may. A cell adds the stamps of the entries since the last.
+    Applied(Position, Option<Box<crate::stamps::StampNews>>),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
     /// From a replica whose exclusion records the receiver may lack.

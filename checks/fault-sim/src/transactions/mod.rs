@@ -254,9 +254,16 @@ impl World {
 
     fn begin_transaction(&mut self, router: usize) -> Checked {
         let (open, number) = (self.transactions().commits.len(), self.transactions().calls.len());
-        let Some(number) = u16::try_from(number).ok().filter(|_| open < OPEN_COMMITS_MAX) else {
+        let open_max = OPEN_COMMITS_MAX << u8::from(self.has_hot_keys);
+        let Some(number) = u16::try_from(number).ok().filter(|_| open < open_max) else {
             return Ok(());
         };
+        if self.has_hot_keys && self.random.random_bool(0.7) {
+            let list = self.random.random_range(LISTS);
+            let append =
+                step("append", &self.clients.keys[list], Some(number.to_le_bytes().into()));
+            return self.commit_steps(router, vec![append], (Vec::new(), vec![list]), false);
+        }
         if self.transactions().overwrites && self.random.random_bool(0.9) {
             let steps =
                 overwrites::steps(&mut self.random, &self.clients.keys[LISTS.end..], number);

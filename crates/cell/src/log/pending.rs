@@ -19,6 +19,7 @@ use huddle_wire::word::Word;
 
 use crate::log::last_changes::ChangeLog;
 use crate::log::reliances::Reliances;
+use crate::stamps::needs_stamp;
 
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
 const SHARED_ITEMS_MAX: usize = 4096;
@@ -40,6 +41,8 @@ pub(crate) struct Pending {
     in_order: VecDeque<(u64, KeyHash)>,
     /// The last of them that may set its expiry.
     last_expiry_index: SeededMap<KeyHash, u64>,
+    /// The unapplied entries that need no stamp, in order.
+    unstamped: VecDeque<u64>,
     /// The last unapplied entry that gives slots away.
     slots_index: Option<u64>,
     /// The last unapplied entry that sets the capacity, and the least that any of them sets.
@@ -63,6 +66,7 @@ impl Pending {
             self.changes.begin_entry(position(entry));
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
+            self.unstamped.extend((!needs_stamp(&command)).then_some(entry.index));
             let is_getting_expiry = |key: &[u8]| {
                 self.last_expiry_index.contains_key(&KeyHash::of(key))
                     || state.shares.sets_expiry(key)
@@ -130,6 +134,7 @@ impl Pending {
 
     pub fn applied(&mut self, index: u64) {
         self.reliances.applied(index);
+        while self.unstamped.pop_front_if(|at| *at <= index).is_some() {}
         while let Some((at, hash)) = self.in_order.pop_front_if(|(at, _)| *at <= index) {
             if self.last_expiry_index.get(&hash) == Some(&at) {
                 self.last_expiry_index.remove(&hash);
@@ -143,6 +148,10 @@ impl Pending {
         self.capacity = self.capacity.filter(|&(at, _)| at > index);
         self.fences.retain(|&(at, _)| at > index);
         self.seal_index = self.seal_index.filter(|&at| at > index);
+    }
+
+    pub fn needs_stamp(&self, index: u64) -> bool {
+        self.unstamped.binary_search(&index).is_err()
     }
 
     pub fn fences(&self) -> impl Iterator<Item = Fence> {

@@ -4,12 +4,14 @@ use huddle_base::Time;
 use huddle_state::Applied;
 use huddle_wire::ServerId;
 use huddle_wire::commit::shares::CommitId;
-use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::stamps::{Issued, StampNews};
 
 use super::context::Context;
+use super::pending::Pending;
 use crate::Cell;
-use crate::stamps::{Output, Recent};
+use crate::stamps::Recent;
 
 impl Context {
     /// Forgets all stamps and changes, since a log may no longer have the entries that it had.
@@ -25,28 +27,37 @@ impl Context {
         (index, settled): (u64, Option<CommitId>),
         applied: &Applied,
     ) {
-        let changes = self.state.written.iter_mut().flat_map(|it| it.drain(..));
-        self.stamps.remember(now, (self.state.id, index), (settled, applied), changes);
+        if let Some(written) = &mut self.state.written {
+            self.stamps.remember(
+                now,
+                (self.state.id, index),
+                (settled, applied),
+                written.drain(..),
+            );
+        }
     }
 
-    pub fn handle_stamp_news(&mut self, news: StampNews) {
-        self.stamps.handle_news(news, self.replica.term());
+    /// A leader's word to apply entries carries their stamps. `news` is what it has just told its other follower.
+    pub fn add_stamp_news(&mut self, message: &mut ReplicaMessage, news: &mut Option<StampNews>) {
+        if let ReplicaMessage::Linked { body: Body::Applied(_, place), .. } = message {
+            *place = Some(news.get_or_insert_with(|| self.stamps.take_news()).clone().into());
+        }
+    }
+
+    /// That of another term may be of a log that has since been cut.
+    pub fn take_stamp_news(&mut self, message: &mut ReplicaMessage) {
+        if let ReplicaMessage::Linked { term, body: Body::Applied(_, news), .. } = message
+            && let Some(news) = news.take().filter(|_| *term == self.replica.term())
+        {
+            self.stamps.handle_news(*news);
+        }
     }
 
     /// Call it before entries are applied.
-    pub fn advance_stamps(&mut self, now: Time) {
-        for output in self.stamps.advance(now, (&self.map, self.config.seed), &mut self.replica) {
-            match output {
-                Output::Ask(to, request) => {
-                    self.send_to_server(to, PeerMessage::AskStamps(request))
-                }
-                Output::TellFollowers(news) => {
-                    let (me, seats) = (self.config.me, self.replica.seats().servers);
-                    for follower in seats.into_iter().filter(|&it| it != me) {
-                        self.send(follower, CellMessage::Stamps(news.clone()));
-                    }
-                }
-            }
+    pub fn advance_stamps(&mut self, now: Time, pending: &Pending) {
+        let (terms, log) = ((&*self.map, self.config.seed), (&mut self.replica, pending));
+        for (counter, request) in self.stamps.advance(now, terms, log) {
+            self.send_to_server(counter, PeerMessage::AskStamps(request));
         }
     }
 }

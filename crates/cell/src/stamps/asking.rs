@@ -2,7 +2,8 @@
 //!
 //! It asks for all that are committed, with one request at a time, and makes readers of their keys wait from then on.
 //! A check then confirms that it still led after the stamps were issued, so nobody else had applied those entries.
-//! If all that takes too long, or no counter answers, the entries go without.
+//! If all that takes too long, or no counter answers, the entries go without. A counter that is stopping, or whose
+//! link has broken, is given up at once, and the next is asked.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use huddle_wire::stamps::{AskStamps, Issued, Stamp, StampedEntries};
 use huddle_wire::{KeyHash, Map, ServerId};
 
 use super::counters::Counters;
+use crate::log::pending::Pending;
 
 /// Guessed: as long as a write waits for a silent holder.
 const WAIT_MAX: Duration = Duration::from_millis(200);
@@ -35,6 +37,8 @@ pub(super) struct Asking {
 }
 
 struct Request {
+    /// None if it is to be sent anew.
+    counter: Option<ServerId>,
     number: u64,
     last_index: u64,
     until: Time,
@@ -62,26 +66,50 @@ impl Asking {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.request.as_ref().map_or(Time::NEVER, |it| it.until)
+        let timeout = |it: &Request| if it.counter.is_some() { it.until } else { Time::ZERO };
+        self.request.as_ref().map_or(Time::NEVER, timeout)
     }
 
     pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
+        let Some(first) = it.first else { return self.give_up(from) };
         self.counters.note_answer(from);
         let is_awaited = |request: &&mut Request| {
             (request.number == it.number || planted::is_on(Bug::TakeLateStamp) && it.number != 0)
                 && request.issued.is_none()
         };
         if let Some(request) = self.request.as_mut().filter(is_awaited) {
-            request.issued = Some((it.first, replica.request_read_check(now)));
+            request.issued = Some((first, replica.request_read_check(now)));
         }
     }
 
-    pub fn advance(&mut self, now: Time, map: &Map, replica: &mut Replica) -> Vec<Output> {
+    pub fn give_up(&mut self, server: ServerId) {
+        self.counters.doubt(server);
+        if let Some(request) = self.request.as_mut().filter(|it| it.issued.is_none()) {
+            request.counter.take_if(|it| *it == server);
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Time,
+        map: &Map,
+        replica: &mut Replica,
+        pending: &Pending,
+    ) -> Vec<Output> {
         let mut outputs = Vec::from_iter(self.end_request(now, replica).map(Output::Stamped));
         let last_index = match planted::is_on(Bug::StampBeforeQuorum) {
             true => replica.last_index(),
             false => replica.committed(),
         };
+        // Its entries have waited already.
+        let until =
+            self.request.take_if(|it| it.counter.is_none()).map_or(now + WAIT_MAX, |it| it.until);
+        while self.request.is_none()
+            && self.cleared < last_index
+            && !pending.needs_stamp(self.cleared + 1)
+        {
+            self.cleared += 1;
+        }
         let is_due = self.request.is_none() && self.cleared < last_index;
         if map.live_cells().nth(1).is_none() {
             // One log is in order by itself, so its entries wait for nothing.
@@ -104,8 +132,13 @@ impl Asking {
                 let count = u32::try_from(last_index - self.cleared).unwrap_or(u32::MAX);
                 let (number, last_index) = (self.last_number + 1, self.cleared + u64::from(count));
                 self.last_number = number;
-                self.request =
-                    Some(Request { number, last_index, until: now + WAIT_MAX, issued: None });
+                self.request = Some(Request {
+                    counter: Some(counter),
+                    number,
+                    last_index,
+                    until,
+                    issued: None,
+                });
                 replica.keep_readers_for(last_index);
                 outputs.push(Output::Ask(counter, AskStamps { number, count }));
             }

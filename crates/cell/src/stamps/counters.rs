@@ -55,6 +55,10 @@ impl Counters {
         self.candidates.iter_mut().for_each(|it| it.1 |= it.0 == from);
     }
 
+    pub fn doubt(&mut self, server: ServerId) {
+        self.candidates.iter_mut().for_each(|it| it.1 &= it.0 != server);
+    }
+
     /// The others may have gone with the chosen one, and no write is to wait for a second.
     pub fn doubt_all(&mut self) {
         self.candidates.iter_mut().for_each(|it| it.1 = false);

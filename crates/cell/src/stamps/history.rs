@@ -77,6 +77,10 @@ impl History {
         self.forget_old(now);
     }
 
+    pub(super) fn has_old(&self, now: Time) -> bool {
+        self.in_order.front().is_some_and(|it| it.0 + KEPT_FOR <= now)
+    }
+
     pub(super) fn forget_old(&mut self, now: Time) {
         while let Some((_, hash, index, bytes)) =
             self.in_order.pop_front_if(|it| self.bytes > BYTES_MAX || it.0 + KEPT_FOR <= now)

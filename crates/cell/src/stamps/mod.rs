@@ -25,18 +25,21 @@ use huddle_base::{Time, UnixMillis};
 use huddle_copies::Lock;
 use huddle_replica::Replica;
 use huddle_state::{Applied, Command, CommitCommand};
-use huddle_wire::commit::shares::{CommitId, Outcome};
+use huddle_wire::commit::shares::{CommitId, Outcome, Verdict};
 use huddle_wire::stamps::{AskStamps, Change, Effect, Issued, StampNews};
 use huddle_wire::{CellId, Map, ServerId};
 
-use self::asking::Asking;
+use self::asking::{Asking, Output};
 pub use self::counters::counter_candidates;
 use self::entries::EntryStamps;
 use self::history::History;
 pub(crate) use self::history::{Gap, PastVersion};
+use crate::log::pending::Pending;
 
 /// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
 const DECISIONS_MAX: usize = 4096;
+/// A leader that can apply nothing keeps no more for its next news. Guessed likewise.
+const UNTOLD_MAX: usize = 4096;
 
 /// What reads need. Reading threads share it, and may see more than their table shows.
 #[derive(Default)]
@@ -52,14 +55,7 @@ pub(crate) struct Stamps {
     /// When the commits took effect whose shares are about to be settled here, and the same in order of arrival.
     decisions: BTreeMap<CommitId, Effect>,
     in_order: VecDeque<CommitId>,
-    /// Those that a leader has yet to tell its followers.
-    untold: Vec<(CommitId, Effect)>,
-}
-
-/// What a leader is to send.
-pub(crate) enum Output {
-    Ask(ServerId, AskStamps),
-    TellFollowers(StampNews),
+    untold: StampNews,
 }
 
 impl Stamps {
@@ -77,45 +73,54 @@ impl Stamps {
         }
     }
 
-    /// Call it before entries are applied. `seed` is different in each process.
+    /// Call it before entries are applied. `seed` is different in each process. Gives what to send to counters.
     pub fn advance(
         &mut self,
         now: Time,
         (map, seed): (&Map, u64),
-        replica: &mut Replica,
-    ) -> Vec<Output> {
-        self.recent.write().history.forget_old(now);
+        (replica, pending): (&mut Replica, &Pending),
+    ) -> Vec<(ServerId, AskStamps)> {
+        if self.recent.read().history.has_old(now) {
+            self.recent.write().history.forget_old(now);
+        }
         let term = replica.leads().then(|| replica.term());
         if self.asking.as_ref().map(|it| it.term) != term {
             self.asking = term.map(|term| Asking::new(term, seed, replica));
+            self.untold = StampNews::default();
         }
         let Some(asking) = &mut self.asking else { return Vec::new() };
-        let (term, outputs) = (asking.term, asking.advance(now, map, replica));
-        let pass_on = |output| match output {
-            asking::Output::Ask(counter, request) => Output::Ask(counter, request),
-            asking::Output::Stamped(entries) => {
-                self.recent.write().entries.add(entries);
-                let decisions = std::mem::take(&mut self.untold);
-                Output::TellFollowers(StampNews { term, entries, decisions })
+        let mut requests = Vec::new();
+        for output in asking.advance(now, map, replica, pending) {
+            match output {
+                Output::Ask(counter, request) => requests.push((counter, request)),
+                Output::Stamped(entries) => {
+                    self.recent.write().entries.add(entries);
+                    self.untold
+                        .entries
+                        .extend((self.untold.entries.len() < UNTOLD_MAX).then_some(entries));
+                }
             }
-        };
-        outputs.into_iter().map(pass_on).collect()
+        }
+        requests
     }
 
     pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
         self.asking.iter_mut().for_each(|asking| asking.handle_issued(now, from, it, replica));
     }
 
-    /// Takes a leader's news. That of another term may be of a log that has since been cut.
-    pub fn handle_news(
-        &mut self,
-        StampNews { term, entries, decisions }: StampNews,
-        own_term: u64,
-    ) {
-        if term == own_term {
-            self.recent.write().entries.add(entries);
-            decisions.into_iter().for_each(|(commit, effect)| self.keep_decision(commit, effect));
-        }
+    /// What was sent to that server may have been lost.
+    pub fn give_up_counter(&mut self, server: ServerId) {
+        self.asking.iter_mut().for_each(|asking| asking.give_up(server));
+    }
+
+    /// What a leader has yet to tell its followers.
+    pub fn take_news(&mut self) -> StampNews {
+        std::mem::take(&mut self.untold)
+    }
+
+    pub fn handle_news(&mut self, StampNews { entries, decisions }: StampNews) {
+        entries.into_iter().for_each(|it| self.recent.write().entries.add(it));
+        decisions.into_iter().for_each(|(commit, effect)| self.keep_decision(commit, effect));
     }
 
     /// Remembers the changes of an entry of `cell` that has just been applied, and has `settled` that commit's shares.
@@ -124,8 +129,11 @@ impl Stamps {
         now: Time,
         (cell, index): (CellId, u64),
         (settled, applied): (Option<CommitId>, &Applied),
-        changes: impl Iterator<Item = (Bytes, Change)>,
+        changes: impl ExactSizeIterator<Item = (Bytes, Change)>,
     ) {
+        if changes.len() == 0 {
+            return;
+        }
         let effect = match (settled, applied) {
             (Some(commit), _) => self.decisions.get(&commit).copied(),
             (None, Applied::Commit(Some(done @ Outcome::Done { .. }))) => self.effect_of(done),
@@ -150,11 +158,11 @@ impl Stamps {
         Some(Effect { stamp: self.recent.read().entries.of(index)?, relied })
     }
 
-    /// A router has brought a decision's effect, with a share's verdict.
+    /// A router or the deciding cell has brought a decision's effect, with a share's verdict.
     pub fn hear_decision(&mut self, commit: CommitId, effect: Effect) {
         self.keep_decision(commit, effect);
-        if self.untold.len() < DECISIONS_MAX {
-            self.untold.push((commit, effect));
+        if self.untold.decisions.len() < UNTOLD_MAX {
+            self.untold.decisions.push((commit, effect));
         }
     }
 
@@ -165,6 +173,23 @@ impl Stamps {
         if self.in_order.len() > DECISIONS_MAX {
             self.in_order.pop_front().and_then(|oldest| self.decisions.remove(&oldest));
         }
+    }
+}
+
+/// The steps of a commit across cells change no key, but for its decision and what settles that. A proof may have an
+/// item adopted.
+pub(crate) fn needs_stamp(command: &Command) -> bool {
+    match command {
+        Command::Commit(CommitCommand::Prepare { share, .. }) => !share.proofs.is_empty(),
+        Command::Commit(
+            CommitCommand::Settle { verdict: Verdict::Abort, .. }
+            | CommitCommand::Cancel(_)
+            | CommitCommand::Reserve { .. }
+            | CommitCommand::Confirm(_)
+            | CommitCommand::Forget { .. }
+            | CommitCommand::ForgetHeard { .. },
+        ) => false,
+        _ => true,
     }
 }
 

@@ -84,7 +84,7 @@ impl Writing<'_> {
         let is_checked =
             |rank| self.committing.as_ref().is_some_and(|it| it.holders.has_turn(rank));
         match request {
-            CommitRequest::Lock { keys, rank, hold, .. }
+            CommitRequest::Lock { keys, rank, hold, is_shared: false, .. }
                 if !hold.is_zero() && !is_checked(*rank) =>
             {
                 Some(

@@ -226,7 +226,7 @@ impl Node {
                 }
             }
             PeerMessage::AskStamps(request) => {
-                let issued = self.counter.issue(request);
+                let issued = self.counter.issue(request, self.stopping.is_some());
                 self.send(from, PeerMessage::Issued(issued));
             }
             PeerMessage::Issued(issued) => {

@@ -267,7 +267,7 @@ fn with_unapplied_write() -> (Shop, u32, u32) {
         Packet::Peer { to, message: PeerMessage::Cell { message, .. }, .. } => {
             to.0 == follower
                 && matches!(message, CellMessage::Replica(ReplicaMessage::Linked { body, .. })
-                    if matches!(body, Body::Applied(_) | Body::Ping(_)))
+                    if matches!(body, Body::Applied(..) | Body::Ping(_)))
         }
         _ => false,
     });

@@ -151,10 +151,12 @@ impl Replica {
 
         self.peers().into_iter().for_each(|peer| self.consensus.send_entries(peer));
         self.take_raft_output();
+        // A ping says that too, but carries no stamps.
+        for peer in self.peers().into_iter().filter(|_| has_applied_more) {
+            self.send(peer, Body::Applied(self.applied, None));
+        }
         if pings {
             self.send_pings();
-        } else if has_applied_more {
-            self.peers().into_iter().for_each(|peer| self.send(peer, Body::Applied(self.applied)));
         }
         if hands_over {
             self.hand_over();

@@ -268,7 +268,7 @@ impl Replica {
             Body::Needed(is_needed) => self.relief.note_needed(now, self.config.timing, is_needed),
             Body::WaitsToStop => self.handle_waits_to_stop(peer),
             Body::Stops => self.handle_stops(peer),
-            Body::Applied(position) => self.handle_applied(term, position),
+            Body::Applied(position, _) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
             Body::LogEnd { check, last, applied } => {

@@ -426,7 +426,7 @@ fn nonsense(group: &mut Group) -> Body {
             misses_third: pre_vote,
         }),
         6 => Body::Pong { sent, last: position, asked: Some(sent), promises: true },
-        7 => Body::Applied(position),
+        7 => Body::Applied(position, None),
         8 => Body::Resigned { successor: pre_vote },
         9 => Body::Pull(Pull::Entries(position)),
         10 => Body::Pull(Pull::Page { transfer: first, number: second }),

@@ -81,8 +81,8 @@ impl AskStamps {
 pub struct Issued {
     /// From the request.
     pub number: u64,
-    /// The others follow it.
-    pub first: Stamp,
+    /// The others follow it. None if the counter's server is stopping.
+    pub first: Option<Stamp>,
 }
 
 /// The stamps of some consecutive entries of one log.
@@ -96,14 +96,12 @@ pub struct StampedEntries {
     pub first: Stamp,
 }
 
-/// From a leader to its followers, before it tells them to apply the entries.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// From a leader to its followers, with the word to apply the entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StampNews {
-    /// The leader's term.
-    pub term: u64,
-    /// The entries.
-    pub entries: StampedEntries,
-    /// The decisions that the leader has heard of since its last news. Entries are about to settle their shares.
+    /// Those that have got stamps since its last news.
+    pub entries: Vec<StampedEntries>,
+    /// The decisions that it has heard of since then. Entries are about to settle their shares.
     pub decisions: Vec<(CommitId, Effect)>,
 }
 

@@ -107,7 +107,7 @@ impl Committing {
             {
                 self.answer(context, from, id);
             }
-            ShareMessage::Settle(id, verdict, others)
+            ShareMessage::Settle(id, verdict, effect, others)
                 if id.commit.decider == from || verdict != Verdict::Abort =>
             {
                 let prepared_at = match verdict {
@@ -116,6 +116,7 @@ impl Committing {
                 };
                 if self.holders.has(id) || prepared_at > Some(context.replica.applied()) {
                     probe::hit("cell: a share was settled without its router");
+                    effect.into_iter().for_each(|it| context.stamps.hear_decision(id.commit, it));
                     let asker = prepared_at.map_or(Asker::Nobody, |_| Asker::Teller(from, id));
                     let _it_is_asked_again = self.settle(context, (id, verdict, others), asker);
                 } else if prepared_at.is_some()
@@ -261,7 +262,7 @@ impl Committing {
                 context.outbox.try_next_seat(&context.map, share.cell, self.verdicts.tidyings);
                 let message = match id.commit.decider == context.state.id {
                     true => own_verdict(context, id, verdict),
-                    false => ShareMessage::Settle(id, verdict, Vec::new()),
+                    false => ShareMessage::Settle(id, verdict, None, Vec::new()),
                 };
                 self.send_again(context, share.cell, message);
             }
@@ -274,7 +275,9 @@ fn own_verdict(context: &Context, id: ShareId, mut verdict: Verdict) -> ShareMes
     if let Verdict::Commit { decided_at, expiry_seen, .. } = &mut verdict {
         *expiry_seen = context.state.expiry_seen_at(*decided_at).min(*expiry_seen);
     }
-    ShareMessage::Settle(id, verdict, context.state.outcomes.others(id))
+    let outcome = context.state.outcomes.outcome(context.replica.table(), id.commit);
+    let effect = outcome.and_then(|it| context.stamps.effect_of(&it));
+    ShareMessage::Settle(id, verdict, effect, context.state.outcomes.others(id))
 }
 
 fn forget_heard(context: &mut Context, decider: CellId, through: u64) {

@@ -144,6 +144,68 @@ fn large_ones_are_locked_in_the_last_attempt() {
     assert!(read_lists(2, 2000) > 0 && read_lists(3, 2000) > 0);
 }
 
+/// Their commits rely on expiries that are near, so no earlier version will do.
+#[test]
+fn rate_limiters_that_are_written_constantly_are_answered() {
+    for (cells, window_millis) in [(2, "1000"), (3, "1000"), (3, "100"), (4, "15")] {
+        let (mut shop, keys) = open(cells);
+        let count = |key| {
+            Commit::of(vec![step("incr", key, &[]), step("pexpire", key, &[window_millis, "nx"])])
+        };
+        let writes = Vec::from_iter(keys.iter().map(count));
+        for answered in query_beside(&mut shop, &writes, values_of(&keys)) {
+            assert!(!answered.found.contains(&Found::Unreachable), "{window_millis}: {answered:?}");
+        }
+    }
+}
+
+/// Each connection has its own delays, so the cells let queries and writes take turns at different times.
+#[test]
+fn many_queries_share_their_locks_and_keep_no_write_out() {
+    use rand::{Rng, SeedableRng};
+    for spans_cells in [false, true] {
+        let ((mut shop, keys), item) = (open(3), "x".repeat(100));
+        shop.commit(on_all("rpush", &keys, &vec![&item[..]; 2000])).unwrap();
+        let mut writes = [each("rpush", &keys, &[&item]), each("lpop", &keys, &[])].concat();
+        writes.extend(spans_cells.then(|| on_all("lset", &keys, &["0", &item])));
+        let (mut random, mut delayed) = (rand::rngs::SmallRng::seed_from_u64(1), Vec::new());
+        let mut last_due = std::collections::BTreeMap::new();
+        let (end, mut clients) = (shop.now + seconds(4), [None::<(Ticket, _)>; 60]);
+        while shop.now < end {
+            let now = shop.now;
+            for (number, client) in clients.iter_mut().enumerate() {
+                match client.map(|(it, began)| (shop.finished.remove(&it), now - began)) {
+                    Some((None, _)) => continue,
+                    Some((Some(Output::Answered(_, answered)), _)) => {
+                        assert!(!answered.found.contains(&Found::Unreachable), "{answered:?}")
+                    }
+                    Some((Some(Output::Committed(_, ended, _)), took)) => {
+                        assert!(ended.is_ok() && took < seconds(1), "{ended:?} after {took:?}")
+                    }
+                    other => assert!(other.is_none(), "{other:?}"),
+                }
+                let ticket = match number {
+                    0..20 => shop.begin(writes[number % writes.len()].clone()),
+                    _ => shop.router().query(now, lengths_of(&keys)()).unwrap(),
+                };
+                *client = Some((ticket, now));
+            }
+            for packet in std::mem::take(&mut shop.network) {
+                let mut due = now;
+                if let Packet::Request(connection, _) = packet {
+                    let last = last_due.entry(connection).or_insert(now);
+                    *last = (*last).max(now + seconds(random.random_range(0..4)) / 1000);
+                    due = *last;
+                }
+                delayed.push((due, packet));
+            }
+            shop.network.extend(delayed.extract_if(.., |it| it.0 <= now).map(|it| it.1));
+            shop.step();
+        }
+        assert!(shop.router().counters().queries_held > 100);
+    }
+}
+
 #[test]
 #[cfg(debug_assertions)]
 fn without_the_lock_they_fail_and_give_no_answers_that_may_not_go_together() {
@@ -155,7 +217,7 @@ fn without_the_lock_they_fail_and_give_no_answers_that_may_not_go_together() {
 }
 
 #[test]
-fn a_write_takes_two_more_round_trips_and_six_more_messages() {
+fn a_write_takes_two_more_round_trips_and_four_more_messages() {
     let cost = |cells: u32| {
         let (mut shop, keys) = open(cells);
         let write = on_all("set", &keys[..1], &["1"]);
@@ -170,7 +232,20 @@ fn a_write_takes_two_more_round_trips_and_six_more_messages() {
     };
     // The only cell waits for no stamp, and each hop takes a millisecond.
     let (without, with) = (cost(1), cost(2));
-    assert_eq!((with.0 - without.0, with.1), (Duration::from_millis(4), 6));
+    assert_eq!((with.0 - without.0, with.1), (Duration::from_millis(4), 4));
+}
+
+#[test]
+fn a_commit_across_cells_waits_for_the_stamp_of_its_decision_alone() {
+    let (mut shop, keys) = open(2);
+    shop.commit(on_all("incr", &keys, &[])).unwrap();
+    shop.run(seconds(1));
+    let (ticket, mut requests) = (shop.begin(on_all("incr", &keys, &[])), 0);
+    while !shop.network.iter().any(is_settle) {
+        shop.step();
+        requests += shop.network.iter().filter(|it| is_request_for_stamps(it)).count();
+    }
+    assert!(requests == 1 && shop.end(ticket).is_ok());
 }
 
 fn is_of_stamps(packet: &Packet) -> bool {
@@ -179,11 +254,10 @@ fn is_of_stamps(packet: &Packet) -> bool {
         Packet::Peer { message: PeerMessage::Cell { cell, message }, .. } if cell.0 == 0 => {
             matches!(
                 message,
-                CellMessage::Stamps(_)
-                    | CellMessage::Replica(ReplicaMessage::Linked {
-                        body: Body::AskLogEnd { .. } | Body::LogEnd { .. },
-                        ..
-                    })
+                CellMessage::Replica(ReplicaMessage::Linked {
+                    body: Body::AskLogEnd { .. } | Body::LogEnd { .. },
+                    ..
+                })
             )
         }
         Packet::Peer { message, .. } => {
@@ -232,6 +306,32 @@ fn the_death_of_the_counter_delays_no_write_by_300_ms_and_the_next_takes_over() 
     assert!((200..300).contains(&slowest.as_millis()), "{slowest:?}");
     let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
     assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
+}
+
+#[test]
+fn a_counter_that_stops_or_whose_links_break_delays_no_write() {
+    let stop = |shop: &mut Shop, counter| {
+        let now = shop.now;
+        shop.node(counter).resign(now);
+        assert!(slowest_write(shop, &shop.spread_keys()) < Duration::from_millis(20));
+        shop.kill(counter);
+    };
+    let crash = |shop: &mut Shop, counter| {
+        shop.kill(counter);
+        let keys = shop.spread_keys();
+        each("incr", &keys, &[]).into_iter().for_each(|it| _ = shop.begin(it));
+        shop.wait_until("it is asked", |it| it.network.iter().any(is_request_for_stamps));
+        (0..counter)
+            .for_each(|it| shop.node(it).handle_broken_link(huddle_wire::ServerId(counter)));
+    };
+    for end in [stop, crash] {
+        let (mut shop, keys) = open(3);
+        slowest_write(&mut shop, &keys);
+        end(&mut shop, 9);
+        assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(20));
+        let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
+        assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
+    }
 }
 
 #[test]

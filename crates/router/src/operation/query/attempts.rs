@@ -4,12 +4,14 @@
 //! rounds usually do. A server that can't tell gives its latest answer instead, and the next round makes the others go
 //! with that one.
 //!
-//! Two rounds make an *attempt*. If stamps are lacking, the last attempt first pauses, so that leaders can find another
-//! counter. Otherwise it first locks its keys, since several can't be told as of a stamp, as large collections can't.
-//! What is still in doubt after it has no answer.
+//! If three rounds haven't done, several keys can't be told as of a stamp: large collections, or keys that keep expiring,
+//! which cells don't delete at one instant. So the *last attempt* locks its keys. One round then finds the latest cell's
+//! time, the next has all cells reach it, and the last confirms that.
 //!
-//! No stamp helps with keys that keep expiring, since cells don't delete them at one instant. They are locked a round
-//! sooner: one round then finds the latest cell's time, the next has all cells reach it, and the last confirms that.
+//! If stamps are lacking, all queries meet that at once, and their locks would stop the writers of every hot key. So they
+//! make a fourth round, and then pause while leaders find another counter.
+//!
+//! What is still in doubt after the sixth round has no answer.
 
 use std::time::Duration;
 
@@ -25,24 +27,23 @@ use crate::operation::key_search::Stage;
 use crate::operation::locking::Locking;
 use crate::shared::Shared;
 
-/// The first rounds of the later attempts, and the first that is never made.
-const SECOND_ATTEMPT: Round = 2;
-const LAST_ATTEMPT: Round = 4;
+/// The round at which it takes its rank, those before which it may lock and pause, and the first that is never made.
+const RANKING_ROUND: Round = 1;
+const LOCKING_ROUND: Round = 3;
+const PAUSING_ROUND: Round = 4;
 const ROUNDS_MAX: Round = 6;
 /// Derived: leaders give a counter up after 0.2 s, and then call the others.
 const PAUSE: Duration = Duration::from_millis(500);
 /// After this long, the keys that have answers are judged without the others, which takes a round. Derived: longer
 /// than a server keeps a read waiting for an entry.
 pub(super) const ROUND_PATIENCE: Duration = Duration::from_millis(400);
-/// The locks end after this long, unless the query ends them. Derived: two such rounds.
+/// The locks end after this long, unless the query ends them. Derived: two such rounds, and less than a second.
 const LOCK_SPAN: Duration = ROUND_PATIENCE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Attempts {
-    /// For its locks. It dates from the second attempt, so that few commits which are older are still under way.
+    /// For its locks. It is taken two rounds before them, so that few commits which are older are still under way.
     rank: Option<Rank>,
-    /// Whether an item has expired between two of its answers.
-    has_met_expiry: bool,
     /// What the last attempt has waited for, and its first round.
     last: Option<(Preparation, Round)>,
 }
@@ -66,7 +67,7 @@ impl Query {
     /// Whether the last attempt is due, and can't begin yet.
     pub(super) fn prepares_last_attempt(&mut self, now: Time, shared: &mut Shared) -> bool {
         let round = self.rounds.latest() + 1;
-        if self.attempts.last.is_none() && (LAST_ATTEMPT - 1..=LAST_ATTEMPT).contains(&round) {
+        if self.attempts.last.is_none() && [LOCKING_ROUND, PAUSING_ROUND].contains(&round) {
             self.attempts.last = self.choose_preparation(now, round, shared).map(|it| (it, round));
         }
         match self.attempts.last.as_mut().filter(|it| it.1 == round) {
@@ -88,16 +89,11 @@ impl Query {
         round: Round,
         shared: &mut Shared,
     ) -> Option<Preparation> {
-        let outrun = self.rounds.outrun();
-        let keep_expiring = self.attempts.has_met_expiry || self.rounds.has_any_expired(&outrun);
-        if outrun.is_empty() || round < LAST_ATTEMPT && !keep_expiring {
-            return None;
-        }
-        // All queries meet that at once, so their locks would stop the writers of every hot key.
-        if !keep_expiring && self.rounds.lacks_stamps(&outrun) {
-            probe::hit("router: a query paused for want of stamps");
+        let outrun = Some(self.rounds.outrun()).filter(|it| !it.is_empty())?;
+        if self.rounds.lacks_stamps(&outrun) {
+            probe::hit("router: a query lacked stamps");
             let until = now + PAUSE.min((self.search.deadline - now) / 2);
-            return Some(Preparation::Pause { until });
+            return (round == PAUSING_ROUND).then_some(Preparation::Pause { until });
         }
         probe::hit("router: a query locked its keys");
         shared.counters.queries_held += 1;
@@ -131,10 +127,9 @@ impl Query {
             probe::hit("router: a query had had all its rounds");
             return outrun.into_iter().for_each(|position| self.give_up(position));
         }
-        if round == SECOND_ATTEMPT {
+        if round == RANKING_ROUND {
             self.attempts.rank = Some(shared.lanes.next_rank());
         }
-        self.attempts.has_met_expiry |= self.rounds.has_any_expired(&outrun);
         // After a wait, its answers are too old to build on.
         let begins_anew = self.attempts.last.as_ref().is_some_and(|it| it.1 == round);
         if begins_anew {
@@ -142,7 +137,7 @@ impl Query {
         }
         self.rounds.choose_target(&outrun, !begins_anew);
         // One that is to find the latest cell's time needs no cell to have reached an earlier.
-        let finds_time = begins_anew && round < LAST_ATTEMPT;
+        let finds_time = begins_anew && round == LOCKING_ROUND;
         let waiting = outrun.iter().filter(|_| !finds_time);
         let waits = Vec::from_iter(waiting.map(|&at| self.rounds.clock_wait(at)));
         self.begin_round(now, &outrun, shared);

@@ -477,11 +477,6 @@ impl Rounds {
         known.iter().any(Option::is_some).then(|| Box::new(AsOf { target, known }))
     }
 
-    /// Whether any of these keys' answers shows an item that had expired by the query's time.
-    pub fn has_any_expired(&self, positions: &[usize]) -> bool {
-        positions.iter().any(|&at| self.part_of(at).is_some_and(|it| self.has_expired(it)))
-    }
-
     /// If the key awaits its cell's clock, how long that will take to reach the query's time.
     pub fn clock_wait(&self, position: usize) -> Duration {
         let clock = self.part_of(position).filter(|_| self.awaits_clock(position));

@@ -282,7 +282,7 @@ pub enum ShareMessage {
     /// To the deciding cell: what becomes of it? If that is still open, the commit is cancelled.
     Ask(ShareId),
     /// As in a [`CommitRequest`]. It is from the deciding cell, or in a mend from one that has heard the verdict.
-    Settle(ShareId, Verdict, Vec<Prepared>),
+    Settle(ShareId, Verdict, Option<Effect>, Vec<Prepared>),
     /// The answer. Its receiver may now forget that verdict.
     Settled(ShareId),
     /// To a deciding cell, from one that keeps verdicts of it.
