@@ -88,6 +88,7 @@ def answers_in(frame):
     skip_option(file, 1)  # the leader
     _load, _waited = take_varint(file), take_varint(file)
     _no_cutoffs = take_varint(file)
+    _floor, _is_sealed = take_varint(file), take_varint(file)
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
     _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(8))

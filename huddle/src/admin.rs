@@ -61,6 +61,9 @@ enum Order {
     /// After clocks were set back, stop refusing what could contradict earlier answers. While
     /// under half of the servers are heard, this lets any fast clocks delete keys early
     AcceptClocks,
+    /// Say that the silent gateways for which writes wait are off. `huddle status` names them. One that
+    /// still runs may then return old values
+    ConfirmOff,
     /// Begin no more moves or bundles
     Pause,
     /// Let moves begin again
@@ -109,6 +112,10 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::EvidenceBytes { bytes } => ("EVIDENCE-BYTES", Some(bytes.to_string()), "done"),
         Order::Panels { state } => ("PANELS", Some(state), "done"),
         Order::AcceptClocks => ("ACCEPT-CLOCKS", None, UNDER_WAY),
+        Order::ConfirmOff => {
+            println!("{}", target.connect()?.call(&["HUDDLE.ADMIN", "CONFIRM-OFF"])?);
+            return Ok(());
+        }
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell { count } => ("ADD-CELL", Some(count.to_string()), UNDER_WAY),

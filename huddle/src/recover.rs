@@ -99,7 +99,9 @@ async fn recover(
         Outcome::Planned(plan) => {
             describe(&plan, report);
             *words = format!("{plan}\n\n{}\n", how_to_apply(&plan));
-            if let Some(named) = args.apply {
+            if args.apply == Some(plan.hash) {
+                bail!("the plan has come to need --others-are-off, so it was not applied");
+            } else if let Some(named) = args.apply {
                 bail!("the plan is no longer {named}, so it was not applied. Read the new one");
             }
         }
@@ -155,8 +157,8 @@ fn how_to_apply(plan: &Plan) -> String {
     };
     let (warning, word) = match plan.needs_others_off {
         true => (
-            "\nSo many servers are silent or empty that their old machines could serve by themselves. \
-             Make sure that NONE of those still runs out of reach.",
+            "\nThe old machines of the silent or empty servers could serve by themselves, since they \
+             are many or a gateway is silent too. Make sure that NONE of those still runs out of reach.",
             " --others-are-off",
         ),
         false => ("", ""),
@@ -182,6 +184,7 @@ fn describe(plan: &Plan, report: &mut Value) {
         "set_aside": Vec::from_iter(plan.set_aside.iter().map(disk)),
         "damaged": Vec::from_iter(plan.damaged.iter().map(disk)),
         "passed_over": plan.passed_over,
+        "silent_gateways": Vec::from_iter(plan.silent_routers.values()),
         "needs_others_off": plan.needs_others_off,
         "needless": plan.is_needless,
         "paused": plan.is_paused,

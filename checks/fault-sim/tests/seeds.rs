@@ -497,6 +497,21 @@ fn every_planted_bug_is_caught() {
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
             // and `frozen_clocks::` in the node's the last.
             Bug::ShareEarlierCheck | Bug::BelieveDeposedLeader | Bug::PingWithoutCheck => continue,
+            // `enrolments.rs` catches these, and `enrolments::` in the node's tests.
+            Bug::StandOnOneCell
+            | Bug::StandBelowFloor
+            | Bug::StandAfterWithdrawing
+            | Bug::StandForAddedCell
+            | Bug::BorrowWithoutEnrolling
+            | Bug::BorrowFromSealedCell
+            | Bug::HideUnappliedFloor
+            | Bug::ForgetByOwnFloor
+            | Bug::ForgetWithoutAddedCell
+            | Bug::BanWithoutRouters
+            | Bug::EnrolWithoutBans
+            | Bug::RecoverPastRouters
+            | Bug::SurveyAppliedRoster
+            | Bug::TrustSalvagedRoster => continue,
             // Few runs have enough cells. `guard::` in the router's tests catches these.
             Bug::ServeWithoutHalf | Bug::CountEarlierRequest | Bug::CountUnloggedCommit => continue,
             // The simulation has no real files. The store's crash test catches this one.

@@ -7,10 +7,12 @@
 mod moves;
 mod orders;
 mod recovering;
+mod routers;
 mod status;
 
 pub use huddle_wire::coordination::{Effect, Order};
 pub use moves::{Explanation, copy_to, explain, move_to};
 pub use orders::order;
 pub use recovering::Recoverer;
+pub use routers::confirm_off;
 pub use status::{ClusterStatus, MoveCounts, ServerState, overview, status};

@@ -90,7 +90,10 @@ impl Recoverer {
         let (mut answers, mut has_answer) = (Vec::new(), false);
         loop {
             match recovery.step(answers) {
-                Step::Ask(questions) => answers = self.ask_all(questions).await,
+                Step::Ask(questions) => {
+                    sleep(recovery.pause()).await;
+                    answers = self.ask_all(questions).await;
+                }
                 Step::Done(outcome) => return outcome,
             }
             // If all refuse, the fault is more likely the tool's own.

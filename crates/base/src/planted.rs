@@ -237,6 +237,34 @@ pub enum Bug {
     CountEarlierRequest,
     /// A router serves although fewer than half of the cells have answered lately.
     ServeWithoutHalf,
+    /// A router does without the guard as soon as one cell has enrolled it.
+    StandOnOneCell,
+    /// It relies on an enrolment below a floor that it has seen.
+    StandBelowFloor,
+    /// It relies on one that it has withdrawn.
+    StandAfterWithdrawing,
+    /// It relies on one for a cell that was added later.
+    StandForAddedCell,
+    /// It uses lent copies of an owner that hasn't enrolled it.
+    BorrowWithoutEnrolling,
+    /// It uses those that a drained cell lends.
+    BorrowFromSealedCell,
+    /// A replica shows only the floor that it has applied.
+    HideUnappliedFloor,
+    /// A cell forgets a router as soon as its own floor has risen.
+    ForgetByOwnFloor,
+    /// It goes by floors from before the router knew of an added cell.
+    ForgetWithoutAddedCell,
+    /// A leader takes a ban for confirmed once it is logged.
+    BanWithoutRouters,
+    /// An enrolment lacks the bans that all earlier routers have confirmed.
+    EnrolWithoutBans,
+    /// A recovery doesn't wait for the routers on whole cells' rosters.
+    RecoverPastRouters,
+    /// It overlooks those that a disk has yet to apply.
+    SurveyAppliedRoster,
+    /// It takes a salvaged cell's roster to have all that the cell had enrolled.
+    TrustSalvagedRoster,
     /// A server answers routers of any generation.
     AnswerAnyHistory,
     /// A router takes cells' answers to go together, however new they are.

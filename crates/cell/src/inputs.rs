@@ -74,9 +74,13 @@ impl Cell {
             (CellMessage::Missed(keys), Some(_)) => {
                 keys.iter().for_each(|key| self.traffic.absences.name(key))
             }
-            (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
+            (CellMessage::Directive(directive), Some(leader)) => {
+                self.routers.direct(directive.turnover);
+                leader.direct(now, directive)
+            }
             (CellMessage::DirectiveWithShare { directive, share_items }, Some(leader)) => {
                 leader.ledger.set_share(share_items);
+                self.routers.direct(directive.turnover);
                 leader.direct(now, directive);
             }
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
@@ -139,6 +143,14 @@ impl Cell {
         let context = &mut self.context;
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
+            (Control::Enrolment(message), _) => {
+                self.routers.handle(now, context, connection, message)
+            }
+            (Control::ForgetRouters { id, routers }, Some(_)) => {
+                self.routers.forget(context, routers);
+                let routers = self.routers.overdue(now, context);
+                context.notify(connection, Notice::OverdueRouters { id, routers });
+            }
             (Control::UsesRelay, _) => self.feed.leave_to_relay(connection),
             (Control::SkipArrivals, _) => self.feed.skip_arrivals(connection),
             (Control::CountSubscribers, Some(_)) => {
@@ -206,6 +218,7 @@ impl Cell {
                 | Control::Explain { id, .. }
                 | Control::CountKeys { id }
                 | Control::GetCopyHolders { id, .. }
+                | Control::ForgetRouters { id, .. }
                 | Control::Flush { id, .. }
                 | Control::Backup { id, .. },
                 None,
@@ -258,6 +271,7 @@ impl Cell {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         self.copies.handle_closed(now, connection);
+        self.routers.handle_closed(connection);
         self.feed.unsubscribe(connection);
         self.backlog.undated.handle_closed(connection);
         if let Some(committing) = &mut self.committing {

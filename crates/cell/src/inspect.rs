@@ -2,12 +2,14 @@
 //!
 //! Nothing here changes any state or checks a lease, so a view may be stale.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis};
 use huddle_commands::Stored;
-use huddle_state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
-use huddle_store::Table;
+use huddle_state::{Command, Header, ItemKey, Phase, Record, Routers, Section, State, scan_keys};
+use huddle_store::{LogEntry, Table};
 use huddle_wire::control::CellStatus;
 use huddle_wire::control::survey::TableSurvey;
+use huddle_wire::enrolment::{Ban, Named};
 use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
@@ -46,7 +48,38 @@ pub fn survey_table(
     }
 }
 
+/// The routers of `generation` that a disk has. Another replica may have applied the rest of its log, and told them.
+pub fn survey_routers<'a>(
+    table: &dyn Table,
+    unapplied: impl Iterator<Item = &'a LogEntry>,
+    generation: Generation,
+) -> Named {
+    let mut routers = Routers::load(table);
+    for entry in unapplied.filter(|_| !planted::is_on(Bug::SurveyAppliedRoster)) {
+        if let Some(Command::Routers(command)) = Command::decode(&entry.command) {
+            routers.take(entry.index, command);
+        }
+    }
+    routers.named(generation)
+}
+
 impl Cell {
+    /// The routers that this replica has applied.
+    pub fn routers(&self) -> Named {
+        self.context.state.routers.named(self.context.map.generation())
+    }
+
+    /// Those for which its writes have long been waiting.
+    pub fn overdue_routers(&self, now: Time) -> Named {
+        self.routers.overdue(now, &self.context)
+    }
+
+    /// For checkers: has a leader ban copies, and says whether every router has confirmed that.
+    pub fn ban(&mut self, ban: Ban) -> bool {
+        self.routers.ban(ban);
+        self.routers.is_confirmed(ban, &self.context)
+    }
+
     /// What the server says of its cell.
     pub fn status(&self, now: Time) -> CellStatus {
         let (replica, totals) = (&self.context.replica, &self.context.state.totals);

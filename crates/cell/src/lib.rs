@@ -96,6 +96,7 @@ mod locate;
 mod log;
 mod moves;
 mod read;
+mod routers;
 mod stamps;
 mod upkeep;
 mod write;
@@ -118,7 +119,7 @@ pub use copies::REVOCATION_INTERVAL_DEFAULT;
 use health::losses::Losses;
 use health::reachability::Reachability;
 use health::starvation::Starvation;
-pub use inspect::{Inspection, survey_table};
+pub use inspect::{Inspection, survey_routers, survey_table};
 use locate::feed::Feed;
 pub use locate::feed::Told;
 use locate::signs::OwnSigns;
@@ -155,6 +156,7 @@ pub struct Cell {
     context: Context,
     pending: Pending,
     copies: Copies,
+    routers: routers::Routers,
     bundles: Bundles,
     borrowers: Borrowers,
     backlog: Backlog,
@@ -197,6 +199,7 @@ impl Cell {
             pending: Pending::default(),
             copies: Copies::new(config.revocation_interval),
             bundles: Bundles::new(RouterId(config.seed), config.bundles),
+            routers: Default::default(),
             borrowers: Borrowers::default(),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
@@ -214,6 +217,7 @@ impl Cell {
             full_turn_began: None,
             requests: 0,
         };
+        cell.context.floor = cell.pending.floor(&cell.context.state);
         cell.context.forget_stamps();
         cell.set_map(map);
         cell
@@ -271,6 +275,7 @@ impl Cell {
         if self.leader.is_some() {
             self.flushing.advance(now, &mut self.context, &mut self.copies);
         }
+        self.advance_routers(now);
         self.copies.advance(now, &mut self.context, clock.latest());
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
@@ -308,6 +313,13 @@ impl Cell {
     /// work. Advance it when that has been done. A table in memory never asks for any.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
         self.context.fetching.poll_fetch()
+    }
+
+    fn advance_routers(&mut self, now: Time) {
+        self.routers.follow_role(self.leader.as_ref().map(|it| it.term));
+        if self.routers.advance(now, &mut self.context) {
+            self.leader.iter_mut().for_each(Leader::report_now);
+        }
     }
 
     fn evict(&mut self, now: Time) {
@@ -356,7 +368,8 @@ impl Cell {
             || self.context.state.roster.members().any(|member| member.session.panels > 0)
             || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());
         let free_of_panels_at = (!has_panels).then_some(map.version);
-        Some(Report { last_event: self.announcing.last, free_of_panels_at, ..report })
+        let routers = self.routers.report(&self.context);
+        Some(Report { last_event: self.announcing.last, routers, free_of_panels_at, ..report })
     }
 
     /// When [`Cell::advance`] is next due.
@@ -373,6 +386,7 @@ impl Cell {
             .min(self.context.pause.poll_timeout())
             .min(self.context.read_locks.poll_timeout())
             .min(self.copies.poll_timeout(self.context.clock.latest()))
+            .min(self.routers.poll_timeout())
             .min(self.bundles.poll_timeout())
             .min(self.borrowers.poll_timeout())
             .min(self.traffic.evidence.poll_timeout())
@@ -445,6 +459,7 @@ impl Cell {
         if let Some(leader) = self.leader.take() {
             leader.step_down(&mut self.context);
         }
+        self.routers.follow_role(None);
         self.context.abandon_round();
         std::mem::take(&mut self.flushing).refuse_waiting(&mut self.context);
         self.writing().refuse_waiting();

@@ -27,6 +27,7 @@ mod writing;
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
@@ -120,6 +121,7 @@ impl Client {
         let huddle_router::Options { deadline, value_bytes_max, .. } = options.router;
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
         let router = Router::new(id, options.router, map, clock::now());
+        router.common().set_name(process_name());
 
         let admin = Arc::new(AdminConnections::new(dialer));
         let (task, settled) = Task::spawn(router, &admin.dialer);
@@ -202,8 +204,9 @@ impl Client {
             self.inner.task.calls.try_send((Call::NoteWaitingCommands, Patience::default()));
     }
 
-    /// Stops using copies, in this client and its siblings, and tells their owners. Call it before the program
-    /// ends, or the next write to one of those keys waits a quarter of a second. Dropping the last handle does it too.
+    /// Stops using copies, in this client and its siblings, and leaves the cells' rosters. Call it just before the program
+    /// ends, since later calls are slower. Otherwise the next write to one of those keys waits a quarter of a second, and
+    /// the program counts as a silent gateway for ten seconds. Dropping the last handle does it too.
     pub async fn give_up_copies(&self) {
         let first = std::iter::successors(Some(&self.inner), |it| it.first.as_ref()).last();
         let (caller, said) = oneshot::channel();
@@ -316,6 +319,14 @@ impl Client {
             .map_err(|_| Error::Stopped)?;
         Ok(result.await.map_err(|_| Error::Stopped)??)
     }
+}
+
+/// What `huddle status` and `huddle recover` call this process, should it fall silent.
+fn process_name() -> String {
+    let program = std::env::args_os().next().map(PathBuf::from).unwrap_or_default();
+    let (program, system) = (program.file_name().unwrap_or_default(), rustix::system::uname());
+    let host = system.nodename().to_string_lossy();
+    format!("process {} ({}) on {host}", std::process::id(), program.display())
 }
 
 /// A query in which every key was reached, or else the error.

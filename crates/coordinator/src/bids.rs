@@ -17,6 +17,7 @@ use huddle_wire::{CellId, CellStage, Map, ServerId};
 use crate::SILENCE;
 use crate::accounting::Accounting;
 use crate::census::Census;
+use crate::epochs::Epochs;
 use crate::permits::{Account, PermitUpdate, Permits};
 use crate::state::State;
 use crate::{draining, homes};
@@ -38,6 +39,7 @@ pub(crate) struct Bids {
     latest: BTreeMap<CellId, LatestReport>,
     market: Market,
     census: Census,
+    pub epochs: Epochs,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
     first_cycle_at: Option<Time>,
@@ -137,6 +139,13 @@ impl Bids {
         }
     }
 
+    /// So it is once routers have got further with an epoch.
+    pub fn advance_epochs(&mut self, now: Time, map: &Map) {
+        if self.epochs.advance(now, map) {
+            self.latest.values_mut().for_each(|latest| latest.waiting |= now - latest.at < SILENCE);
+        }
+    }
+
     /// Records what the cells have reported of the permits that copies took.
     pub fn payments(&self, clock: Time, for_copies: &Permits) -> PermitUpdate {
         let change = |&Report { cell, paid_for_copies: paid, .. }: &Report| {
@@ -211,6 +220,7 @@ impl Bids {
             prices: Arc::clone(&self.prices),
             drain,
             census: self.census.call(cell),
+            turnover: self.epochs.turnover,
         };
         let message = match self.items_total {
             Some(items) => {

@@ -53,6 +53,7 @@ mod confirming;
 mod data_ports;
 mod domains;
 mod draining;
+mod epochs;
 mod homes;
 mod layout;
 mod leader;

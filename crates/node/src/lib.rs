@@ -31,6 +31,7 @@
 //! sockets, threads and files (`huddle-server`).
 
 mod agreed_time;
+mod callers;
 mod config;
 mod counter;
 mod cutoff;

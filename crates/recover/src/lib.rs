@@ -8,7 +8,7 @@
 //!    (`verdicts`), and fills the seats (`seating`). The operator reads that (`words`), and confirms
 //!    its hash.
 //! 3. **Lock.** Each server stops for good in its generation, and reports again. The plan is drawn
-//!    anew from those reports, and must have the same hash.
+//!    anew from those reports, and must have the same hash. Locked servers tell the `routers` to withdraw.
 //! 4. **Commit,** once all are locked. Each takes the `charter`, and starts again from its seeds.
 //!
 //! If any cell is salvaged or lost, the new coordinator then leads all cells through a *mend*, which
@@ -26,6 +26,7 @@ mod obstacle;
 mod plan;
 mod procedure;
 mod progress;
+mod routers;
 mod seating;
 mod verdicts;
 mod words;

@@ -115,8 +115,8 @@ impl fmt::Display for Obstacle {
             ),
             Self::OthersMayRun => write!(
                 formatter,
-                "so many servers are silent or empty that their old machines could serve by \
-                 themselves. Make sure that none of those runs out of reach, and then add --others-are-off"
+                "the old machines of the silent or empty servers could serve by themselves, since \
+                 they are many or a gateway is silent too. Make sure that none of those runs out of reach, and then add --others-are-off"
             ),
             Self::NotLocked(server) => write!(
                 formatter,

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_wire::control::survey::{CellDisk, PlanHash, Source, Survey};
+use huddle_wire::control::survey::{PlanHash, Source, Survey};
+use huddle_wire::enrolment::Named;
 use huddle_wire::generation::Generation;
 use huddle_wire::own_limits::Conflict;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::history::{History, with_disks_set_aside};
 use crate::obstacle::Obstacle;
+use crate::routers;
 use crate::seating::{Seating, seat_groups};
 use crate::verdicts::{Judged, Verdict, judge_cells};
 
@@ -41,7 +43,9 @@ pub struct Plan {
     pub damaged: Vec<(ServerId, CellId)>,
     /// The servers whose disks are of another history than the one that goes on.
     pub passed_over: Vec<ServerId>,
-    /// Whether the missing servers could serve by themselves, so that the operator must vouch for them.
+    /// The routers that may go on believing the servers which are given up, and that no server hears.
+    pub silent_routers: Named,
+    /// Whether the missing servers could serve those, or any router, so that the operator must vouch for them.
     pub needs_others_off: bool,
     /// Whether nothing shows that the cluster needs a recovery.
     pub is_needless: bool,
@@ -108,6 +112,8 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
     let set_aside = unused_disks(surveys, &cells);
     let has_unused_disk = |server: &ServerId| set_aside.iter().any(|it| it.0 == *server);
     let passed_over = Vec::from_iter(others.iter().map(|it| it.server.id).filter(has_unused_disk));
+    let silent_routers = routers::silent(&cells, surveys);
+    let may_serve = routers::may_serve_alone(&map, &cells, surveys) || !silent_routers.is_empty();
     let plan = Plan {
         hash: hash(surveys, &map, &cells, &groups, keep),
         cells: cells.iter().map(|it| plan_cell(it, &groups, counts)).collect(),
@@ -117,8 +123,8 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         given_up: BTreeSet::from_iter(given_up).into_iter().collect(),
         set_aside,
         damaged: damaged_disks(surveys),
-        needs_others_off: may_serve_alone(&map, &cells, surveys)
-            && !planted::is_on(Bug::NeverAskForOthersOff),
+        needs_others_off: may_serve && !planted::is_on(Bug::NeverAskForOthersOff),
+        silent_routers,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
         is_paused,
         passed_over,
@@ -169,21 +175,6 @@ fn damaged_disks(surveys: &[Survey]) -> Vec<(ServerId, CellId)> {
     let disks = surveys.iter().flat_map(|it| it.disks.iter().map(|disk| (it.server.id, disk)));
     let damaged = disks.filter(|(_, disk)| disk.source == Source::Damaged);
     damaged.map(|(server, disk)| (server, disk.cell)).collect()
-}
-
-/// Whether most servers are silent, or as many cells as any router needs could go on without the rest.
-/// A holder that answers without its disk may be a second machine, while the first still runs.
-fn may_serve_alone(map: &Map, cells: &[Judged], surveys: &[Survey]) -> bool {
-    let survey = |server: &ServerId| surveys.iter().find(|it| it.server.id == *server);
-    let holders = cells.iter().flat_map(|it| it.seats.servers);
-    let could_go_on = |judged: &&Judged| {
-        let is_its = |it: &CellDisk| it.cell == judged.cell && it.log.last.index > 0;
-        let has_disk =
-            |server: &&ServerId| survey(server).is_some_and(|it| it.disks.iter().any(is_its));
-        judged.seats.servers.iter().filter(has_disk).count() < 2
-    };
-    2 * holders.filter(|it| survey(it).is_none()).count() > 3 * cells.len()
-        || map.could_fool_a_router(cells.iter().filter(could_go_on).map(|it| it.cell).collect())
 }
 
 fn hash(

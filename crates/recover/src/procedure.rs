@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
@@ -10,13 +11,17 @@ use huddle_wire::control::Control;
 use huddle_wire::control::survey::{Attempt, Charter, PlanHash, RecoverRequest, Survey};
 use huddle_wire::founding::ClusterId;
 
-use crate::charter;
 use crate::history::maps_of;
 use crate::obstacle::Obstacle;
 use crate::plan::{self, Plan};
+use crate::{charter, routers};
 
 /// How often a lock or a commit is sent to a server that doesn't answer. Guessed.
 const TRIES_MAX: u32 = 3;
+/// How often locked servers are asked again whether the routers have withdrawn, and after what pause. Derived: a
+/// router that has lost its connections calls again within a second.
+const RECALLS_MAX: u32 = 10;
+const RECALL_PAUSE: Duration = Duration::from_millis(200);
 
 /// What the operator has said.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +46,8 @@ pub enum Step {
 /// How a run has ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
-    /// This is the plan. If the operator had named a hash, it was another, and isn't applied.
+    /// This is the plan. If the operator had named a hash, it was another, or the plan has come to need the operator's
+    /// word. It isn't applied.
     Planned(Box<Plan>),
     /// Some servers have taken this charter, and others wait for it. Applying its hash ends that.
     Unfinished(Arc<Charter>),
@@ -71,6 +77,7 @@ pub struct Recovery {
     answers: BTreeMap<ServerId, (String, Survey)>,
     stage: Stage,
     tries: u32,
+    recalls: u32,
 }
 
 enum Stage {
@@ -84,7 +91,7 @@ impl Recovery {
     pub fn new(seeds: Vec<String>, options: Options, random: u64) -> Self {
         let (asked, answers) = Default::default();
         let stage = Stage::Surveying;
-        Self { seeds, options, random, asked, cluster: None, answers, stage, tries: 0 }
+        Self { seeds, options, random, asked, cluster: None, answers, stage, tries: 0, recalls: 0 }
     }
 
     /// Takes the answers that have come to the last step, each with the address that was called.
@@ -102,6 +109,12 @@ impl Recovery {
             }
         };
         step.unwrap_or_else(|obstacle| Step::Done(Outcome::Refused(obstacle)))
+    }
+
+    /// How long the caller should wait before it sends the last step's messages.
+    pub fn pause(&self) -> Duration {
+        let is_recalling = matches!(self.stage, Stage::Locking(_)) && self.recalls > 0;
+        if is_recalling { RECALL_PAUSE } else { Duration::ZERO }
     }
 
     fn survey(&mut self, answers: Vec<(String, Survey)>) -> Result<Step, Obstacle> {
@@ -192,6 +205,19 @@ impl Recovery {
         if Some(drawn.plan.hash) != self.options.apply {
             probe::hit("recover: the locks showed another plan");
             return Ok(Step::Done(Outcome::Planned(drawn.plan.into())));
+        }
+        let awaited = routers::awaited(&drawn.cells, &surveys);
+        let needs_word = drawn.plan.needs_others_off || !awaited.is_empty();
+        if needs_word && !self.options.others_are_off {
+            self.recalls += 1;
+            if self.recalls <= RECALLS_MAX {
+                let survey = || Control::Recover(RecoverRequest::Survey);
+                let addresses = self.answers.values().map(|(address, _)| address.clone());
+                return Ok(Step::Ask(addresses.map(|it| (it, survey())).collect()));
+            }
+            probe::hit("recover: a router didn't withdraw");
+            let plan = Plan { needs_others_off: true, silent_routers: awaited, ..drawn.plan };
+            return Ok(Step::Done(Outcome::Planned(plan.into())));
         }
         let charter = Arc::new(charter::write(&drawn, &surveys, attempt));
         self.begin(Stage::Committing(charter, Some(drawn.plan.into())))

@@ -113,6 +113,9 @@ impl Plan {
                  disk, start it now instead, and run this again: less may be lost."
             )?;
         }
+        for name in self.silent_routers.values() {
+            writeln!(formatter, "SILENT GATEWAY     {name}")?;
+        }
         if !self.passed_over.is_empty() {
             writeln!(
                 formatter,

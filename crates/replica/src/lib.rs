@@ -133,7 +133,7 @@ pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
 pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};
 pub use replica::{Replica, Understudy};
-pub use surveys::{Judgement, follows, judge, survey};
+pub use surveys::{Judgement, follows, judge, survey, unapplied};
 pub use wait::Wait;
 
 /// An index into [`huddle_wire::Seats::servers`].

@@ -4,7 +4,7 @@
 //! It has them all if the disks could form a quorum, or all three seats answer. Those are the two
 //! ways in which a group goes on by itself, so a whole group assumes no more than a running one.
 
-use huddle_store::Disk;
+use huddle_store::{Disk, LogEntry};
 use huddle_wire::ServerId;
 use huddle_wire::replica::{ExclusionStage as Stage, Position};
 use huddle_wire::seeding::{Condition, DiskSurvey};
@@ -31,6 +31,13 @@ pub fn survey(disk: &mut Disk) -> DiskSurvey {
             ..DiskSurvey::default()
         },
     }
+}
+
+/// The entries of such a disk that its table lacks.
+pub fn unapplied(disk: &mut Disk) -> Vec<LogEntry> {
+    let applied = recovery::last_applied(&*disk.table).index;
+    let log = recovery::read(disk).log;
+    log.after(applied.max(log.trimmed().index)).cloned().collect()
 }
 
 /// What a group's disks amount to. The numbers are indexes of what [`judge`] was given.

@@ -19,11 +19,13 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
 use huddle_base::Time;
 use huddle_copies::{Copies, Held, KnownFences, Lock, POISONED, Signal};
 use huddle_wire::control::Control;
+use huddle_wire::enrolment::NAME_BYTES_MAX;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::fresh::contacts::Contacts;
+use crate::fresh::enrolment::Enrolment;
 use crate::fresh::progress::Progress;
 use crate::health::cluster::Leadership;
 use crate::health::server::Liveness;
@@ -44,6 +46,9 @@ pub struct Common {
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) progress: Progress,
     pub(crate) contacts: Arc<Contacts>,
+    pub(crate) enrolment: Arc<Enrolment>,
+    /// It outlasts generations too.
+    name: Arc<OnceLock<String>>,
     pub(crate) fences: KnownFences,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
@@ -99,6 +104,8 @@ impl Common {
             proofs: Lock::default(),
             progress: Progress::new(map.generation()),
             contacts: Arc::default(),
+            enrolment: Arc::default(),
+            name: Arc::default(),
             fences: KnownFences::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
@@ -118,6 +125,16 @@ impl Common {
         }
     }
 
+    /// Says, once and before any router has advanced, what an operator knows the process by.
+    pub fn set_name(&self, mut name: String) {
+        name.truncate(name.floor_char_boundary(NAME_BYTES_MAX));
+        self.name.get_or_init(|| name);
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        self.name.get().map_or("a router without a name", String::as_str)
+    }
+
     /// The newest map that any of the routers has seen.
     pub fn map(&self) -> Arc<Map> {
         self.successor().map_or_else(|| Arc::clone(&self.latest.read().map), |it| it.map())
@@ -134,8 +151,13 @@ impl Common {
         let id = RouterId(self.id.0 ^ map.generation().id);
         self.successor.get_or_init(|| {
             let background = Arc::clone(&self.background);
-            let user_news = Arc::clone(&self.user_news);
-            Arc::new(Self { user_news, background, ..Self::new(id, self.options.clone(), map) })
+            let (user_news, name) = (Arc::clone(&self.user_news), Arc::clone(&self.name));
+            Arc::new(Self {
+                user_news,
+                background,
+                name,
+                ..Self::new(id, self.options.clone(), map)
+            })
         });
         *self.hints.write() = Hints::new(0);
         *self.signs.write() = Signs::new(0);

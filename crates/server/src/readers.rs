@@ -317,8 +317,16 @@ impl ReadingThread {
     fn refuse(&mut self, connection: ConnectionId, request: &Request) {
         let (id, refusal) = (request.id, Refusal::Overloaded);
         let body = ReplyBody::Refused(refusal);
-        let bare =
-            Reply { id, term: 0, leader: None, load: 0, waited_millis: 0, cutoffs: None, body };
+        let bare = Reply {
+            id,
+            term: 0,
+            leader: None,
+            load: 0,
+            waited_millis: 0,
+            cutoffs: None,
+            floor: Default::default(),
+            body,
+        };
         let reply =
             self.shared.published.load().as_ref().map_or(bare, |it| it.refusal(id, refusal));
         self.inbound.push_reply(connection, reply);

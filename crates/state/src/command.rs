@@ -52,6 +52,8 @@ pub enum Command {
     RefundCopies { paid_total: u64 },
     /// A step of a flush.
     Flush(FlushCommand),
+    /// Routers enrol or are forgotten, or holders are banned.
+    Routers(super::RoutersCommand),
 }
 
 /// One step of a move.

@@ -89,6 +89,9 @@ pub enum Section {
     HeardVerdicts = 66,
     /// Where commits of transactions that publish have taken effect.
     Landings = 67,
+    /// The routers that are enrolled; and their generation, the floor and the bans.
+    Routers = 72,
+    Bans = 73,
 }
 
 /// A key with its hash.

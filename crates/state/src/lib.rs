@@ -35,6 +35,7 @@ mod reconciling;
 mod recovery;
 mod removals;
 mod roster;
+mod routers;
 mod sides;
 mod slots;
 mod source;
@@ -79,6 +80,7 @@ pub use reconciling::{ReconcileCommand, Reconciling};
 pub use recovery::{Announcement, Recovery, RecoveryCommand, plan_rebuild};
 use removals::LoggedRules;
 use roster::Roster;
+pub use routers::{Enrolled, Routers, RoutersCommand};
 pub use slots::{SlotRole, Slots};
 use source::Decided;
 pub use source::{Outgoing, settled_pointer};
@@ -103,6 +105,7 @@ pub struct State {
     pub heard_verdicts: HeardVerdicts,
     pub shares: Shares,
     pub roster: Roster,
+    pub routers: Routers,
     pub logged: LoggedRules,
     pub landings: Landings,
     pub time: Option<CellTime>,
@@ -199,6 +202,7 @@ impl State {
             heard_verdicts: HeardVerdicts::load(table),
             shares: Shares::load(table),
             roster: Roster::load(table),
+            routers: Routers::load(table),
             logged: layout::load(table, Section::Rules, ()).unwrap_or_default(),
             landings: layout::load(table, Section::Landings, ()).unwrap_or_default(),
             time: layout::load(table, Section::Time, ()),
@@ -323,6 +327,7 @@ impl Applier<'_> {
             Command::Backup(id, command) => self.back_up(id, command),
             Command::Roster(change) => self.state.roster.apply(self.table, self.index, change),
             Command::Flush(command) => self.flush(command),
+            Command::Routers(command) => self.state.routers.apply(self.table, self.index, command),
             Command::Seal => self.seal(),
         }
         Applied::Done

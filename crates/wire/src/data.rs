@@ -12,6 +12,7 @@ use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::copies::FenceNews;
 use crate::cutoff::{Cutoffs, Rank};
+use crate::enrolment::Floor;
 use crate::framed::Span;
 pub use crate::item::Condition;
 use crate::keys::Keys;
@@ -53,7 +54,16 @@ impl Heading {
     /// The reply if it is over the cutoff. That says nothing of the server's cell.
     pub fn refusal(self) -> Reply {
         let body = ReplyBody::Refused(Refusal::OverCutoff);
-        Reply { id: self.id, term: 0, leader: None, load: 0, waited_millis: 0, cutoffs: None, body }
+        Reply {
+            id: self.id,
+            term: 0,
+            leader: None,
+            load: 0,
+            waited_millis: 0,
+            cutoffs: None,
+            floor: Floor::default(),
+            body,
+        }
     }
 }
 
@@ -168,6 +178,8 @@ pub struct Reply {
     pub waited_millis: u32,
     /// None if the server has none.
     pub cutoffs: Option<Cutoffs>,
+    /// Which enrolments its router may no longer rely on. It is no older than the result.
+    pub floor: Floor,
     /// The result.
     pub body: ReplyBody,
 }

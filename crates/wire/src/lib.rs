@@ -24,7 +24,7 @@ pub mod replica;
 pub mod version;
 mod write;
 
-pub use control::{channels, coordination, founding, seeding, waits};
+pub use control::{channels, coordination, enrolment, founding, seeding, waits};
 pub use copies::bundles;
 pub use ids::*;
 pub use keys::{dump, framed, item, keyspace, redis_cluster};

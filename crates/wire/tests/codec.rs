@@ -59,6 +59,7 @@ fn reply(body: ReplyBody) -> Reply {
         leader: Some(ServerId(5)),
         load: 900,
         waited_millis: 300,
+        floor: huddle_wire::enrolment::Floor { epoch: 500, is_sealed: true },
         cutoffs: Some(Cutoffs { reads: Rank::ONE, ..Cutoffs::OPEN }),
         body,
     }

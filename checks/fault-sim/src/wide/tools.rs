@@ -94,6 +94,7 @@ impl World {
         }
         // The operator's machine may be slow, which lets a second run overtake this one.
         let pause = if self.should_inject(0.2) { self.random.random_range(0..SECOND) } else { 0 };
+        let pause = pause.max(tool.recovery.pause().as_micros() as Micros);
         tool.due = (self.now + pause, self.now + ANSWER_WAIT);
         None
     }

@@ -13,6 +13,7 @@ use huddle_replica::{Position, ProposeError, Replica};
 use huddle_state::{CellTime, Command, ItemKey, Location, SlotRole, State, Step};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::enrolment::Floor;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, MoveId, RequestId, ServerId};
@@ -71,6 +72,8 @@ pub(crate) struct Context {
     pub decided_at: Time,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
+    /// As of the last entry that is tracked.
+    pub floor: Floor,
     /// The connections that have many replies unsent.
     pub backed_up_routers: Vec<ConnectionId>,
 }
@@ -101,6 +104,7 @@ impl Context {
             rank_clock: 0,
             decided_at: Time::ZERO,
             load: 0,
+            floor: Floor::default(),
             backed_up_routers: Vec::new(),
             config,
             replica,
@@ -251,6 +255,7 @@ impl Context {
             load: self.load,
             waited_millis: 0,
             cutoffs: None,
+            floor: self.floor,
             body,
         };
         self.outputs.push_back(Output::Reply(requester.connection, reply));

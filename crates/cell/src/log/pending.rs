@@ -8,13 +8,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, SeededSet};
 use huddle_commands::may_set_expiry;
 use huddle_replica::{Position, Replica};
-use huddle_state::{Command, State, Touched};
+use huddle_state::{Command, Phase, State, Touched};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
 use huddle_wire::copies::Fence;
+use huddle_wire::enrolment::Floor;
 use huddle_wire::word::Word;
 
 use crate::log::last_changes::ChangeLog;
@@ -50,6 +52,8 @@ pub(crate) struct Pending {
     /// The unapplied entries that set a fence, and the last that seals the cell.
     fences: Vec<(u64, Fence)>,
     seal_index: Option<u64>,
+    /// The highest floor of any entry that it has held.
+    floor: u32,
     /// The last result of [`Pending::items`], until something changes.
     shared: Option<PendingItems>,
 }
@@ -88,6 +92,9 @@ impl Pending {
                     let steps = command.share().into_iter().flat_map(|it| &it.commit.steps);
                     let keys = steps.filter(|it| may_set_expiry(it)).map(|it| KeyHash::of(&it.key));
                     self.last_expiry_index.extend(keys.map(|it| (it, entry.index)));
+                }
+                Command::Routers(command) if !planted::is_on(Bug::HideUnappliedFloor) => {
+                    self.floor = self.floor.max(command.floor)
                 }
                 Command::Seal => self.seal_index = Some(entry.index),
                 _ => {}
@@ -156,6 +163,12 @@ impl Pending {
 
     pub fn fences(&self) -> impl Iterator<Item = Fence> {
         self.fences.iter().map(|&(_, fence)| fence)
+    }
+
+    /// What replies must say, since another replica may have applied any of these entries.
+    pub fn floor(&self, state: &State) -> Floor {
+        let is_sealed = self.seal_index.is_some() || state.totals.phase == Phase::Sealed;
+        Floor { epoch: self.floor.max(state.routers.floor()), is_sealed }
     }
 
     pub fn may_set_expiry(&self, item: KeyHash) -> bool {

@@ -170,7 +170,8 @@ impl Leader {
             // An old disk may have items that their present owners count too.
             tally: self.census.tally(&context.state).filter(|_| !context.is_reconciling()),
             landings: context.state.landings.clone(),
-            // The cell fills these two in.
+            // The cell fills these in.
+            routers: Default::default(),
             last_event: Default::default(),
             free_of_panels_at: None,
             items: totals.items,

@@ -26,6 +26,7 @@ use huddle_copies::{Held, Lock};
 use huddle_state::{CellTime, Changes, Locks, Slots, Versions};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
+use huddle_wire::enrolment::Floor;
 use huddle_wire::keys::Keys;
 use huddle_wire::policy::Summary;
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
@@ -82,6 +83,7 @@ pub struct Reader {
     term: u64,
     leader: Option<ServerId>,
     load: u32,
+    floor: Floor,
 }
 
 /// What a reader has made of a read.
@@ -159,6 +161,7 @@ impl Cell {
             term: replica.term(),
             leader: replica.leader(),
             load: self.context.load,
+            floor: self.context.floor,
         }
     }
 
@@ -319,8 +322,8 @@ impl Reader {
     }
 
     fn reply(&self, id: RequestId, body: ReplyBody) -> Reply {
-        let &Self { term, leader, load, .. } = self;
-        Reply { id, term, leader, load, waited_millis: 0, cutoffs: None, body }
+        let &Self { term, leader, load, floor, .. } = self;
+        Reply { id, term, leader, load, waited_millis: 0, cutoffs: None, floor, body }
     }
 
     fn advise(&self, read: &Read, answers: &mut [Answer]) {

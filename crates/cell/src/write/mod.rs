@@ -161,5 +161,6 @@ impl Writing<'_> {
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
         self.pending.track(&self.context.replica, &self.context.state, prepare);
+        self.context.floor = self.pending.floor(&self.context.state);
     }
 }

@@ -211,9 +211,12 @@ impl Leader {
         if entry.stage == CellStage::Removed || !entry.seats.servers.contains(&from) {
             return;
         }
+        let routers = std::mem::take(&mut report.routers);
+        let has_new_floor = self.bids.epochs.record(context.now, cell, routers);
         let account = state.permits.account(cell);
         let last = self.bids.recent(context.now, cell);
         if bids::wants_permits(&report)
+            || has_new_floor
             || entry.stage != CellStage::Active
             || account.reported(report.spent_total(), report.returned_total) != account
             || last
@@ -285,6 +288,7 @@ impl Leader {
         let clock = self.clock(now);
         let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);
         self.bids.advance_census(now, &committed.map);
+        self.bids.advance_epochs(now, &committed.map);
         if committed.map.service.memory_bytes > 0 {
             self.next_cycle = self.next_cycle.min(now + census::ROUND_MIN);
         }

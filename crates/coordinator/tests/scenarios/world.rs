@@ -316,6 +316,7 @@ impl World {
                 demand: Demand::default(),
                 slots: fake_cell.slots.clone(),
                 recovery: None,
+                routers: Default::default(),
                 disk: None,
             };
             reports.push((entry.seats.servers[0], PeerMessage::Report(report)));

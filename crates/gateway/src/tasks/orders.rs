@@ -36,6 +36,15 @@ async fn place(
     }
 }
 
+async fn confirm_off(client: &Client) -> Replied {
+    let result = huddle_admin::confirm_off(client).await;
+    tracing::info!(?result, "passed on an operator's word that gateways are off");
+    Ok(Reply::Bulk(match result.map_err(|it| describe(&it))?.join(", ").as_str() {
+        "" => "no write waits for a gateway".into(),
+        names => format!("no write waits any more for {names}").into(),
+    }))
+}
+
 /// `HUDDLE.ADMIN verb...`
 pub async fn give(words: &[Bytes], client: &Client) -> Replied {
     let order = match words {
@@ -55,6 +64,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             Order::UsePanels(is(word, "on"))
         }
         [verb] if is(verb, "accept-clocks") => Order::AcceptClocks,
+        [verb] if is(verb, "confirm-off") => return confirm_off(client).await,
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -78,7 +88,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 EVIDENCE-BYTES bytes, \
                 READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
-                CANCEL-DRAIN cell, ACCEPT-CLOCKS or REPLACE server [NOW]"
+                CANCEL-DRAIN cell, ACCEPT-CLOCKS, CONFIRM-OFF or REPLACE server [NOW]"
                     .into(),
             );
         }

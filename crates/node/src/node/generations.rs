@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
-use huddle_wire::control::survey::{Attempt, Charter, Enrolment, RecoverRequest, Source, Survey};
+use huddle_wire::control::survey::{
+    Attempt, Charter, Enrolment, RecoverRequest, RouterSurvey, Source, Survey,
+};
 use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
@@ -104,7 +106,13 @@ impl Node {
         // Opening a disk takes seconds, in which a server would answer no client.
         let has_sound_disk = (disks.iter().map(|it| it.log))
             .any(|it| it.condition == Condition::Sound && it.last.index > 0);
+        let routers = RouterSurvey {
+            rosters: self.replicas.survey_rosters(map.as_deref()),
+            heard: self.callers.heard_lately(now),
+            withdrawn: self.callers.withdrawn(),
+        };
         Survey {
+            routers,
             server: self.membership.me().clone(),
             incarnation: self.membership.incarnation(),
             cluster_id,
@@ -142,6 +150,7 @@ impl Node {
         // Answers that are ready needn't be lost.
         self.collect_outputs();
         self.replicas.stop(now, self.replicas.enrolment.locked_by(attempt));
+        self.outputs.extend(self.callers.recall());
         recalled.into_iter().for_each(|(_, map)| self.adopt(now, &Arc::new(map)));
     }
 

@@ -35,6 +35,7 @@ use rand::{Rng, SeedableRng};
 use self::forwarding::Forwarding;
 use self::generations::Generations;
 use crate::agreed_time::{AgreedTime, Census};
+use crate::callers::Callers;
 use crate::counter::Counter;
 use crate::gateways::Gateways;
 use crate::joining::admission::Admission;
@@ -70,6 +71,7 @@ pub struct Node {
     generations: Generations,
     forwarding: Forwarding,
     gateways: Gateways,
+    callers: Callers,
     publishing: publishing::Publishing,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
@@ -126,6 +128,7 @@ impl Node {
             generations: Generations::default(),
             forwarding: Forwarding::default(),
             gateways: Gateways::default(),
+            callers: Callers::default(),
             publishing: Default::default(),
             refused_map_at: None,
             relay: Relay::default(),

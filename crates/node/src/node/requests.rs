@@ -9,6 +9,7 @@ use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::OrderTicket;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use huddle_wire::enrolment::FromRouter;
 use huddle_wire::peer::Output;
 use huddle_wire::usage::Packets;
 use huddle_wire::{ConnectionId, RequestId, ServerEntry, ServerId};
@@ -57,6 +58,7 @@ impl Node {
             load: 0,
             waited_millis: 0,
             cutoffs: None,
+            floor: Default::default(),
             body,
         };
         self.outputs.push_back(Output::Reply(connection, reply));
@@ -224,6 +226,7 @@ impl Node {
             {
                 Some(Notice::NotLeader { id: None, leader: None })
             }
+            Control::Enrolment(message) => return self.handle_enrolment(now, connection, message),
             control => match self.serving_seat() {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
@@ -232,9 +235,23 @@ impl Node {
         notice.into_iter().for_each(|notice| self.notify(connection, notice));
     }
 
+    fn handle_enrolment(&mut self, now: Time, connection: ConnectionId, message: FromRouter) {
+        let mut notice = Some(Notice::NotLeader { id: None, leader: None });
+        if self.map().is_some_and(|it| it.has_losses_of(message.history)) {
+            self.callers.note(now, connection, &message);
+            if !self.replicas.enrolment.locks().is_empty() {
+                notice = self.callers.answer_while_locked(message);
+            } else if let Some(seat) = self.serving_seat() {
+                return seat.cell.handle_control(now, connection, Control::Enrolment(message));
+            }
+        }
+        notice.into_iter().for_each(|notice| self.notify(connection, notice));
+    }
+
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
+        self.callers.handle_closed(connection);
         self.publishing.handle_closed(connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
@@ -286,6 +303,7 @@ fn request_id(control: &Control) -> Option<RequestId> {
         | Control::Explain { id, .. }
         | Control::CountKeys { id }
         | Control::GetCopyHolders { id, .. }
+        | Control::ForgetRouters { id, .. }
         | Control::Flush { id, .. }
         | Control::Backup { id, .. } => Some(*id),
         _ => None,

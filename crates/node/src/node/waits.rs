@@ -37,6 +37,7 @@ impl Node {
         );
         waits.extend(self.roll_call_wait(now));
         waits.extend(self.cell_waits());
+        waits.extend(self.router_wait(now));
         waits.extend(self.history_waits(now));
         waits.extend(self.membership.identity.uninvited(now).min().map(|server| {
             Need::Server.because(format!(
@@ -87,6 +88,17 @@ impl Node {
         Some(Need::Server.because(format!(
             "a recovery may have given it up while it was away, unless more servers of cell {cell} answer"
         )))
+    }
+
+    fn router_wait(&self, now: Time) -> Option<Wait> {
+        let names = Vec::from_iter(self.cell()?.overdue_routers(now).into_values());
+        (!names.is_empty()).then(|| {
+            Need::Server.because(format!(
+                "some writes wait for a silent server that holds copies, or else for {}. If that is \
+                 off for good, run huddle admin confirm-off",
+                names.join(", ")
+            ))
+        })
     }
 
     fn cell_waits(&self) -> impl Iterator<Item = Wait> {

@@ -1,13 +1,15 @@
 //! The replicas' part in a recovery: telling what the disks hold, halting, and starting from seeds.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_base::{Time, probe};
-use huddle_cell::survey_table;
+use huddle_cell::{survey_routers, survey_table};
 use huddle_coordinator::write_rebuilt_state;
 use huddle_replica::{Config, Replica};
 use huddle_store::{Disk, Table};
 use huddle_wire::control::survey::{CellDisk, Enrolment, Source};
+use huddle_wire::enrolment::Named;
 use huddle_wire::generation::Generation;
 use huddle_wire::seeding::{Condition, Seed};
 use huddle_wire::{CellId, Group, Map};
@@ -72,6 +74,18 @@ impl Replicas {
         all
     }
 
+    /// Who is enrolled on the current ones. Call it after [`Self::survey`].
+    pub fn survey_rosters(&self, map: Option<&Map>) -> BTreeMap<CellId, Named> {
+        let generation = map.map_or(self.storage.generation(), Map::generation);
+        let roster = |&group: &Group| {
+            let Group::Cell(cell) = group else { return None };
+            let open = self.open_replica(cell);
+            let open = open.map(|it| survey_routers(it.table(), it.unapplied(0), generation));
+            Some((cell, open.or_else(|| self.surveyed_rosters.get(&cell).cloned())?))
+        };
+        self.disks.iter().filter_map(roster).collect()
+    }
+
     /// A disk of one of the cells of `map` that it set aside as it entered that generation, and its map before.
     pub fn survey_set_aside(&mut self, map: &Map) -> Option<(CellDisk, Arc<Map>)> {
         map.live_cells().find_map(|(cell, _)| {
@@ -107,6 +121,11 @@ impl Replicas {
             log.complete_at.take_if(|_| is_damaged);
             let table = survey_table(cell, &*disk.table, generation, log.term);
             found = Some(CellDisk { cell, source, log, table });
+            if source == Source::Current {
+                let unapplied = huddle_replica::unapplied(disk);
+                let roster = survey_routers(&*disk.table, unapplied.iter(), generation);
+                self.surveyed_rosters.insert(cell, roster);
+            }
         });
         self.surveyed.insert((cell, source), found);
         found

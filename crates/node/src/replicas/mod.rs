@@ -22,6 +22,7 @@ use huddle_coordinator::Coordinator;
 use huddle_replica::{Replica, Understudy};
 use huddle_wire::control::survey::{CellDisk, Enrolment, Source};
 use huddle_wire::coordination::Heartbeat;
+use huddle_wire::enrolment::Named;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::seeding::Seed;
@@ -73,6 +74,8 @@ pub(crate) struct Replicas {
     pub halted: Option<(CellId, Replica)>,
     /// What the closed disks have told a survey.
     surveyed: BTreeMap<(CellId, Source), Option<CellDisk>>,
+    /// The rosters of those that are current.
+    surveyed_rosters: BTreeMap<CellId, Named>,
     config: Config,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
@@ -104,6 +107,7 @@ impl Replicas {
             enrolment: storage.load_enrolment(),
             halted: None,
             surveyed: BTreeMap::new(),
+            surveyed_rosters: BTreeMap::new(),
             storage,
             unsupported_version: None,
             config,

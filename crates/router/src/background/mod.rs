@@ -1,10 +1,11 @@
-//! What a router does between queries, all on peer ports: it keeps its map, prices, hints and
+//! What a router does between queries, all on peer ports: it keeps its enrolment, map, prices, hints and
 //! copies fresh. None of it counts toward fan-out.
 //!
 //! It sends when a timer is due or a notice arrives. The
 //! connections themselves are in `subscriptions` and `relay`, and `notices` takes what comes on them.
 //! Of a gateway's routers only the first does this work, for them all (`common`).
 
+mod enrolling;
 mod notices;
 pub(crate) mod relay;
 pub(crate) mod subscriptions;
@@ -20,6 +21,7 @@ use huddle_wire::signs::SignRequest;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
+use crate::background::enrolling::Enrolling;
 use crate::background::relay::RelayChoice;
 use crate::background::subscriptions::Subscriptions;
 use crate::common::Askers;
@@ -44,6 +46,7 @@ const COPYING_ROUTERS_MAX: u32 = 64;
 #[derive(Default)]
 pub(crate) struct Background {
     pub subscriptions: Subscriptions,
+    enrolling: Enrolling,
     relay: RelayChoice,
     awaits_relay_until: Time,
     fetch: HintFetch,
@@ -87,7 +90,7 @@ impl Background {
         let hints_at =
             self.fetch.due().min(self.gaps.due()).min(self.doubts.due()).min(self.relay.due());
         let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
-        timers.into_iter().fold(self.prices_at, Time::min)
+        timers.into_iter().fold(self.prices_at.min(self.enrolling.due()), Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
@@ -99,6 +102,7 @@ impl Background {
             self.subscriptions.check_leader(cell);
             self.waiting.add(cell, &asker);
         }
+        self.enrolling.advance(now, &mut self.subscriptions, shared);
         self.subscriptions.advance(now, &mut shared.cluster);
         self.relay.advance(now, &self.subscriptions, &mut shared.cluster);
         let is_relayed = self.relay.is_working(&shared.cluster);
@@ -154,7 +158,9 @@ impl Background {
         }
     }
 
-    pub fn close_session(&self, now: Time, Shared { cluster, common, .. }: &mut Shared) {
+    pub fn close_session(&mut self, now: Time, shared: &mut Shared) {
+        self.enrolling.withdraw(now, &self.subscriptions, shared);
+        let Shared { cluster, common, .. } = shared;
         for message in common.copies().close(now) {
             self.subscriptions.send(message.cell, about_copies(message, cluster), cluster);
         }
@@ -168,6 +174,7 @@ impl Background {
             self.subscriptions.handle_connected(now, cell, cluster);
             let hello = common.copies().hello(cell).map(|hello| about_copies(hello, cluster));
             cluster.outputs.extend(hello.map(|hello| Output::Control(server, hello)));
+            self.enrolling.handle_connected(now, cell, &self.subscriptions, shared);
         }
     }
 
@@ -223,6 +230,7 @@ impl Background {
     fn follow_map(&mut self, now: Time, shared: &mut Shared) {
         self.live_cells = shared.cluster.map().live_cells().count();
         self.subscriptions.follow_map(now, &mut shared.cluster);
+        self.enrolling.follow_map(now, &self.subscriptions, shared);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
     }
 }

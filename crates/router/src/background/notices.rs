@@ -61,6 +61,10 @@ impl Background {
                 if cluster.leader(subscribed) == Some(from) {
                     self.waiting.raise(subscribed);
                 }
+                self.enrolling.enrol(now, subscribed, &self.subscriptions, shared);
+            }
+            Notice::Enrolment(message) if message.cell == subscribed => {
+                self.enrolling.handle(now, message, &self.subscriptions, shared)
             }
             Notice::NotLeader { leader, .. } => {
                 self.subscriptions.handle_not_leader(now, subscribed, leader, cluster);

@@ -334,9 +334,9 @@ impl Router {
         self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
-    /// Gives up its copies for good, so that no write waits for it once it has stopped. Only the first of siblings can.
+    /// Gives up its copies and its enrolment for good, so that no write or recovery waits for it once it has stopped. Only the first of siblings can.
     pub fn close_session(&mut self, now: Time) {
-        self.background.iter().for_each(|it| it.close_session(now, &mut self.shared));
+        self.background.iter_mut().for_each(|it| it.close_session(now, &mut self.shared));
     }
 
     /// The memory of the values that unfinished queries hold.

@@ -98,6 +98,9 @@ impl Router {
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
         let Shared { cluster, in_flight, common, .. } = &mut self.shared;
+        if common.enrolment.note_floor(reply.floor) {
+            common.background.wake();
+        }
         reply.cutoffs.into_iter().for_each(|it| cluster.cutoffs.hear(now, server, it));
         if reply.body == ReplyBody::Refused(Refusal::OverCutoff) {
             return self.handle_over_cutoff(now, server, reply.id);

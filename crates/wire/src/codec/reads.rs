@@ -3,7 +3,7 @@
 //! ```text
 //! request  1, postcard(id, cell, history, fences_after, mode, sent, rank, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs),
 //!          count: u32, then where each key ends: u32, then all the keys, end to end
-//! reply    1, postcard(id, term, leader, load, waited_millis, cutoffs, news, dates, word, lent, stamps),
+//! reply    1, postcard(id, term, leader, load, waited_millis, cutoffs, floor, news, dates, word, lent, stamps),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then the block: all the values, as `framed` describes
@@ -151,6 +151,7 @@ impl Message for Reply {
                 self.load,
                 self.waited_millis,
                 self.cutoffs,
+                self.floor,
                 news,
                 dates,
                 word,
@@ -176,8 +177,20 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, waited_millis, cutoffs, news, dates, word, lent, stamps) =
-            cursor.postcard()?;
+        let (
+            id,
+            term,
+            leader,
+            load,
+            waited_millis,
+            cutoffs,
+            floor,
+            news,
+            dates,
+            word,
+            lent,
+            stamps,
+        ) = cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
@@ -218,6 +231,7 @@ impl Message for Reply {
             load,
             waited_millis,
             cutoffs,
+            floor,
             body: ReplyBody::Read { answers, framed, news, dates, word, lent, stamps },
         })
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::{Call, Tally};
 use crate::channels::{Landings, LastEvent};
+use crate::enrolment::{RosterReport, Turnover};
 use crate::generation::Generation;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
@@ -123,6 +124,8 @@ pub struct Report {
     pub slots: Vec<(SlotRange, u32)>,
     /// How far it has got, while it takes part in a recovery.
     pub recovery: Option<Progress>,
+    /// Its routers.
+    pub routers: RosterReport,
     /// Of its disk with the least room. The coordinator fills this in, from heartbeats.
     pub disk: Option<DiskUse>,
 }
@@ -150,6 +153,8 @@ pub struct Directive {
     pub drain: Drain,
     /// None unless the cluster has a `maxmemory`.
     pub census: Option<Call>,
+    /// How far routers have got from one epoch to the next.
+    pub turnover: Turnover,
 }
 
 /// What a draining cell needs to know.

@@ -4,6 +4,7 @@
 
 pub mod channels;
 pub mod coordination;
+pub mod enrolment;
 pub mod founding;
 pub mod seeding;
 pub mod survey;
@@ -21,6 +22,7 @@ use crate::bundles::{BundleCounts, CopyHolders};
 use crate::channels::{FromHub, ToHub};
 use crate::coordination::{Effect, Order, OrderTicket, Overview, Question};
 use crate::copies::{ToGrantor, ToHolder};
+use crate::enrolment::{FromRouter, Named, ToRouter};
 use crate::feed::News;
 use crate::flush::{FlushId, FlushReply, FlushRequest};
 use crate::founding::{ClusterId, FoundingStatus};
@@ -28,7 +30,7 @@ use crate::keyspace::{DATABASES, KeyCount};
 use crate::policy::ClusterPrices;
 use crate::signs::{SignNews, SignRequest};
 use crate::waits::Wait;
-use crate::{CellId, KeyHash, Map, RequestId, ServerId};
+use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId};
 
 /// From a router or an operator to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +101,10 @@ pub enum Control {
     ClaimClient { machine: std::net::IpAddr, address: String, has_tls: bool },
     /// Asks the coordinator's leader for a [`Notice::Ticket`].
     GetTicket { id: RequestId },
+    /// A router calls, enrols or withdraws.
+    Enrolment(FromRouter),
+    /// Tells a leader that these are off, and asks for its [`Notice::OverdueRouters`].
+    ForgetRouters { id: RequestId, routers: Vec<RouterId> },
 }
 
 impl Control {
@@ -179,6 +185,10 @@ pub enum Notice {
     Flush { id: RequestId, reply: FlushReply },
     /// What one order must be sent with.
     Ticket { id: RequestId, ticket: OrderTicket },
+    /// To a router that has called or enrolled.
+    Enrolment(ToRouter),
+    /// Those for which a ban has long been waiting.
+    OverdueRouters { id: RequestId, routers: Named },
 }
 
 /// What a server says of itself.

@@ -3,7 +3,7 @@
 //! Each [`RecoverRequest`] is answered with a [`Survey`], whatever state the server is in. The crate
 //! `huddle-recover` has the procedure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::enrolment::Named;
 use crate::founding::ClusterId;
 use crate::generation::Generation;
 use crate::own_limits::OwnLimits;
 use crate::seeding::{DiskSurvey, Seed};
 use crate::version::WIRE_VERSION;
-use crate::{CellId, Group, Map, ServerEntry, ServerId};
+use crate::{CellId, Group, Map, RouterId, ServerEntry, ServerId};
 
 /// Far below the highest term and index that a replica accepts. Derived from that limit.
 const NUMBER_MAX: u64 = 1 << 60;
@@ -75,6 +76,19 @@ pub struct Survey {
     pub newcomers: Vec<ServerEntry>,
     /// If it leads the coordinator: how many items each cell had when it last reported.
     pub item_counts: Option<BTreeMap<CellId, u64>>,
+    /// What it knows of routers.
+    pub routers: RouterSurvey,
+}
+
+/// What a server knows of the routers of its generation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RouterSurvey {
+    /// Who is enrolled on each of its current disks, as of the end of its log.
+    pub rosters: BTreeMap<CellId, Named>,
+    /// Those that are connected, and have called in the last seconds.
+    pub heard: BTreeSet<RouterId>,
+    /// Those that have told it, since it was locked, that they have withdrawn.
+    pub withdrawn: BTreeSet<RouterId>,
 }
 
 /// What recoveries have done to a server. It is saved in the folder.

@@ -98,6 +98,11 @@ impl Map {
         self.live_cells().filter(move |(_, entry)| may_hold_keys(entry)).map(|(cell, _)| cell)
     }
 
+    /// Those of them of which a router needs half. One that is being added can't answer yet.
+    pub fn counted_cells(&self) -> impl Iterator<Item = CellId> {
+        self.live_cells().filter(|(_, entry)| !entry.is_being_added()).map(|(cell, _)| cell)
+    }
+
     /// The move budget that grants obey. The one that is promised may still be higher.
     pub fn asked_move_budget(&self) -> u64 {
         self.settings.move_budget.items(self.live_cells().count())

@@ -102,6 +102,11 @@ impl Subscriptions {
         self.subscriptions.iter().all(is_lost)
     }
 
+    /// Whether it is connected to a server that has said that it leads `cell`.
+    pub fn has_leader(&self, cell: CellId) -> bool {
+        self.subscriptions.get(usize::from(cell.0)).is_some_and(|it| it.subscribed)
+    }
+
     /// Sends to `cell` if there is a connection, and says whether there was.
     pub fn send(&self, cell: CellId, control: Control, cluster: &mut Cluster) -> bool {
         let open = self.subscriptions.get(usize::from(cell.0)).filter(|it| it.is_open());

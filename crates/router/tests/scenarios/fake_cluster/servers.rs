@@ -94,7 +94,16 @@ impl FakeCluster {
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
         let waited_millis = self.queues.get(&server).map_or(0, |it| it.as_millis() as u32);
-        Reply { id: request.id, term, leader, load, waited_millis, cutoffs, body }
+        Reply {
+            id: request.id,
+            term,
+            leader,
+            load,
+            waited_millis,
+            cutoffs,
+            floor: Default::default(),
+            body,
+        }
     }
 
     fn look_up(&self, server: ServerId, key: &[u8], wants_value: bool) -> Answer {

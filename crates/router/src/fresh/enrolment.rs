@@ -1,0 +1,119 @@
+//! What the routers of one process may believe because cells have enrolled it (`huddle_wire::enrolment`).
+//!
+//! The process *stands* while half of the cells have enrolled it, in an epoch that is no lower than any floor that it
+//! has seen. A recovery then waits for it to withdraw, so it may believe any one cell. `background::enrolling` talks to
+//! the cells.
+//!
+//! Invariants: a reply's floor is noted before anything else in it is used. A ban is here before it is confirmed, and
+//! before the standing that came with it.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_copies::Lock;
+use huddle_wire::enrolment::{Ban, Floor, Standing};
+use huddle_wire::{CellId, Map, ServerId};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct Enrolment {
+    /// What half of the cells have: its epoch, and below that its cells.
+    standing: AtomicU64,
+    highest_floor: AtomicU32,
+    has_withdrawn: AtomicBool,
+    /// Half of the cells have answered calls that were sent then or later: one more than its microseconds, or zero.
+    half_called_at: AtomicU64,
+    owners: Lock<FxHashMap<CellId, Owner>>,
+}
+
+#[derive(Default)]
+struct Owner {
+    standing: Standing,
+    bans: FxHashMap<ServerId, u64>,
+}
+
+/// The server that has lent copies, and the floor of its reply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lender {
+    pub cell: CellId,
+    pub server: ServerId,
+    pub floor: Floor,
+}
+
+impl Enrolment {
+    /// Whether the answers that have come so far, from any cells of `map`, may be believed without the guard.
+    pub fn stands(&self, map: &Map) -> bool {
+        let Standing { epoch, cells } = self.standing();
+        let knows_cells = usize::from(cells) >= map.cells.len()
+            || cells > 0 && planted::is_on(Bug::StandForAddedCell);
+        knows_cells
+            && (epoch >= self.highest_floor() || planted::is_on(Bug::StandBelowFloor))
+            && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing))
+    }
+
+    /// Whether a copy of one of `owner`'s items may be used, which was lent in the session with that number.
+    pub fn may_borrow(&self, owner: CellId, lender: Lender, session: u64) -> bool {
+        let owners = self.owners.read();
+        let Some(Owner { standing, bans }) = owners.get(&owner) else {
+            return planted::is_on(Bug::BorrowWithoutEnrolling);
+        };
+        (lender.cell.0 < standing.cells || planted::is_on(Bug::StandForAddedCell))
+            && (lender.floor.epoch <= standing.epoch || planted::is_on(Bug::StandBelowFloor))
+            && (!lender.floor.is_sealed || planted::is_on(Bug::BorrowFromSealedCell))
+            && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing))
+            && bans.get(&lender.server).is_none_or(|&through| through < session)
+    }
+
+    /// Whether it is worth asking for copies of that cell's items.
+    pub fn is_enrolled_in(&self, cell: CellId) -> bool {
+        !self.has_withdrawn() && self.owners.read().contains_key(&cell)
+    }
+
+    /// Says whether it is the highest so far.
+    pub fn note_floor(&self, Floor { epoch, .. }: Floor) -> bool {
+        self.highest_floor() < epoch && self.highest_floor.fetch_max(epoch, SeqCst) < epoch
+    }
+
+    pub fn highest_floor(&self) -> u32 {
+        self.highest_floor.load(SeqCst)
+    }
+
+    pub fn note_enrolled(&self, cell: CellId, standing: Standing, bans: Vec<Ban>) {
+        let mut owners = self.owners.write();
+        let owner = owners.entry(cell).or_default();
+        for Ban { holder, through } in bans {
+            let known = owner.bans.entry(holder).or_default();
+            *known = through.max(*known);
+        }
+        owner.standing = standing;
+    }
+
+    /// It has no cells until the process first stands.
+    pub fn standing(&self) -> Standing {
+        let packed = self.standing.load(SeqCst);
+        Standing { epoch: (packed >> u16::BITS) as u32, cells: packed as u16 }
+    }
+
+    pub fn set_standing(&self, Standing { epoch, cells }: Standing) {
+        self.standing.store(u64::from(epoch) << u16::BITS | u64::from(cells), SeqCst);
+    }
+
+    /// It is for good.
+    pub fn withdraw(&self) {
+        self.has_withdrawn.store(true, SeqCst);
+    }
+
+    pub fn has_withdrawn(&self) -> bool {
+        self.has_withdrawn.load(SeqCst)
+    }
+
+    pub fn half_called_at(&self) -> Option<Time> {
+        self.half_called_at.load(SeqCst).checked_sub(1).map(|micros| Time { micros })
+    }
+
+    pub fn set_half_called_at(&self, at: Option<Time>) {
+        self.half_called_at.store(at.map_or(0, |it| it.micros + 1), SeqCst);
+    }
+}
