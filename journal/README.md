@@ -170,6 +170,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [recovery](recovery.md) | How are keys mended after a cell is lost, and what did the three tools of 0.5 do? |
 | [generations](generations.md) | What is the one way back from losing disks, a cell or the coordinator? |
 | [the-guard](the-guard.md) | Who keeps a cell that a recovery gave up from serving? |
+| [routers-enrol](routers-enrol.md) | How can that cost a request nothing? |
 | [roll-calls](roll-calls.md) | What must a server that has been off hear before it serves again? |
 
 ## Storage

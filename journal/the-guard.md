@@ -1,5 +1,7 @@
 # Who keeps a cell that was given up from serving?
 
+*Since 0.8 this is only the fallback of a router that [isn't enrolled](routers-enrol.md), and it asks half of the cells.*
+
 **The problem.** [A recovery](generations.md) gives up servers that are silent. They may only be cut off, or frozen with their clocks, and then vouch for each other as before.
 Whoever believes them reads old values, and is told of writes that vanish.
 

@@ -322,7 +322,11 @@ fn every_planted_bug_is_caught() {
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
     ];
-    const RECOVERY_BUGS: [Bug; 8] = [
+    const RECOVERY_BUGS: [Bug; 12] = [
+        Bug::StandBelowFloor,
+        Bug::StandAfterWithdrawing,
+        Bug::ForgetByOwnFloor,
+        Bug::RecoverPastRouters,
         Bug::ConfirmUnsavedSetting,
         Bug::RecoverWithoutSetting,
         Bug::TrustOneCell,
@@ -497,23 +501,23 @@ fn every_planted_bug_is_caught() {
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
             // and `frozen_clocks::` in the node's the last.
             Bug::ShareEarlierCheck | Bug::BelieveDeposedLeader | Bug::PingWithoutCheck => continue,
-            // `enrolments.rs` catches these, and `enrolments::` in the node's tests.
-            Bug::StandOnOneCell
-            | Bug::StandBelowFloor
+            Bug::StandBelowFloor
             | Bug::StandAfterWithdrawing
-            | Bug::StandForAddedCell
-            | Bug::BorrowWithoutEnrolling
-            | Bug::BorrowFromSealedCell
-            | Bug::HideUnappliedFloor
             | Bug::ForgetByOwnFloor
-            | Bug::ForgetWithoutAddedCell
+            | Bug::RecoverPastRouters => &[Promise::Latest],
+            // `enrolments::` in the node's tests catches these, and `routers::` in the state's the last.
+            Bug::StandOnOneCell
+            | Bug::StandForAddedCell
+            | Bug::HideUnappliedFloor
             | Bug::BanWithoutRouters
             | Bug::EnrolWithoutBans
-            | Bug::RecoverPastRouters
             | Bug::SurveyAppliedRoster
-            | Bug::TrustSalvagedRoster => continue,
+            | Bug::TrustSalvagedRoster
+            | Bug::ForgetWithoutAddedCell => continue,
+            // No owner bans a holder yet.
+            Bug::BorrowWithoutEnrolling | Bug::BorrowFromSealedCell => continue,
             // Few runs have enough cells. `guard::` in the router's tests catches these.
-            Bug::ServeWithoutHalf | Bug::CountEarlierRequest | Bug::CountUnloggedCommit => continue,
+            Bug::ServeWithoutHalf | Bug::CountEarlierRequest => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
             // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.

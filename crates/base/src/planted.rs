@@ -35,8 +35,6 @@ pub enum Bug {
     OverlookLastChanges,
     /// A router counts a witness that was asked before the query began.
     CountEarlierWitness,
-    /// The guard counts a leader's answer to a commit, though that came from its memory.
-    CountUnloggedCommit,
     /// A read counts on a check that was sent before it came.
     ShareEarlierCheck,
     /// A leader takes its lead for confirmed by a peer that is in a later term.

@@ -193,7 +193,7 @@ impl Client {
     }
 
     /// Waits until enough cells have answered to show that no recovery had given any of this map's up. The
-    /// page at the end of a scan needs no request, and is guarded like any other result.
+    /// page at the end of a scan needs no request, and is always guarded.
     pub(crate) async fn pass_guard(&self) -> Result<(), Error> {
         let page = self.call(|caller| Call::List(list_from(Cursor::END, None, 1), caller)).await?;
         page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))

@@ -12,7 +12,9 @@ use huddle_base::{Time, probe};
 use huddle_wire::enrolment::{ROUTERS_MAX, RosterReport, SILENCE, Standing, Turnover};
 use huddle_wire::{CellId, Map, RouterId};
 
-/// Floors wait no longer for a router that calls, but can't enrol again. Guessed: a starved one needs some seconds.
+/// Floors wait this long in any case, since it may only be the reports that were lost. Derived: a call, and a sync.
+const RENEWAL_SPAN: Duration = Duration::from_millis(1500);
+/// They wait no longer for a router that calls, but can't enrol again. Guessed: a starved one needs some seconds.
 const RENEWAL_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -51,20 +53,22 @@ impl Epochs {
         let Turnover { epoch, floor, reached } = &mut self.turnover;
         *epoch = highest.unwrap_or(0).max(*epoch);
         // A new leader has yet to hear of the callers.
-        if now - *self.first_at.get_or_insert(now) >= SILENCE {
-            let has_silent = |(_, (newest, count)): (u32, (u32, u32))| {
-                newest == *epoch && count as usize > self.callers.len()
-            };
-            if cells().flatten().any(has_silent) {
-                probe::hit("coordinator: began an epoch for a silent router");
-                *epoch = epoch.saturating_add(1);
-            }
-            let is_patient = *epoch > before.epoch || now - self.began_at < RENEWAL_PATIENCE;
-            let least = self.callers.values().filter_map(|it| it.1).min().filter(|_| is_patient);
-            *floor = least.unwrap_or(*epoch).min(*epoch).max(*floor);
+        let knows_callers = now - *self.first_at.get_or_insert(now) >= SILENCE;
+        let has_silent = |(_, (newest, count)): (u32, (u32, u32))| {
+            newest == *epoch && count as usize > self.callers.len()
+        };
+        if knows_callers && floor == epoch && cells().flatten().any(has_silent) {
+            probe::hit("coordinator: began an epoch for a silent router");
+            *epoch = epoch.saturating_add(1);
         }
         if *epoch > before.epoch {
             self.began_at = now;
+        }
+        let age = now - self.began_at;
+        let is_awaited = |it: &(Time, Option<u32>)| it.1.is_some_and(|it| it < *epoch);
+        let has_all = age >= RENEWAL_SPAN && !self.callers.values().any(is_awaited);
+        if knows_callers && (has_all || age >= RENEWAL_PATIENCE) {
+            *floor = *epoch;
         }
         let least = cells().map(|it| it.map_or(0, |it| it.0)).min().unwrap_or(0);
         *reached = Standing { epoch: least, cells: map.cells.len() as u16 };

@@ -66,7 +66,8 @@
 //! - Only a copy, its own or a server's, can affect an answer. The map, the hints and the known
 //!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
 //!   the deadline.
-//! - No result is passed on until several cells have shown that the router's generation is still theirs (`router::guard`).
+//! - No result is passed on unless half of the cells have enrolled the router (`fresh::enrolment`), or have just shown that
+//!   its generation is still theirs (`fresh::guard`).
 //! - A commit is repeated under one id until its outcome is heard, and gets a new id only if it is certain
 //!   that the last one will never take effect (`operation::commit`).
 //! - A query's fan-out counts exactly the servers to whose sockets a request was written.

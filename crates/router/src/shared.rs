@@ -64,7 +64,11 @@ impl Shared {
         let number = common.routers.fetch_add(1, Relaxed);
         let seed = common.id.0.wrapping_add(number);
         let mut cluster = Cluster::new(Arc::clone(&common), seed);
-        let mut guard = Guard::new(Arc::clone(&common.contacts), Arc::clone(&signal));
+        let mut guard = Guard::new(
+            Arc::clone(&common.contacts),
+            Arc::clone(&common.enrolment),
+            Arc::clone(&signal),
+        );
         guard.follow_map(&cluster.map().clone(), &mut cluster.random);
         let mut planner = Planner::default();
         follow_map(&mut planner, cluster.map(), &common.options);

@@ -132,3 +132,46 @@ impl Routers {
         changed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn enrolling(routers: &[(u64, u32, u16)]) -> RoutersCommand {
+        let enrolled = |&(router, epoch, cells): &(u64, u32, u16)| {
+            (
+                RouterId(router),
+                Enrolled { standing: Standing { epoch, cells }, name: String::new() },
+            )
+        };
+        RoutersCommand { enrols: routers.iter().map(enrolled).collect(), ..Default::default() }
+    }
+
+    fn left_once_three_cells_have_a_floor() -> Vec<u64> {
+        let mut routers = Routers::default();
+        routers.take(1, enrolling(&[(1, 0, 3), (2, 0, 4), (3, 1, 3)]));
+        routers.take(2, enrolling(&[(2, 0, 3), (3, 0, 3)]));
+        let reached = Standing { epoch: 1, cells: 3 };
+        routers.take(3, RoutersCommand { reached, ..Default::default() });
+        routers.all(Generation::FIRST).map(|it| it.0.0).collect()
+    }
+
+    #[test]
+    fn a_router_is_kept_until_all_the_cells_that_it_ever_named_have_passed_its_highest_epoch() {
+        assert_eq!(left_once_three_cells_have_a_floor(), [2, 3]);
+        planted::plant(Some(Bug::ForgetWithoutAddedCell));
+        assert!(left_once_three_cells_have_a_floor() == [3] || !cfg!(debug_assertions));
+    }
+
+    #[test]
+    fn a_generation_begins_with_the_floor_and_without_routers_or_bans() {
+        let (mut routers, generation) = (Routers::default(), Generation { count: 1, id: 9 });
+        let bans = vec![Ban { holder: ServerId(4), through: 7 }];
+        routers.take(1, RoutersCommand { bans, floor: 2, ..enrolling(&[(1, 2, 3)]) });
+        for command in [None, Some(RoutersCommand { generation, ..Default::default() })] {
+            command.map(|it| routers.take(2, it));
+            assert_eq!(routers.all(generation).count() + routers.bans(generation).count(), 0);
+            assert_eq!(routers.floor(), 2);
+        }
+    }
+}

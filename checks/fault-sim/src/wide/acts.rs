@@ -33,6 +33,17 @@ impl World {
             Act::Start(roles) => self.let_start(roles),
             Act::Pause(roles) => self.inject_at(roles, |world, it| world.pause(it, PAUSE)),
             Act::Stall(roles) => self.inject_at(roles, |world, it| world.pause(it, STALL)),
+            Act::Freeze(roles, millis) => self.inject_at(roles, |world, it| {
+                world.freeze(Process::Server(it), world.now + millis * MILLISECOND)
+            }),
+            Act::FreezeRouter(millis) => {
+                self.freeze(Process::Router(0), self.now + millis * MILLISECOND)
+            }
+            Act::WithdrawRouter => {
+                self.give_router(0, |router, now| router.close_session(now));
+                return self.run_router(0);
+            }
+            Act::AddCell => return self.give(Order::AddCell),
             Act::BackUp(roles) => self.players(roles).into_iter().for_each(|server| {
                 let host = &mut self.servers[server];
                 (host.backup, host.keeps_backup) = (Backup::of(&host.folder.borrow()), true);

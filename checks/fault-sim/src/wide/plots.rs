@@ -37,6 +37,13 @@ pub(super) enum Act {
     Stall(Roles),
     /// For as long, the first router reaches only these.
     Strand(Roles),
+    /// With their clocks, for so many milliseconds.
+    Freeze(Roles, u64),
+    /// The same for the first router.
+    FreezeRouter(u64),
+    /// It gives up its enrolment, as a locked server would have it do.
+    WithdrawRouter,
+    AddCell,
     BackUp(Roles),
     Restore(Roles),
     Empty(Roles),
@@ -177,7 +184,7 @@ const STORIES: [(&str, &[Act]); 19] = [
 
 /// Those of `--recoveries`.
 #[rustfmt::skip]
-const DISASTERS: [(&str, &[Act]); 18] = [
+const DISASTERS: [(&str, &[Act]); 22] = [
     ("plot: a sound cluster is recovered", &[
         Write, Recover, Write, Recover, Kill(ALL), Start(ALL), Wait(3000),
     ]),
@@ -221,6 +228,22 @@ const DISASTERS: [(&str, &[Act]); 18] = [
     ]),
     ("plot: a cell is given up while it is paused", &[
         Write, Stall(A | B | C), Wait(3000), Recover, Cut(A | B | C, REST), Wait(15_000), Heal, Wait(2000),
+    ]),
+    ("plot: a router is frozen with a cell that is given up", &[
+        Write, FreezeRouter(24_000), Freeze(A | B | C, 24_000), Wait(9000), Recover, Cut(A | B | C, REST),
+        Wait(10_000), Strand(A | B | C), Wait(6000), Heal, Wait(2000),
+    ]),
+    ("plot: a forgotten router wakes beside a cell that was given up", &[
+        Write, FreezeRouter(28_000), Wait(9000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
+        Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
+    ]),
+    ("plot: a router withdraws, and wakes beside a cell that was given up", &[
+        Write, WithdrawRouter, Wait(300), FreezeRouter(19_000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
+        Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
+    ]),
+    ("plot: a frozen router misses an added cell and a recovery", &[
+        Write, FreezeRouter(26_000), AddCell, Wait(7000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
+        Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
     ]),
     ("plot: a lost cell boots first, and others have backups", &[
         BackUp(ALL), Write, Kill(A | B | C), Recover, Wait(12_000), Kill(ALL), Restore(REST),

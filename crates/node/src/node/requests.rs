@@ -9,7 +9,7 @@ use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::OrderTicket;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
-use huddle_wire::enrolment::FromRouter;
+use huddle_wire::enrolment::{Ban, FromRouter};
 use huddle_wire::peer::Output;
 use huddle_wire::usage::Packets;
 use huddle_wire::{ConnectionId, RequestId, ServerEntry, ServerId};
@@ -157,6 +157,11 @@ impl Node {
     ) -> bool {
         let coordinator = self.replicas.coordinator.as_mut();
         coordinator.is_some_and(|it| it.handle_data_port_call(now, server, result))
+    }
+
+    /// As in [`Cell::ban`].
+    pub fn ban(&mut self, ban: Ban) -> bool {
+        self.cell_mut().is_some_and(|cell| cell.ban(ban))
     }
 
     /// A ticket for one order, if this server leads the coordinator.

@@ -257,7 +257,11 @@ fn a_commit_that_reached_one_server_is_finished_though_a_later_run_has_locked_th
     let mut first = tool::begin(&shop, confirming(&plan, &[]));
     let step = first.step(Vec::new());
     let step = next(&mut shop, &mut first, step);
-    let Step::Ask(commits) = next(&mut shop, &mut first, step) else { unreachable!() };
+    let mut step = next(&mut shop, &mut first, step);
+    while !first.pause().is_zero() {
+        step = next(&mut shop, &mut first, step);
+    }
+    let Step::Ask(commits) = step else { unreachable!() };
     let mut second = tool::begin(&shop, confirming(&plan, &[]));
     let step = second.step(Vec::new());
     let locks = next(&mut shop, &mut second, step);
@@ -289,7 +293,7 @@ fn servers_that_others_still_hear_are_not_given_up() {
 #[test]
 fn giving_up_more_cells_than_routers_are_guarded_against_takes_the_operators_word() {
     for (cell_count, lost, needs_word) in
-        [(2, 1, true), (3, 1, false), (4, 2, true), (9, 3, false), (9, 4, true)]
+        [(2, 1, true), (3, 1, false), (4, 2, true), (9, 4, false), (9, 5, true)]
     {
         let mut shop = Shop::open(3 * cell_count, 3 * cell_count);
         (3 * (cell_count - lost)..3 * cell_count).for_each(|server| shop.kill(server));

@@ -167,6 +167,7 @@ fn a_restart_has_little_of_such_work_to_do_again() {
 #[test]
 fn a_flood_of_entries_that_each_take_almost_half_a_lease_elects_nobody() {
     let mut shop = Shop::open(3, 3);
+    shop.wait_until_enrolled();
     let term = shop.status_of(CellId(0)).term;
     for (server, millis) in shop.servers.iter_mut().zip([250, 290, 270]) {
         server.apply_time = Duration::from_millis(millis);
@@ -192,6 +193,7 @@ fn a_write_of_very_many_keys_becomes_entries_that_are_soon_applied() {
 #[test]
 fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cut_off() {
     let mut shop = Shop::open(3, 3);
+    shop.wait_until_enrolled();
     let (leader, term) = (shop.leader_of(CellId(0)).unwrap(), shop.status_of(CellId(0)).term);
     for server in &shop.servers {
         server.folder.borrow().disks[&Group::Cell(CellId(0))].set_syncs_at_once(false);

@@ -277,8 +277,8 @@ fn a_recovery_that_gives_up_a_whole_panel_needs_the_operators_word_and_frees_tho
     (24..36).for_each(|server| shop.kill(server));
     let router = shop.freeze_router();
     assert!(!set_new(&mut shop, item));
-    assert!(shop.map().could_fool_a_router((8..12).map(CellId).collect()));
-    tool::recover(&mut shop, &[], &[8, 9, 10, 11]);
+    shop.run(seconds(4));
+    assert!(tool::recover(&mut shop, &[], &[8, 9, 10, 11]).needs_others_off);
     tool::wait_until_mended(&mut shop);
     shop.write(item..item + 1);
     thaw_unwarned(&mut shop, router);

@@ -186,6 +186,13 @@ impl Shop {
         self.trade_until("time is up", |shop| shop.now >= end);
     }
 
+    /// After this, the router's start puts no more entries in the logs.
+    pub fn wait_until_enrolled(&mut self) {
+        self.wait_until("the router is enrolled", |cluster| {
+            cluster.nodes().filter_map(|(_, node)| node.cell()).all(|it| !it.routers().is_empty())
+        });
+    }
+
     pub fn leader_of(&self, cell: CellId) -> Option<u32> {
         let statuses =
             self.nodes().filter_map(|(id, node)| Some((id, node.status(self.now).cell?)));

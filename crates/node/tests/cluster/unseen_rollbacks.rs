@@ -271,6 +271,7 @@ fn nor_do_they_once_new_entries_have_the_places_of_the_lost_ones() {
 /// The cell forgets an election, so its next leader has the term of the last one.
 fn forget_an_election() -> (Shop, u32) {
     let mut shop = Shop::open(6, 6);
+    shop.wait_until_enrolled();
     let (item, backups) = (shop.native_of(CELL), [3, 4, 5].map(|it| back_up(&shop, it)));
     depose(&mut shop);
     for (server, backup) in (3..).zip(backups) {

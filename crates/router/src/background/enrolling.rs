@@ -4,7 +4,6 @@
 //! It also *calls* the cells in turn, half of them in every three seconds. That shows the coordinator that it runs,
 //! shows it which leaders have changed, and spares the guard the pings by which it would notice that it is cut off.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
@@ -14,6 +13,7 @@ use huddle_wire::enrolment::{CALL_INTERVAL, CellSays, FromRouter, RouterSays, St
 use huddle_wire::{CellId, Map};
 
 use crate::background::subscriptions::Subscriptions;
+use crate::fresh::enrolment::reached_by_half;
 use crate::shared::Shared;
 
 /// Half of the cells are called within so many intervals. Derived: the guard would ping them after four.
@@ -214,16 +214,13 @@ impl Enrolling {
         }
     }
 
-    /// The highest value that half of the cells have. Those that are being added don't count, as in the guard.
     fn reached_by_half<T: Copy + Ord>(
         &self,
         map: &Map,
         value: impl Fn(&CellRecord) -> Option<T>,
     ) -> Option<T> {
         let records = map.counted_cells().map(|cell| self.cells.get(usize::from(cell.0)));
-        let mut values = Vec::from_iter(records.map(|it| Reverse(it.and_then(&value))));
-        let half = values.len().div_ceil(2).checked_sub(1)?;
-        values.select_nth_unstable(half).1.0
+        reached_by_half(records.map(|it| it.and_then(&value)))
     }
 
     /// Calls the next cells to which it has a connection.

@@ -54,8 +54,8 @@ pub(crate) struct Contacts {
     listener_count: AtomicU64,
 }
 
-/// That a cell has answered from a mark on. With no cell, that enough have for the guard.
-pub(crate) type Answers = (Option<CellId>, Mark);
+/// That a cell has answered from a mark on.
+pub(crate) type Answers = (CellId, Mark);
 
 impl Contact {
     pub fn note_asked(&self, server: ServerId, stamp: Mark, is_lone: bool) {

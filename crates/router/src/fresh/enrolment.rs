@@ -7,6 +7,7 @@
 //! Invariants: a reply's floor is noted before anything else in it is used. A ban is here before it is confirmed, and
 //! before the standing that came with it.
 
+use std::cmp::Reverse;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
@@ -14,7 +15,7 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_copies::Lock;
 use huddle_wire::enrolment::{Ban, Floor, Standing};
-use huddle_wire::{CellId, Map, ServerId};
+use huddle_wire::{CellId, ServerId};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -36,24 +37,33 @@ struct Owner {
 
 /// The server that has lent copies, and the floor of its reply.
 #[derive(Clone, Copy, Debug)]
+#[allow(dead_code, reason = "no owner bans a holder yet")]
 pub(crate) struct Lender {
     pub cell: CellId,
     pub server: ServerId,
     pub floor: Floor,
 }
 
+/// The highest value that half of the cells have, given one for each.
+pub(crate) fn reached_by_half<T: Copy + Ord>(values: impl Iterator<Item = Option<T>>) -> Option<T> {
+    let mut values = Vec::from_iter(values.map(Reverse));
+    let last = values.len().div_ceil(2).checked_sub(1)?;
+    values.select_nth_unstable(last).1.0
+}
+
 impl Enrolment {
-    /// Whether the answers that have come so far, from any cells of `map`, may be believed without the guard.
-    pub fn stands(&self, map: &Map) -> bool {
+    /// Whether the answers that have come so far, from any of the first `mapped` cells, may be believed without the guard.
+    pub fn stands(&self, mapped: usize) -> bool {
         let Standing { epoch, cells } = self.standing();
-        let knows_cells = usize::from(cells) >= map.cells.len()
-            || cells > 0 && planted::is_on(Bug::StandForAddedCell);
+        let knows_cells =
+            usize::from(cells) >= mapped || cells > 0 && planted::is_on(Bug::StandForAddedCell);
         knows_cells
             && (epoch >= self.highest_floor() || planted::is_on(Bug::StandBelowFloor))
             && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing))
     }
 
     /// Whether a copy of one of `owner`'s items may be used, which was lent in the session with that number.
+    #[allow(dead_code, reason = "no owner bans a holder yet")]
     pub fn may_borrow(&self, owner: CellId, lender: Lender, session: u64) -> bool {
         let owners = self.owners.read();
         let Some(Owner { standing, bans }) = owners.get(&owner) else {
@@ -67,6 +77,7 @@ impl Enrolment {
     }
 
     /// Whether it is worth asking for copies of that cell's items.
+    #[allow(dead_code, reason = "no owner bans a holder yet")]
     pub fn is_enrolled_in(&self, cell: CellId) -> bool {
         !self.has_withdrawn() && self.owners.read().contains_key(&cell)
     }

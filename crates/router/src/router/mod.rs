@@ -268,7 +268,7 @@ impl Router {
                 let is_of_use =
                     !matches!(operation, Operation::Query(query) if query.is_too_large());
                 if is_of_use && now < deadline && !(is_hasty && shared.guard.is_down(now)) {
-                    shared.guard.hold(now, ticket);
+                    shared.guard.hold(ticket);
                     continue;
                 }
                 if is_of_use {

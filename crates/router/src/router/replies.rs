@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -173,11 +172,6 @@ impl Router {
         }
         if let ReplyBody::Read { stamps: Some(stamps), .. } = &reply.body {
             stamps.highest().into_iter().for_each(|it| self.shared.common.progress.note_stamp(it));
-        }
-        if let ReplyBody::Commit(CommitReply { is_logged, .. }) = reply.body
-            && (is_logged || planted::is_on(Bug::CountUnloggedCommit))
-        {
-            self.shared.guard.note_logged(now, &sent);
         }
         let mut needs_witness = false;
         if let (true, ReplyBody::Read { news, word, .. }) = (sent.is_vouched(), &reply.body) {

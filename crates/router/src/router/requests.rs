@@ -86,9 +86,12 @@ impl Router {
         }
     }
 
-    /// Begins to get one page of a scan.
+    /// Begins to get one page of a scan. The empty one at its end comes once half of the cells have answered.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].into_iter())?;
+        if list.from.first_hash().is_none() {
+            self.shared.guard.insist(ticket);
+        }
         let listing = Listing::new(now, ticket, list, &self.shared);
         Ok(self.begin(now, ticket, Operation::Listing(listing)))
     }

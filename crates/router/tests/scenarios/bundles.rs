@@ -28,6 +28,8 @@ fn bundle(cluster: &mut FakeCluster, prefix: &str) -> Vec<Bytes> {
 /// A router that has once read a set of 100 keys from its bundle.
 fn bundled_among(cells: u16) -> (FakeCluster, Vec<Bytes>) {
     let mut cluster = FakeCluster::warm(cells, reading(Reads::AnyReplica));
+    // It opens connections to the holder's peers.
+    cluster.read(&keys("absent", 200));
     let set = bundle(&mut cluster, "a");
     cluster.announce(HOLDER, &set[..6], SignKind::Set);
     assert_eq!(fanout(&mut cluster, &set), 1);

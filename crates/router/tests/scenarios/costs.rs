@@ -14,7 +14,10 @@ use crate::{assert_whole, reading};
 
 /// A router that has just read some keys, of which each of the first `homes` cells has one.
 fn serving(cells: u16, homes: u16, routers: u32) -> (FakeCluster, Vec<Bytes>) {
-    let mut cluster = FakeCluster::warm(cells, reading(Reads::AnyReplica));
+    serving_in(FakeCluster::warm(cells, reading(Reads::AnyReplica)), homes, routers)
+}
+
+fn serving_in(mut cluster: FakeCluster, homes: u16, routers: u32) -> (FakeCluster, Vec<Bytes>) {
     cluster.notify(CellId(0), Notice::Subscribers(routers));
     let key_of = |cell| keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(cell));
     let set = Vec::from_iter((0..homes).filter_map(key_of));
@@ -39,8 +42,8 @@ fn servers_reached(cluster: &FakeCluster) -> u32 {
 }
 
 #[test]
-fn witnesses_and_the_guard_count_as_they_were_asked() {
-    for (cells, homes, servers) in [(1, 1, 2), (3, 1, 4), (16, 1, 8), (16, 6, 12)] {
+fn witnesses_count_as_they_were_asked() {
+    for (cells, homes, servers) in [(1, 1, 2), (3, 1, 2), (16, 1, 2), (16, 6, 12)] {
         let (mut cluster, set) = serving(cells, homes, 1);
         let answered = cluster.read(&set);
         assert_eq!((answered.fanout, answered.servers_waited_for), (homes.into(), servers));
@@ -52,7 +55,7 @@ fn witnesses_and_the_guard_count_as_they_were_asked() {
 fn the_peer_of_a_check_is_waited_for_but_is_sent_no_request() {
     let (mut cluster, set) = serving(16, 1, 9);
     let answered = cluster.read(&set);
-    assert_eq!((answered.requests, sent(&cluster), answered.servers_waited_for), (4, 4, 8));
+    assert_eq!((answered.requests, sent(&cluster), answered.servers_waited_for), (1, 1, 2));
 }
 
 #[test]
@@ -71,8 +74,9 @@ fn a_bundle_waits_for_a_panel() {
 }
 
 #[test]
-fn an_idle_router_waits_for_half_of_the_cells() {
-    let (mut cluster, set) = serving(16, 1, 9);
+fn a_router_that_is_not_enrolled_waits_for_half_of_the_cells() {
+    let (mut cluster, set) =
+        serving_in(FakeCluster::unenrolled(16, reading(Reads::AnyReplica)), 1, 9);
     cluster.wait(millis(20_000));
     let answered = cluster.read(&set);
     assert_eq!((answered.requests, answered.servers_waited_for), (sent(&cluster), 16));
@@ -90,7 +94,8 @@ fn a_failed_query_counts_every_try() {
 
 #[test]
 fn a_shared_ping_counts_once_and_a_writes_pings_count_for_no_query() {
-    let (mut cluster, set) = serving(16, 1, 1);
+    let (mut cluster, set) =
+        serving_in(FakeCluster::unenrolled(8, reading(Reads::AnyReplica)), 1, 1);
     let before = cluster.router.counters();
     cluster.write(vec![Change::delete(keys("other", 1).remove(0))]);
     assert!(!cluster.pings.is_empty());

@@ -1,4 +1,4 @@
-//! A router believes no cell alone, and follows the cluster into a new generation.
+//! A router that isn't enrolled believes no cell alone. Any router follows the cluster into a new generation.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use huddle_wire::{CellId, Map};
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::{assert_whole, plain, reading};
 
-/// A router that has just read a key of cell 0.
+/// A router that no cell enrols, and that has just read a key of cell 0.
 fn serving(cells: u16, options: Options) -> (FakeCluster, Vec<Bytes>) {
     serving_among(1, cells, options)
 }
@@ -25,7 +25,10 @@ fn checking(cells: u16) -> (FakeCluster, Vec<Bytes>) {
 }
 
 fn serving_among(routers: u32, cells: u16, options: Options) -> (FakeCluster, Vec<Bytes>) {
-    let mut cluster = FakeCluster::warm(cells, options);
+    serving_in(FakeCluster::unenrolled(cells, options), routers)
+}
+
+fn serving_in(mut cluster: FakeCluster, routers: u32) -> (FakeCluster, Vec<Bytes>) {
     cluster.notify(CellId(0), Notice::Subscribers(routers));
     let key = Vec::from_iter(keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(0)));
     cluster.put(&key, None);
@@ -54,8 +57,8 @@ fn gets_a_value(cluster: &mut FakeCluster, key: &[Bytes]) -> bool {
 }
 
 #[test]
-fn fewer_cells_than_the_guard_has_fool_no_router_however_its_clock_stood_still() {
-    for (cells, given_up) in [(3, 1), (4, 1), (5, 2), (6, 2), (7, 3), (8, 3), (30, 3)] {
+fn fewer_than_half_of_the_cells_fool_no_router_however_its_clock_stood_still() {
+    for (cells, given_up) in [(3, 1), (4, 1), (5, 2), (6, 2), (7, 3), (8, 3), (9, 4), (30, 14)] {
         let (mut cluster, key) = serving(cells, plain());
         give_up(&mut cluster, given_up);
         let write = cluster.begin_write(vec![Change::delete(key[0].clone())]);
@@ -68,7 +71,7 @@ fn fewer_cells_than_the_guard_has_fool_no_router_however_its_clock_stood_still()
 #[test]
 fn the_empty_page_at_the_end_of_a_scan_is_guarded_too() {
     for given_up in [0, 1] {
-        let (mut cluster, _) = serving(3, plain());
+        let (mut cluster, _) = serving_in(FakeCluster::warm(3, plain()), 1);
         (0..given_up).for_each(|_| give_up(&mut cluster, 1));
         let end = List { from: Cursor::END, ..List::default() };
         let ticket = cluster.router.list(cluster.now, end).unwrap();
@@ -91,24 +94,24 @@ fn fewer_than_half_of_the_cells_serve_for_8_seconds_at_most_and_are_then_sent_no
 #[cfg(debug_assertions)]
 fn without_either_rule_given_up_cells_are_believed() {
     use huddle_base::planted::{self, Bug};
-    for (bug, cells, given_up, wait) in [
-        (Bug::TrustOneCell, 3, 1, 0),
-        (Bug::CountEarlierRequest, 3, 1, 0),
-        (Bug::ServeWithoutHalf, 9, 4, 8000),
-    ] {
-        let (mut cluster, key) = serving(cells, plain());
-        give_up(&mut cluster, given_up);
-        cluster.wait(millis(wait));
+    for bug in [Bug::TrustOneCell, Bug::CountEarlierRequest] {
+        let (mut cluster, key) = serving(3, plain());
+        give_up(&mut cluster, 1);
         planted::plant(Some(bug));
         assert!(gets_a_value(&mut cluster, &key), "{bug:?}");
         planted::plant(None);
     }
+    let (mut cluster, key) = serving_in(FakeCluster::warm(9, plain()), 1);
+    give_up(&mut cluster, 4);
+    cluster.wait(millis(8000));
+    planted::plant(Some(Bug::ServeWithoutHalf));
+    assert!(gets_a_value(&mut cluster, &key));
 }
 
 #[test]
 fn pings_go_beside_the_visit_are_counted_and_are_no_fan_out() {
-    let checked = [(1, 0), (2, 0), (3, 1), (6, 2), (40, 3)];
-    let both = checked.map(|(cells, pings)| [(9, cells, pings), (1, cells, 2 * pings + 1)]);
+    let checked = [(1, 0), (2, 0), (3, 1), (6, 2), (40, 19)];
+    let both = checked.map(|(cells, pings)| [(9, cells, pings), (1, cells, pings + 1)]);
     for (routers, cells, pings) in both.concat() {
         let (mut cluster, key) = serving_among(routers, cells, reading(Reads::AnyReplica));
         let (began, before) = (cluster.now, cluster.router.counters().pings);
@@ -116,35 +119,6 @@ fn pings_go_beside_the_visit_are_counted_and_are_no_fan_out() {
         assert_eq!(cluster.now - began, millis(1));
         assert_eq!(cluster.pings.len(), pings, "{routers} routers, {cells} cells");
         assert_eq!(cluster.router.counters().pings - before, pings as u64);
-    }
-}
-
-#[test]
-fn a_commits_own_entry_spares_its_cell_a_ping() {
-    let (mut cluster, key) = serving(6, plain());
-    let delete = || vec![Change::delete(key[0].clone())];
-    cluster.write(delete());
-    cluster.pings.clear();
-    let began = cluster.now;
-    assert_eq!(cluster.write(delete()), [Written::Applied { existed: false }]);
-    assert_eq!(cluster.now - began, millis(1));
-    let pinged = BTreeSet::from_iter(cluster.pings.iter().map(|it| it.0 / 3));
-    assert!(pinged.len() == 2 && !pinged.contains(&0), "{pinged:?}");
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn a_leader_that_answers_from_its_memory_does_not_speak_for_its_cell() {
-    use huddle_base::planted::{self, Bug};
-    for bug in [None, Some(Bug::CountUnloggedCommit)] {
-        let (mut cluster, key) = serving(3, plain());
-        let other = keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(1));
-        give_up(&mut cluster, 1);
-        cluster.deposed.insert(cluster.leader(CellId(1)), 1);
-        planted::plant(bug);
-        let written = cluster.write(key.into_iter().chain(other).map(Change::delete).collect());
-        planted::plant(None);
-        assert_eq!(written == [Written::Unknown, Written::Unknown], bug.is_none());
     }
 }
 
@@ -169,7 +143,7 @@ fn queries_that_begin_together_share_their_pings() {
 }
 
 #[test]
-fn a_siblings_visits_count_if_they_were_sent_after_the_query_began() {
+fn a_siblings_visits_do_not_count_if_they_were_sent_before_the_query_began() {
     let (mut first, key) = serving(8, plain());
     let wide = keys("wide", 100);
     first.put(&wide, None);
@@ -184,33 +158,47 @@ fn a_siblings_visits_count_if_they_were_sent_after_the_query_began() {
     assert_whole(&cluster.read(&key));
     assert!(cluster.now - began >= millis(20));
     assert_whole(&cluster.first().end_read(earlier));
-
-    let (ticket, began) = (cluster.begin_read(&key, Want::Values), cluster.now);
-    cluster.wait(millis(2));
-    cluster.first().begin_read(&wide, Want::Values);
-    assert_whole(&cluster.end_read(ticket));
-    assert_eq!(cluster.now - began, millis(3));
 }
 
 #[test]
-fn overlapping_queries_of_different_cells_need_few_pings() {
-    let (mut cluster, _) = serving(8, reading(Reads::AnyReplica));
-    let all = keys("any", 1000);
-    cluster.put(&all, None);
-    assert_whole(&cluster.read(&all));
-    cluster.delays.extend((0..8).map(CellId).flat_map(seats).map(|it| (it, millis(2))));
-    let mut tickets = Vec::new();
-    for (turn, some) in all.chunks(8).enumerate() {
-        cluster.pings.retain(|_| turn > 10);
-        tickets.extend(some.chunks(1).map(|key| cluster.begin_read(key, Want::Values)));
-        cluster.wait(millis(1));
+fn an_enrolled_router_and_its_sibling_never_ping_for_the_guard() {
+    for cells in [3, 16, 133] {
+        let (first, key) = serving_in(FakeCluster::warm(cells, plain()), 9);
+        let mut cluster = first.sibling();
+        cluster.put(&key, None);
+        for _ in 0..40 {
+            assert_eq!(cluster.read(&key).servers_waited_for, 2);
+            let written = cluster.write(vec![Change::set(key[0].clone(), key[0].clone())]);
+            assert!(matches!(written[..], [Written::Applied { .. }]));
+            cluster.wait(millis(500));
+        }
+        assert_eq!(cluster.pings, [], "{cells} cells");
     }
-    assert!(cluster.pings.len() < all.len() / 10, "{} pings", cluster.pings.len());
-    tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
 }
 
 #[test]
-fn a_busy_router_of_a_large_cluster_keeps_to_half_of_the_cells() {
+fn a_floor_above_its_enrolment_brings_the_guard_back_until_it_has_enrolled_again() {
+    let (mut cluster, key) = serving_in(FakeCluster::warm(6, plain()), 9);
+    (cluster.floor, cluster.enrols) = (1, false);
+    assert_whole(&cluster.read(&key));
+    assert!(!cluster.pings.is_empty());
+    cluster.enrols = true;
+    cluster.wait(millis(2000));
+    cluster.pings.clear();
+    assert_whole(&cluster.read(&key));
+    assert_eq!(cluster.pings, []);
+}
+
+#[test]
+fn an_enrolled_router_that_is_cut_off_with_fewer_than_half_of_the_cells_stops_within_8_seconds() {
+    let (mut cluster, key) = serving_in(FakeCluster::warm(9, plain()), 1);
+    give_up(&mut cluster, 4);
+    cluster.wait(millis(8000));
+    assert!(!gets_a_value(&mut cluster, &key));
+}
+
+#[test]
+fn a_router_that_is_not_enrolled_keeps_to_half_of_the_cells() {
     let (mut cluster, key) = checking(40);
     for _ in 0..2000 {
         let began = cluster.now;

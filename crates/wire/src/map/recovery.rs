@@ -22,15 +22,6 @@ pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 /// A router that counts fewer cells has no guard. Derived: of two, each must serve while the other is down.
 pub const GUARDED_CELLS_MIN: usize = 3;
 
-/// The most that [`guard_cells`] gives.
-pub const GUARD_CELLS_MAX: usize = 4;
-
-/// How many of `cell_count` cells must answer a router before it believes any. So fewer than that can
-/// be given up while they run, and serve nobody. Guessed: half of up to eight.
-pub fn guard_cells(cell_count: usize) -> usize {
-    cell_count.div_ceil(2).min(GUARD_CELLS_MAX)
-}
-
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
@@ -207,7 +198,7 @@ impl Map {
         }
     }
 
-    /// Whether the live cells in `strays`, running on by themselves, could pass the guard of a router that
+    /// Whether the live cells in `strays`, running on by themselves, could be half of the cells for a router that
     /// has *any* map of this generation. The router counts by its own, which may be older or newer.
     ///
     /// Every such map counts the founding cells that aren't leaving. The worst one counts, beside those,
@@ -231,7 +222,7 @@ impl Map {
             }
         }
         always_counted.len() < GUARDED_CELLS_MIN
-            || strays.len() >= guard_cells(always_counted.union(&strays).count())
+            || 2 * strays.len() >= always_counted.union(&strays).count()
     }
 
     /// Whether two maps differ only in hints, which a server may forget since it learns them again.

@@ -1,33 +1,30 @@
 //! Keeps a router from believing cells that a recovery gave up while they ran.
 //!
-//! Such cells may never hear of it, and their servers vouch for each other. But every surviving
-//! server refuses a router of the old generation. So a router trusts no cell alone:
+//! Such cells may never hear of it, and their servers vouch for each other. But a recovery waits for every router that
+//! [stands](crate::fresh::enrolment), so such a router needs no guard. Any other trusts no cell alone, since every
+//! surviving server refuses the old generation:
 //!
-//! - An operation's results count only once [`guard_cells`] cells have answered requests that were
-//!   sent after it began. This needs no clock, so fewer cells than that fool nobody, whatever freezes.
-//! - It serves only while half of the cells have answered what it sent in the last [`GUARD_SPAN`].
-//!   A recovery outwaits that before any key becomes absent.
+//! - An operation's results count only once half of the cells have answered requests that were sent after it began.
+//!   This needs no clock. A cell has answered once two of its servers have spoken. Visits count, and *pings*, which are
+//!   reads without keys, make up the rest.
+//! - An operator may wrongly say that cells are off. So every router serves only while half of the cells have answered
+//!   what it sent in the last [`GUARD_SPAN`], which a recovery outwaits before any key becomes absent. Its calls see to that.
 //!
-//! A cell has answered once two of its servers have spoken: in a check, or as each other's witnesses.
-//! The visits of any query of the process count, and *pings*, which are reads without keys, make up the rest.
-//! A busy router thus sends few, and an idle one none. With two cells there is no guard, since each must serve
-//! while the other is down. The cells are those of the router's own map, however old, and
-//! [`Map::could_fool_a_router`] must allow for every such count. `journal/the-guard.md` has the reasons.
+//! With two cells there is no guard, since each must serve while the other is down. The cells are those of the router's
+//! own map, however old, and [`Map::could_fool_a_router`] must allow for every such count. `journal/the-guard.md` has the reasons.
 //!
 //! An operation may also [want](Guard::want) word from a cell that it names.
 
 mod pings;
 mod wants;
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, shrunk};
 use huddle_copies::Signal;
-use huddle_wire::recovery::{GUARD_CELLS_MAX, GUARD_SPAN, GUARDED_CELLS_MIN, guard_cells};
+use huddle_wire::recovery::{GUARD_SPAN, GUARDED_CELLS_MIN};
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, Map, RequestId, ServerId};
 use rand::Rng;
@@ -35,17 +32,19 @@ use rustc_hash::FxHashMap;
 
 use crate::Ticket;
 use crate::fresh::contacts::{Answers, Contact, Contacts, Heard, Mark};
+use crate::fresh::enrolment::{Enrolment, reached_by_half};
 use crate::health::in_flight::SentRequest;
 
-/// Beyond this many, the oldest mark is forgotten. Its operations then wait for the next. Guessed.
-const MARKS_MAX: usize = 1024;
-/// A process is busy if it takes so many marks during one operation. Guessed: their visits reach four cells.
+/// A process is busy if it takes so many marks during one operation. Guessed: they can share witnesses.
 const BUSY_MARKS_MIN: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct Guard {
     contacts: Arc<Contacts>,
+    enrolment: Arc<Enrolment>,
     signal: Arc<Signal>,
+    /// How many cells the map has, removed ones included.
+    mapped: usize,
     /// Every live cell.
     cells: FxHashMap<CellId, Record>,
     /// How many of them count. None do if there are fewer than three.
@@ -55,13 +54,11 @@ pub(crate) struct Guard {
     /// Half of the cells have answered requests that this router sent at this time or later.
     half_heard_at: Option<Time>,
     by_ticket: FxHashMap<Ticket, Guarded>,
-    /// The marks that haven't passed, and are pinged for at once. Oldest first.
-    eager_marks: VecDeque<Mark>,
-    /// How many more operations will be among those, however busy the process is.
-    eager_operations: u32,
+    /// The operations that must pass even while the router stands.
+    insisting: Vec<Ticket>,
     is_busy: bool,
     /// The operations that have their results.
-    idle: Vec<Idle>,
+    idle: Vec<Ticket>,
     /// The cells whose word is awaited by name.
     wanted: Vec<CellId>,
     /// This turn's answers, of which siblings have yet to be told.
@@ -95,9 +92,6 @@ struct Record {
     counts: bool,
     /// What the contact said at the start of this turn.
     answered: Mark,
-    /// The stamp of this router's latest request that went through the cell's log. That tells of no fence, so it
-    /// counts only for the guard.
-    logged: Mark,
     /// When this router sent the latest request that the cell has answered.
     heard_at: Option<Time>,
     /// The latest mark for which it is wanted by name, and those who wait for that, by their marks.
@@ -117,14 +111,14 @@ struct Record {
 }
 
 impl Guard {
-    pub fn new(contacts: Arc<Contacts>, signal: Arc<Signal>) -> Self {
-        Self { contacts, signal, due: Time::NEVER, ..Self::default() }
+    pub fn new(contacts: Arc<Contacts>, enrolment: Arc<Enrolment>, signal: Arc<Signal>) -> Self {
+        Self { contacts, enrolment, signal, due: Time::NEVER, ..Self::default() }
     }
 
-    /// Cells that are being added can't answer yet.
     pub fn follow_map(&mut self, map: &Map, random: &mut impl Rng) {
         let mut known = std::mem::take(&mut self.cells);
-        let active = map.live_cells().filter(|(_, it)| !it.is_being_added()).count();
+        let active = map.counted_cells().count();
+        self.mapped = map.cells.len();
         self.counted = if active >= GUARDED_CELLS_MIN { active } else { 0 };
         for (cell, entry) in map.live_cells() {
             let record = known.remove(&cell).unwrap_or_else(|| Record {
@@ -157,13 +151,11 @@ impl Guard {
     pub fn begin(&mut self, ticket: Ticket) {
         let mark = self.mark();
         self.by_ticket.entry(ticket).or_default().mark = mark;
-        if self.counted > 0 && (!self.is_busy || self.eager_operations > 0) {
-            self.eager_operations = self.eager_operations.saturating_sub(1);
-            self.eager_marks.push_back(mark);
-        }
-        if self.eager_marks.len() > MARKS_MAX {
-            self.eager_marks.pop_front();
-        }
+    }
+
+    /// It vouches for answers that don't come to the router, and so show it no floor.
+    pub fn insist(&mut self, ticket: Ticket) {
+        self.insisting.push(ticket);
     }
 
     pub fn end(&mut self, ticket: Ticket) {
@@ -171,8 +163,8 @@ impl Guard {
             let mark = wants.first().map_or(mark, |it| it.1.max(mark));
             self.is_busy = self.contacts.latest.get().count_since(mark) >= BUSY_MARKS_MIN;
         }
+        self.insisting.retain(|&it| it != ticket);
         if self.by_ticket.is_empty() {
-            self.eager_marks.clear();
             self.sweep();
         }
     }
@@ -186,27 +178,27 @@ impl Guard {
     /// to have had no effect.
     pub fn may_serve(&self, now: Time) -> bool {
         self.counted == 0
-            || self.half_heard_at.is_some_and(|at| now - at < shrunk(GUARD_SPAN))
+            || self.half_answered_at().is_some_and(|at| now - at < shrunk(GUARD_SPAN))
             || planted::is_on(Bug::ServeWithoutHalf)
     }
 
     /// How many cells an operation that begins now must hear from.
     pub fn cells_needed(&self, now: Time) -> usize {
-        let half = if self.may_serve(now) { 0 } else { self.counted.div_ceil(2) };
-        guard_cells(self.counted).max(half)
+        if self.may_serve(now) && self.stands() { 0 } else { self.half() }
     }
 
     /// Whether the operation's results may be passed on.
     pub fn has_passed(&self, now: Time, ticket: Ticket) -> bool {
         let is_behind = |it: &Guarded| it.mark > self.passed && !planted::is_on(Bug::TrustOneCell);
+        let is_spared = || self.stands() && !self.insisting.contains(&ticket);
         self.counted == 0
-            || (self.may_serve(now) && !self.by_ticket.get(&ticket).is_some_and(is_behind))
+            || self.may_serve(now)
+                && (is_spared() || !self.by_ticket.get(&ticket).is_some_and(is_behind))
     }
 
     /// Has the operation woken when it may have passed. Every sweep does so too.
-    pub fn hold(&mut self, now: Time, ticket: Ticket) {
-        let Guarded { mark, idle_since, .. } = self.by_ticket.entry(ticket).or_default();
-        self.idle.push(Idle { ticket, mark: *mark, since: *idle_since.get_or_insert(now) });
+    pub fn hold(&mut self, ticket: Ticket) {
+        self.idle.push(ticket);
     }
 
     /// All operations are about to be looked at.
@@ -240,11 +232,6 @@ impl Guard {
         }
     }
 
-    pub fn note_logged(&mut self, now: Time, sent: &SentRequest) {
-        self.cells.entry(sent.cell).and_modify(|it| it.logged = it.logged.max(sent.stamp));
-        self.due = now;
-    }
-
     /// Two of the cell's servers have spoken since a request with this stamp was sent.
     fn note_two_servers(&mut self, now: Time, cell: CellId, (stamp, sent_at): (Mark, Time)) {
         let Some(record) = self.cells.get_mut(&cell) else { return };
@@ -254,7 +241,7 @@ impl Guard {
                 (Some(sent_at), None, Time::ZERO);
         }
         if record.contact.answered.raise(stamp) {
-            self.unannounced.push((Some(cell), stamp));
+            self.unannounced.push((cell, stamp));
         }
         self.due = now;
         if !was_fresh {
@@ -278,35 +265,34 @@ impl Guard {
             }
         }
         self.wanted.retain(|cell| self.cells[cell].wanted > self.cells[cell].answered);
-        let reached = self.reached(|it| it.answered.max(it.logged));
         if !self.unannounced.is_empty() {
-            self.unannounced.push((None, reached));
             self.contacts.announce(&self.unannounced, &self.signal);
             self.unannounced.clear();
         }
-        let has_risen = self.passed < reached;
-        self.passed = self.passed.max(reached);
-        while self.eager_marks.pop_front_if(|mark| *mark <= self.passed).is_some() {}
+        let (before, stands) = (self.passed, self.stands());
+        if !stands || !self.insisting.is_empty() {
+            self.passed =
+                self.reached_by_half(|it| Some(it.answered)).unwrap_or_default().max(before);
+        }
         if self.may_serve(now) {
-            self.down_until = if has_risen { Time::ZERO } else { self.down_until };
-            woken.extend(self.idle.extract_if(.., |it| it.mark <= self.passed).map(|it| it.ticket));
+            if stands || before < self.passed {
+                self.down_until = Time::ZERO;
+            }
+            let mut idle = std::mem::take(&mut self.idle);
+            woken.extend(idle.extract_if(.., |it| self.has_passed(now, *it)));
+            self.idle = idle;
         }
     }
 
     /// Ends a turn. If an operation is idle, siblings' answers will wake the router.
     pub fn listen(&self) {
-        let named = |cell: &CellId| Some((Some(*cell), self.cells[cell].idle.first()?.mark));
-        let guarded = self.idle.iter().map(|it| it.mark).filter(|&it| it > self.passed).min();
-        let mut awaited = self.wanted.iter().filter_map(named).chain(guarded.map(|it| (None, it)));
+        let named = |cell: &CellId| Some((*cell, self.cells[cell].idle.first()?.mark));
+        let mut awaited = self.wanted.iter().filter_map(named);
         if awaited.clone().next().is_none() {
             return;
         }
         self.contacts.listen(awaited.clone(), &self.signal);
-        let answered = |it: &Record| it.contact.answered.get();
-        let has_come = |(cell, mark): Answers| {
-            mark <= cell.map_or_else(|| self.reached(answered), |it| answered(&self.cells[&it]))
-        };
-        if awaited.any(has_come) {
+        if awaited.any(|(cell, mark)| mark <= self.cells[&cell].contact.answered.get()) {
             self.signal.wake();
         }
     }
@@ -315,23 +301,24 @@ impl Guard {
         self.due
     }
 
-    /// The highest stamp that enough cells have.
-    fn reached(&self, stamp: impl Fn(&Record) -> Mark) -> Mark {
-        let mut highest = [Mark::default(); GUARD_CELLS_MAX];
-        let highest = &mut highest[..guard_cells(self.counted)];
-        for stamp in self.cells.values().filter(|it| it.counts).map(stamp) {
-            if highest[0] < stamp {
-                highest[0] = stamp;
-                highest.sort_unstable();
-            }
-        }
-        highest.first().copied().unwrap_or_default()
+    fn stands(&self) -> bool {
+        self.enrolment.stands(self.mapped)
+    }
+
+    fn half(&self) -> usize {
+        self.counted.div_ceil(2)
+    }
+
+    /// Half of the cells have answered requests or calls that were sent at this time or later.
+    fn half_answered_at(&self) -> Option<Time> {
+        self.half_heard_at.max(self.enrolment.half_called_at())
+    }
+
+    fn reached_by_half<T: Copy + Ord>(&self, value: impl Fn(&Record) -> Option<T>) -> Option<T> {
+        reached_by_half(self.cells.values().filter(|it| it.counts).map(value))
     }
 
     fn count_half(&mut self) {
-        let heard = self.cells.values().filter(|it| it.counts).filter_map(|it| it.heard_at);
-        let (mut heard, half) = (Vec::from_iter(heard.map(Reverse)), self.counted.div_ceil(2));
-        self.half_heard_at =
-            (half > 0 && heard.len() >= half).then(|| heard.select_nth_unstable(half - 1).1.0);
+        self.half_heard_at = self.reached_by_half(|it| it.heard_at);
     }
 }

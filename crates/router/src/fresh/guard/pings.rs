@@ -1,11 +1,11 @@
 //! Which pings the guard sends, and when. Nothing here bears on safety.
 //!
-//! A quiet process pings beside a query's visits, so that it waits no longer. In a busy one, other
-//! queries' visits nearly always do. So it is *lazy*: it pings only once an operation has nothing
-//! else to wait for from a cell, and too few servers have been asked since that began.
+//! For a cell that is wanted by name, a quiet process pings beside a query's visits, so that it waits no longer. In a
+//! busy one, other queries' visits nearly always do. So it is *lazy*: it pings only once an operation has nothing else to
+//! wait for from that cell, and too few servers have been asked since that began. A router that uses witnesses then pings
+//! two servers, or one beside its visit.
 //!
-//! A router that uses witnesses pings two servers of a cell, or one beside its visit. Any other pings one, which
-//! makes a check. So does every router for a cell that has been slow.
+//! Any other ping goes to one server, which makes a check. So do those for a cell that has been slow.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -13,7 +13,6 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::data::{Read, ReadMode, RequestBody};
-use huddle_wire::recovery::guard_cells;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use super::{Guard, Idle, Record};
@@ -32,8 +31,6 @@ const PAUSE_MIN: Duration = Duration::from_micros(1);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// An idle operation relies on others' requests for this long, or for two usual reads. Guessed: a few round trips under load.
 const RELIANCE: Duration = Duration::from_millis(3);
-/// Once laziness has cost an operation a round trip, so many others don't try it. Guessed.
-const EAGER_OPERATIONS: u32 = 8;
 
 impl Guard {
     /// Sends the pings that unfinished operations need, and says how many.
@@ -78,63 +75,44 @@ impl Guard {
 
     fn ping_for_half(&mut self, pinging: &mut Pinging<'_>) {
         let now = pinging.now;
-        let is_due = |it: &Self| it.half_heard_at.is_none_or(|at| now - at >= RENEWAL_AGE);
+        let is_due = |it: &Self| it.half_answered_at().is_none_or(|at| now - at >= RENEWAL_AGE);
         if is_due(self) {
             self.count_half();
         }
         if is_due(self) {
             let fresh = self.cells.iter().filter(|(_, it)| it.counts && it.is_fresh(now));
             let fresh = fresh.map(|(&cell, _)| cell).collect();
-            self.fill(self.counted.div_ceil(2), fresh, Mark::default(), pinging);
+            self.fill(fresh, Mark::default(), pinging);
         }
     }
 
     /// Only for the oldest, so that all that begin meanwhile share the next pings, or need none.
     fn ping_for_marks(&mut self, pinging: &mut Pinging<'_>) {
-        let idle = self.idle.iter().find(|it| it.mark > self.passed).copied();
-        let urgent =
-            idle.filter(|&it| !pinging.may_rely(it, self.reached(|it| it.contact.asked.get())));
-        let oldest = urgent.map(|it| it.mark).or(self.eager_marks.front().copied());
-        let Some(mark) = oldest else { return };
-        let (count, before) = (guard_cells(self.counted), pinging.sent);
-        let answered =
-            self.cells.iter().filter(|(_, it)| it.counts && it.answered.max(it.logged) >= mark);
-        let mut covered = Vec::from_iter(answered.map(|(&cell, _)| cell));
-        // No other operation should wait for a commit's disks.
-        let is_its_share = |it: &SentRequest| {
-            matches!(it.purpose, Purpose::Commit { .. })
-                && self.by_ticket.get(&it.ticket).is_some_and(|it| it.mark == mark)
+        let is_behind = |&mark: &Mark| mark > self.passed;
+        let oldest = match self.stands() {
+            true => self.insisting.iter().map(|it| self.by_ticket[it].mark).filter(is_behind).min(),
+            false => self.by_ticket.values().map(|it| it.mark).filter(is_behind).min(),
         };
-        let is_commit = pinging.in_flight.since(mark).any(is_its_share);
-        let is_prompt = |it: &&SentRequest| (it.is_vouched() || is_its_share(it)) && !it.late;
+        let Some(mark) = oldest else { return };
+        let answered = self.cells.iter().filter(|(_, it)| it.counts && it.answered >= mark);
+        let mut covered = Vec::from_iter(answered.map(|(&cell, _)| cell));
+        let is_prompt = |it: &&SentRequest| it.is_vouched() && !it.late;
         for SentRequest { cell, purpose, .. } in pinging.in_flight.since(mark).filter(is_prompt) {
-            if covered.len() >= count {
-                break;
-            }
-            // Pings for half of the cells also go to those that have long been silent.
+            // Pings also go to cells that have long been silent.
             let is_likely = |it: &Record| {
-                it.counts
-                    && (it.is_fresh(pinging.now) && !it.is_late(pinging.now)
-                        || !matches!(purpose, Purpose::Ping))
+                it.counts && (!it.is_late(pinging.now) || !matches!(purpose, Purpose::Ping))
             };
             if !covered.contains(cell) && self.cells.get(cell).is_some_and(is_likely) {
                 covered.push(*cell);
             }
         }
-        self.fill(count, covered, mark, pinging);
-        if is_commit && self.eager_marks.len() > 1 {
-            self.eager_marks.pop_front();
-            pinging.due = pinging.now;
-        }
-        if urgent.is_some() && pinging.sent > before {
-            self.eager_operations = EAGER_OPERATIONS;
-        }
+        self.fill(covered, mark, pinging);
     }
 
-    /// Pings other cells than the `covered`, until `count` are likely to answer something later than
+    /// Pings other cells than the `covered`, until half are likely to answer something later than
     /// `mark`. Those that answered last come first, since their connections are open.
-    fn fill(&mut self, count: usize, covered: Vec<CellId>, mark: Mark, pinging: &mut Pinging<'_>) {
-        let Some(mut lacking) = count.checked_sub(covered.len()).filter(|&it| it > 0) else {
+    fn fill(&mut self, covered: Vec<CellId>, mark: Mark, pinging: &mut Pinging<'_>) {
+        let Some(mut lacking) = self.half().checked_sub(covered.len()).filter(|&it| it > 0) else {
             return;
         };
         let now = pinging.now;
@@ -146,7 +124,7 @@ impl Guard {
         for (&cell, record) in others {
             let was_refused = record.owes_since.is_some()
                 && record.ping.is_some_and(|id| pinging.in_flight.get(id).is_none());
-            pinging.ping(cell, record, mark, if mark == Mark::default() { 1 } else { 2 });
+            pinging.ping(cell, record, mark, 1);
             lacking -= usize::from(!record.is_late(now) && !was_refused);
             if lacking == 0 {
                 return;

@@ -88,6 +88,10 @@ pub struct FakeCluster {
     pub answers_refills: bool,
     /// Cells that have heard of no recovery. They answer every router, and give it no map.
     pub given_up: BTreeSet<CellId>,
+    /// Whether leaders enrol the router. Otherwise it needs its guard.
+    pub enrols: bool,
+    /// What replies say, and the epoch in which leaders enrol.
+    pub floor: u32,
     /// Where each ping went.
     pub pings: Vec<ServerId>,
     /// Everything else that was written to a socket.
@@ -171,6 +175,8 @@ impl FakeCluster {
             news: BTreeMap::new(),
             answers_refills: true,
             given_up: BTreeSet::new(),
+            enrols: true,
+            floor: 0,
             pings: Vec::new(),
             requests: Vec::new(),
             controls: Vec::new(),
@@ -207,6 +213,13 @@ impl FakeCluster {
         let mut cluster = Self::cold(cells, options);
         cluster.wait(millis(1500));
         assert!(cluster.router.is_settled());
+        cluster
+    }
+
+    /// The same, but no cell enrols it or answers its calls.
+    pub fn unenrolled(cells: u16, options: Options) -> Self {
+        let mut cluster = Self { enrols: false, ..Self::cold(cells, options) };
+        cluster.wait(millis(1500));
         cluster
     }
 

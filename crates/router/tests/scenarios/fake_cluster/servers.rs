@@ -2,6 +2,7 @@
 
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::control::{CellStatus, ServerStatus};
+use huddle_wire::enrolment::{CellSays, Floor, FromRouter, RouterSays, Standing, ToRouter};
 use huddle_wire::word::Word;
 
 use super::*;
@@ -101,7 +102,7 @@ impl FakeCluster {
             load,
             waited_millis,
             cutoffs,
-            floor: Default::default(),
+            floor: Floor { epoch: self.floor, is_sealed: false },
             body,
         }
     }
@@ -144,6 +145,20 @@ impl FakeCluster {
         Notice::Hints { cell, owned, next: rest.next() }
     }
 
+    fn enrol(&self, leads: bool, message: FromRouter) -> Option<ToRouter> {
+        let FromRouter { router, cell, history, body } = message;
+        let is_answered = self.map.has_losses_of(history) || self.given_up.contains(&cell);
+        let body = match body {
+            RouterSays::Call { .. } => CellSays::Heard { epoch: self.floor },
+            RouterSays::Enrol { wanted, .. } if leads => {
+                let standing = wanted.with(Standing { epoch: self.floor, cells: 0 });
+                CellSays::Enrolled { standing, bans: Vec::new(), bans_through: 0 }
+            }
+            _ => return None,
+        };
+        (self.enrols && is_answered).then_some(ToRouter { router, cell, body })
+    }
+
     pub(super) fn answer(&self, server: ServerId, control: Control) -> Option<Notice> {
         let (cell, (term, leader)) = (cell_of(server), self.view(server));
         let (leads, map_version) = (leader == Some(server), self.map.version);
@@ -172,6 +187,7 @@ impl FakeCluster {
                     signs: self.signs_reached(cell),
                 }
             }
+            Control::Enrolment(message) => Notice::Enrolment(self.enrol(leads, message)?),
             Control::GetSigns(request) => self.signs(request)?,
             Control::GetHints { from } => self.page(cell, from),
             Control::GetClusterPrices if !leads => Notice::NotLeader { id: None, leader },
