@@ -55,7 +55,34 @@ Reading the change again found one bug before any test did. After turning back t
 
 ## Measured
 
-On 24 servers, pages of 100 hashes that are each on three pages went from a fan-out of 6.3 to 1.0, and the same pages read by a script from 8.0 to 1.0.
+One client read random pages through a gateway, from 24 servers on one machine, and checked every reply. Each item was on three pages, except in the last row. After 3 to 12 s of learning, 300 reads were timed.
+The programs before (`2cd56dcd`) and after ran in turn, three times each. **The machine had over twice as many runnable threads as cores, so trust the fan-outs, and times only where they differ severalfold.**
+The later program also has stamps on, and a second client disturbed its last run.
+
+| a page | fan-out before | after | median ms before | after |
+|---|---|---|---|---|
+| 100 `GET`s, as a control | 1.0, 1.0, 1.1 | 1.0 in each | 0.6, 0.9, 1.9 | 0.8, 0.9, 1.0 |
+| 100 `HMGET`s of two fields | 6.3, 7.8, 5.3 | 1.0 in each | 1.7, 1.8, 4.0 | 1.0, 1.3, 1.4 |
+| 20 `HGETALL`s of 4 fields | 1.9, 3.2, 2.8 | 1.0 in each | 0.9, 0.5, 1.1 | 0.9, 0.9, 1.3 |
+| 100 `HGETALL`s of 91 fields | 4.2, 2.4, 6.6 | 1.0 in each | 9.8, 8.4, 15.2 | 8.6, 7.5, 7.4 |
+| a script of 100 `HGET`s | 8.0 in each | 1.0 in each | 37, 31, 42 | 3.3, 4.3, 8.5 |
+| a `MULTI` of 50 `HGET`s and an `INCR`, on separate pages | 8.0 in each | 1.0 in each | 28, 20, 26 | 16, 20, 15 |
+
+Small pages of small hashes got no faster. In the one pair of runs whose CPU was measured cleanly, all processes together took 4.8 ms before and 1.8 ms after for the `HMGET`s, where the control took 1.5. The script took 54 and 3.9 ms.
+
+**Writers pay for revocations, as those of strings do.** Beside the reader of the second row, an `HINCRBY` of any hash took a median of 8.8, 4.8 and 11.6 ms before, and 10.1, 10.1 and 11.8 after. On three hot hashes it took 8.8, 4.3 and 8.8,
+and then 11.0, 9.1 and 8.4. How much of that is the stamps' wasn't measured. The reader's fan-out stayed between 1.1 and 1.5 meanwhile, where it had been 4.3 to 6.6.
+
+The same calls went to 24 servers and to a Redis under `MONITOR`, once each, and `simulate` was given the capture. Each page had 50 hashes.
+
+| calls | live fan-out | predicted | predicted before |
+|---|---|---|---|
+| a `MULTI` of `HGET`s, on 100 random pages of 2,000 hashes | 1.22 | 1.10 | 4.23 |
+| the same by a script | 1.05 | 1.07 | it found no queries |
+| a script that also writes, on separate pages | 1.03 | 1.00 | it found no queries |
+
+For a minute, scripts and transactions summed 40 balances in hashes, and scripts 40 sorted sets that a list named. Meanwhile there were transfers, renames, moves, ordered bundles and four pauses of a server.
+All 3,157 sums were right, and so were 242 reads of a value just written. Only 360 of the sums took one visit, since the writes kept revoking their copies.
 
 ## Tests
 
