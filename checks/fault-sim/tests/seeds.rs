@@ -347,6 +347,11 @@ fn every_planted_bug_is_caught() {
                 | Bug::ForgetOwnAcknowledgement
                 | Bug::ReaderUsesEarlierCheck
                 | Bug::AnswerAnyHistory
+                | Bug::TrustOneCell
+                | Bug::StandBelowFloor
+                | Bug::StandAfterWithdrawing
+                | Bug::ForgetByOwnFloor
+                | Bug::RecoverPastRouters
                 | Bug::UseUnconfirmedCopy
         );
         let broken: &[Promise] = match bug {

@@ -25,6 +25,9 @@ impl World {
     pub(super) fn play(&mut self, act: Act) -> Checked {
         self.note(format_args!("act: {act:?}"));
         let group = self.cast().group;
+        if let Act::Freeze(_, millis) | Act::FreezeRouter(millis) = act {
+            self.wide_mut().thaws_at = self.wide().thaws_at.max(self.now + millis * MILLISECOND);
+        }
         match act {
             Act::Kill(roles) => self.inject_at(roles, |world, server| {
                 world.crash_server(server, MILLISECOND);
@@ -33,11 +36,15 @@ impl World {
             Act::Start(roles) => self.let_start(roles),
             Act::Pause(roles) => self.inject_at(roles, |world, it| world.pause(it, PAUSE)),
             Act::Stall(roles) => self.inject_at(roles, |world, it| world.pause(it, STALL)),
-            Act::Freeze(roles, millis) => self.inject_at(roles, |world, it| {
-                world.freeze(Process::Server(it), world.now + millis * MILLISECOND)
-            }),
-            Act::FreezeRouter(millis) => {
+            Act::Freeze(roles, millis) => {
+                self.inject_at(roles, |world, it| world.pause(it, millis * MILLISECOND))
+            }
+            Act::FreezeRouter(millis) if self.has_freezes => {
                 self.freeze(Process::Router(0), self.now + millis * MILLISECOND)
+            }
+            Act::FreezeRouter(millis) => {
+                let until = self.now + millis * MILLISECOND;
+                self.family(0).into_iter().for_each(|it| self.routers[it].paused_until = until);
             }
             Act::WithdrawRouter => {
                 self.give_router(0, |router, now| router.close_session(now));
@@ -118,6 +125,9 @@ impl World {
         self.release_messages();
         self.bring_folders_back();
         self.let_start(ALL);
+        if self.wide().thaws_at > self.now {
+            self.run_for(self.wide().thaws_at - self.now)?;
+        }
         self.servers.iter_mut().for_each(|server| server.keeps_backup = false);
         if self.stand_in().is_some() {
             let span = self.fault_span();

@@ -57,6 +57,8 @@ pub(crate) struct Wide {
     filters: Filters,
     revivals: Revivals,
     stand_in: Option<StandIn>,
+    /// When the plots' long freezes are over.
+    thaws_at: Micros,
     /// Of the plot that is being played.
     cast: Option<Cast>,
 }

@@ -37,7 +37,7 @@ pub(super) enum Act {
     Stall(Roles),
     /// For as long, the first router reaches only these.
     Strand(Roles),
-    /// With their clocks, for so many milliseconds.
+    /// For so many milliseconds, and with their clocks if the run has freezes.
     Freeze(Roles, u64),
     /// The same for the first router.
     FreezeRouter(u64),
