@@ -1,7 +1,7 @@
 # How does a query end in a few rounds, however often its keys are written?
 
 A leader takes a *stamp* from one counter after an entry is committed, and before anybody sees it. Servers remember recent changes, and a query whose answers may not have held together asks again as of the highest stamp among them.
-The promise stays strict, and no clock is trusted. **It is built behind `Config::takes_stamps`, which is off,** and has run only in virtual time. [What is left](#what-is-left) comes last.
+The promise stays strict, and no clock is trusted. Stamps are always on, and the holds of 0.7 are gone. [What is left](#what-is-left) comes last.
 
 ## The problem
 
@@ -29,15 +29,16 @@ A study before this work weighed the cures, with a model of two cells and with t
 | answers as of a stamp | `cell/src/read/past.rs` |
 | **the rule for snapshots** | `router/src/operation/query/lifetimes.rs` |
 | the six rounds | `router/src/operation/query/attempts.rs` |
+| the last attempt's locks | `cell/src/log/read_locks.rs`, `cell/src/write/committing/gate.rs` |
 
-1. Every server has a counter, under a name that is random in each process. Stamps of two names are never compared. A leader asks the first of three candidates that it knows to answer. They follow from the map: spares first, and in different domains.
-2. A leader asks for one stamp for each committed entry, with one request at a time. From then on, readers of those keys wait, at the leader too, and so do scans. A check then confirms its lead. It tells its followers the stamps, and applies the entries.
-3. After 0.2 s it applies all that is committed without stamps, and calls the three candidates. Until one answers, no entry waits. Entries of earlier terms get none.
-4. A settled share takes effect with its decision. The router brings that stamp with the verdict, and the leader passes it to its followers. A share that is settled without its router has none.
+1. Every server has a counter, under a name that is random in each process. Stamps of two names are never compared. A leader asks the first of three candidates that it knows to answer. They follow from the map: spares first, and in different domains, or else cells.
+2. A leader asks for one stamp for each committed entry, with one request at a time. From then on, readers of those keys wait, at the leader too, and so do scans. A check then confirms its lead. It applies the entries, and its word to the followers to do so carries the stamps. The steps of a commit across cells that change no key, such as a prepared share, get none.
+3. After 0.2 s it applies all that is committed without stamps, and calls the three candidates. Until one answers, no entry waits. Entries of earlier terms get none. A counter refuses while its server stops, and a leader then asks the next at once, as it does when the link breaks.
+4. A settled share takes effect with its decision. The router brings that stamp with the verdict, and the leader passes it to its followers. If the router is silent, the deciding cell sends it.
 5. Each replica remembers every change for 3 s, within 64 MB: its entry, its stamp, the new item if that has no pages and at most 64 KB, and **the date of the version that it replaced.** A refill brings a holder the changes since its last copy.
 6. A read as of a stamp waits like any other. The server then goes back from the latest version, but never before the one that the query has. Where it can't, it gives the latest.
 7. The router knows by when each answer was *born*, and until when it *lasted*. Each is the start of one of its rounds, or a stamp. **Answers held together if each lasted until every other was born.** Those that fail this, or a test of expiry, are asked for again.
-8. A query has six rounds at most. Before the fifth it pauses for 0.5 s if stamps have been lacking, or else locks the keys that keep changing, as a script does. Keys that are still in doubt after the sixth have no answer.
+8. A query has six rounds at most. Before the fourth it [locks its keys](#the-last-attempts-locks), unless stamps have been lacking. In that case it pauses for 0.5 s before the fifth. Keys that are still in doubt after the sixth have no answer.
 
 An entry takes effect when its stamp is issued, or when it is first applied, or when a later entry of its log is stamped, whichever is first. By then a quorum has it, its copies are gone, and every new read of its keys waits. So each version holds for one stretch of real time, and rule 7 only asks whether those stretches meet.
 
@@ -58,15 +59,42 @@ Both are in what it had only argued. We found them by reading, and each has a sc
 - **Shares that overwrite may hold a key together, and be settled in any order.** An earlier one that is settled late never writes the key, so no change has its stamp. A query as of that stamp saw the commit's other keys, but not this one. So a change has no link to its predecessor while another share holds the key.
 - **Stamps aren't in the order of expiries.** A commit may find a key alive, and be stamped after a write that began once that key had expired. Going back past it shows the later write without it. So a change carries the first expiry that its commit relied on, also to other cells. An earlier version counts only until 2 s before that, which is how far cells' clocks may differ.
 
+## The last attempt's locks
+
+The first version locked, before the fifth round, only the keys that it had seen change, and as exclusively as a script does. It failed one query that 0.7 answers: 2,000 keys, of which two expire in every millisecond.
+
+**No stamp can cure that.** A query has one time of day, and must show every key that expired before it as gone, and every other as alive. Cells delete at their own pace, so at no stamp have two of them reached the same time.
+Nor may a server just call a deleted key alive as of an earlier time. If its clock is ahead, one reader has seen its key go, and a later reader has seen an earlier key alive in a slower cell. The query would have to come before the first and after the second.
+So the faster cell must stop deleting until the slower has caught up, which is what a hold did. A lock now does it:
+
+- **It keeps sweeps, evictions and gathering away, and deletes for readers with a later time.** It has that time only from the first read that follows all its query's locks. Before that, two queries could each wait for the other.
+- **Queries share it.** Each wide query of expiring keys needs it, and they would otherwise take turns.
+- **It passes the commits' gate.** A younger query doesn't join those for which a write is waiting, so no write starves, and 0.7's rule that ended all holds after 0.75 s is gone. One that is older than a present holder does join, or two queries could each wait behind a write for the other.
+- **It takes all of the query's keys,** since the next key to change or expire needn't be one that has.
+- **Its rank is taken at the second round.** One from the query's start let slow queries keep a commit out ([bug 80](bugs/80-loud-write-timed-out.md)). With one from the moment of locking, commits that are under way would be older, and take the lock away.
+
+It needs three rounds: one finds the latest cell's time, the next has all cells reach it, and the last confirms that.
+
+| when it locks | what failed |
+|---|---|
+| before the fifth round | the keys that expire in every millisecond |
+| before the fourth if an answer has just expired | the same, with clocks 0.2 s apart: the third round had only waited for the slower |
+| before the fourth if any answer ever has | three rate limiters, when a window ended in the fifth round |
+| **always before the fourth** | nothing that we have tried |
+
+So a part of the holds lives on. What has gone is their place in an overload: hot strings and small collections never reach them, and a query makes no round after its sixth.
+
+A reply used to report every gap in a chain of changes, and such a query paused. Constant overwrites across cells leave gaps on a healthy cluster, so now only a missing stamp counts.
+
 ## The simulation
 
-`--stamps` turns the switch on. It also checks each stamp against real time: when it was issued, the entry was committed, and nobody had applied it. In a quarter of the seeds, half of the servers can't reach the first counter. In half of them, stamps are often up to 150 ms on their way.
+It checks each stamp against real time: when it was issued, the entry was committed, and nobody had applied it. In a quarter of the seeds, half of the servers can't reach the first counter. In half of them, stamps are often up to 150 ms on their way.
 
 3,750 new seeds, from 1,000,000 on, gave no wrong answer. They ran in turns of 150, over eleven mixes of `transactions`, `expiries`, `clocks`, `overwrites`, `collections` and `commands` with bundles, freezes, ambushes, panels, reading threads, siblings, stalls, a death and the wide mode.
 
-**One broke another promise:** in seed 1,003,187 of `--stamps --workload transactions --bundles --freezes --ambushes --panels`, a router refused a query under a light load. That seed has slow stamps, and 800 operations a second. We haven't traced it.
+**One broke another promise:** in seed 1,003,187 of `--workload transactions --bundles --freezes --ambushes --panels`, a router refused a query under a light load. That seed has slow stamps. The router's older control of overload took reads that waited for them for a queue that all servers shared, and called the cluster starved. [Cutoffs](cutoffs.md) replace that control.
 
-It broke no rule of the design. That says less than it seems to: a seed gives only about ten earlier versions, and a holder lends one in every second seed.
+Such a seed gives only about ten earlier versions. With `--hot-keys` it has six routers, a write every 2.5 ms and requests that are up to 20 ms late. It then gives about 50, and a few queries lock their keys, in under a second of CPU. A holder still lends only about one.
 
 | the model's condition | planted bug | caught by |
 |---|---|---|
@@ -76,8 +104,8 @@ It broke no rule of the design. That says less than it seems to: a seed gives on
 | a late stamp is dropped | `TakeLateStamp` | the simulation |
 | inherited entries get none | `StampInheritedEntries` | the simulation |
 | followers apply after the leader | `ApplyBeforeLeader` | the simulation |
-| a leader's readers wait | `LeaderReadsPastStamp` | a scripted test, and one seed of 160 |
-| its word covers those entries | `WordOmitsStamp` | a scripted test only |
+| a leader's readers wait | `LeaderReadsPastStamp` | the simulation with hot keys, in 2 seeds of 24 |
+| its word covers those entries | `WordOmitsStamp` | the same |
 | a share takes its decision's stamp | `SettleWithOwnStamp` | the simulation |
 | a locked key waits | `ReadPastLock` | the simulation |
 | a revoked copy waits | `BundleKeepsRevoked` | the simulation, but that bug spoils first rounds too |
@@ -90,12 +118,9 @@ It broke no rule of the design. That says less than it seems to: a seed gives on
 
 Of our own conditions, the simulation catches `TakePastForLatest`. Scripted tests catch `OverlookOutdoneShare` and `PastOverlooksExpiry`, and a unit test `GoBackBeforeQuery`. The bugs in the second to the sixth row show in the check against real time, before any answer is wrong.
 
-With the switch off, a request, a reply, a grant and a verdict are each a byte or two longer. Nothing that is stored changes. Of 100 seeds in six modes, all but some of `commands` took just as many steps as before.
-There the new rule was more exact than the old, which dates all of a part by its youngest answer. `take_unchanged` now keeps that while there are no stamps, and 96 seeds in five modes, those among them, then took just as many steps as before.
-
 ## The convoys test
 
-`cargo test -p huddle-node --test cluster convoys -- --include-ignored --nocapture`. The counts are from 8 to 10 s after the slow spell.
+These rows are from before the locks above. `cargo test -p huddle-node --test cluster convoys -- --include-ignored --nocapture`. The counts are from 8 to 10 s after the slow spell.
 
 | | seeds | answered | visits an answer | seeds that pass |
 |---|---|---|---|---|
@@ -129,7 +154,7 @@ We first locked a query's keys whenever two of them couldn't be told as of a sta
 
 ## The large run, at an eighth of its size
 
-`huddle-large-run --servers 48 --gateways 48 --rates 5:3000,20:3000,25:9000,35:9000,36:3000,45:3000`, once with `--stamps` and once without. Neither collapses at this size, and none of 204,000 answers was wrong in either.
+While there was a switch, we ran `huddle-large-run --servers 48 --gateways 48 --rates 5:3000,20:3000,25:9000,35:9000,36:3000,45:3000`, once with stamps and once without. Neither collapses at this size, and none of 204,000 answers was wrong in either.
 
 | | without | with stamps |
 |---|---|---|
@@ -146,23 +171,33 @@ Routers' refusals account for about as many as failed. **The full size hasn't ru
 
 ## What a stamp adds to a write
 
-`a_write_takes_two_more_round_trips_and_six_more_messages` counts it for a lone write.
+`a_write_takes_two_more_round_trips_and_four_more_messages` counts it for a lone write.
 
 | | messages | hops that the write waits for |
 |---|---|---|
 | the request and its answer | 2 | 2 |
 | the check of the lead, which reads may share | 2 | 2 |
-| the news to each follower, sent with the order to apply | 2 | 0 |
 
-There is no further sync. All entries that are committed meanwhile share the next request, so one may wait up to twice as long. By argument, a commit across cells waits for that twice, and its keys stay locked for a third. Its entry of notice, if it needs one, waits too.
-The counter's death delayed the slowest write by between 0.2 and 0.3 s, once. CPU and memory weren't measured.
+There is no further sync. All entries that are committed meanwhile share the next request, so one may wait up to twice as long. A commit across cells waits for that once, and its keys stay locked for a second time. Its entry of notice, if it needs one, waits too.
+The counter's silence delays the slowest write by between 0.2 and 0.3 s, once. Its stop or a broken link delays none by 20 ms.
+
+| change | what it saved, by itself |
+|---|---|
+| the stamps ride on the word to apply | 2 of 6 messages, also with one cell. That word is now sent even beside a ping. |
+| a prepared share gets no stamp | 4 messages for each share of a commit across cells, and 4 of its 8 added hops |
 
 ### Ideas to make it smaller
 
 **Stamping only the keys that need it.** That is safe, since a missing stamp is. We tried the nearest thing that needs no news from readers: entries are stamped only while a pending key has changed twice in 3 s ([patch](runs/stamps-only-hot-keys.patch)).
 In two seeds of the convoys test, 8 and 14 queries then failed even before the spell, and an answer took 4.1 and 4.5 visits in place of 3.2 and 3.3.
 The likely reason is that a query's *other* keys need stamps too. One young answer without a stamp can be placed only by a round, so the hot keys must be read anew, and not as of a stamp. Keys that queries have "lately doubted" would be no better, since that answer's key is seldom written.
-A cheaper stamp would do for those, since they need only a bound on their birth. It could be taken after the entry is applied, without a check, and delay no write. That would keep the counter's load, and is the next thing to try.
+A cheaper stamp would do for those, since they need only a bound on their birth. It could be taken after the entry is applied, without a check, and delay no write.
+We didn't build that either, since no query could go back past such a change. Two hundred keys that are each written every 4 s are all cold, but change two or three times in a round of 50 ms. So queries would fail just when rounds are slow.
+
+**No check of the lead.** This is only argued, and would leave 2 messages and 2 hops. The check shows that no later leader had applied the entry before its stamp was issued.
+A follower needs none: the news reaches it in its leader's term, after the issue, and they are two of three. Nor does a read as of a stamp, since its own check or witness comes after that stamp.
+But three things do: what a leader's reply says its answers *lasted* until, a decision's stamp for other cells, and the changes that go with a copy. Each would need a check on demand, and a leader that steps down would have to forget its stamps.
+Without the first, one large collection that is read at its leader would need a lock. We kept the check, since the simulation catches a missing one only by its clock, and never by a wrong answer.
 
 **Relays.** A relay could merge its leaders' requests into one, and split the answer. That is safe if it sends its own request after theirs have come, and hands out nothing from stock. `Asking` needs no change but the address.
 But it adds a round trip to every write, and a second server whose death stalls them. A counter does almost nothing but send and receive, so its limit is its machine's messages. With one request at a time, 133 leaders send at most 133 for each two round trips, whatever the rate of writes: 17,000 a second at 8 ms. So we would first give the counter a spare, and stamp fewer entries. This is only argued.
