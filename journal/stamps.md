@@ -95,6 +95,7 @@ It checks each stamp against real time: when it was issued, the entry was commit
 **One broke another promise:** in seed 1,003,187 of `--workload transactions --bundles --freezes --ambushes --panels`, a router refused a query under a light load. That seed has slow stamps. The router's older control of overload took reads that waited for them for a queue that all servers shared, and called the cluster starved. [Cutoffs](cutoffs.md) replace that control.
 
 Such a seed gives only about ten earlier versions. With `--hot-keys` it has six routers, a write every 2.5 ms and requests that are up to 20 ms late. It then gives about 50, and a few queries lock their keys, in under a second of CPU. A holder still lends only about one.
+Its first 24 seeds missed `OverlookGap`, so every third server now remembers only two changes.
 
 | the model's condition | planted bug | caught by |
 |---|---|---|
@@ -109,14 +110,14 @@ Such a seed gives only about ten earlier versions. With `--hot-keys` it has six 
 | a share takes its decision's stamp | `SettleWithOwnStamp` | the simulation |
 | a locked key waits | `ReadPastLock` | the simulation |
 | a revoked copy waits | `BundleKeepsRevoked` | the simulation, but that bug spoils first rounds too |
-| gaps are noticed | `OverlookGap` | a unit test only |
+| gaps are noticed | `OverlookGap` | the simulation with hot keys, in 13 seeds of 40 |
 | a heard stamp precedes the round | `JudgeByLaterStamp` | the simulation |
 | an unstamped young answer has no place among stamps | `TakeUnstampedForOld` | the simulation |
 | the second round is checked afresh | `GoBackWithoutCheck` | the simulation |
 | an unstamped version is neither later nor earlier | `TakeUnstampedForLater`, `TakeUnstampedForEarlier` | the simulation |
 | the target is the highest stamp; the last part is asked last | none: they are no longer conditions | |
 
-Of our own conditions, the simulation catches `TakePastForLatest`. Scripted tests catch `OverlookOutdoneShare` and `PastOverlooksExpiry`, and a unit test `GoBackBeforeQuery`. The bugs in the second to the sixth row show in the check against real time, before any answer is wrong.
+Of our own conditions, the simulation catches `TakePastForLatest`. Scripted tests catch `OverlookOutdoneShare` and `PastOverlooksExpiry`, and a unit test `GoBackBeforeQuery`. Hot keys missed the first in 24 seeds, and the last in 64. The bugs in the second to the sixth row show in the check against real time, before any answer is wrong.
 
 ## The convoys test
 
@@ -211,16 +212,9 @@ Three runs of 80 to 100 s on 24 real servers then recorded four million answers,
 
 ## What is left
 
-1. **Admission,** after which `nor_does_it_if_the_counter_dies` must lose its `should_panic`. Rounds from the third on should be admitted as new work. `Rounds::latest` has the number, and the request doesn't yet.
-2. **One query that 0.7 answers fails with the switch on:** `commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_millisecond`. It reads 2,000 keys, of which two expire in every millisecond. We haven't traced it. Holds keep such keys from being swept, and locks don't.
-   Of 288 of the node's tests that ran with the switch on, only those of holds failed besides. The others haven't run so.
-3. Keys that are written constantly, by commits that rely on an expiry within 2 s, can't be told as of a stamp. So two rate limiters in one query are locked, which no test covers. Locks exclude each other, where holds didn't, and nothing has measured many queries that lock the same keys.
-4. **Nothing limits a query's requests to one server to ten.** Its rounds are bounded, but redirects, hedges and retries only by its deadline. A cell that is silent for 0.4 s also costs the other keys a round.
-5. Real processes, and a release build: a write's latency, the counter's CPU, the memory of the changes, and the lock that reading threads share on them. `huddle server` has no way to set the switch.
-6. The simulation: the seed that refuses a light load, 20,000 seeds, a workload with hotter keys and more holders so that it catches the six bugs that only scripted and unit tests do, and `--recoveries`, which `--stamps` refuses since its check takes logs to be never cut. With `--workload scripts` its observer can't tell a query's lock from a script's.
-7. A leader could give its counter up at once when that server's port is closed, and a stopping server could hand over first. Each restart of the first candidate now delays writes by 0.2 s. Leaders that change counters also drop their stand-ins, and nothing tells an operator any of this.
-8. A share that is settled without its router should get its decision's stamp too, in `ShareMessage::Settle`.
-9. **Then delete the switch and the holds:** `Hold` and `Repeat::hold`; in `repeating.rs`, the constants of holds, `end_hold`, `holders`, and all of `review_answers` after `go_on_with_stamps`; `has_stamps` and the second half of `take_unchanged` in `rounds.rs`; `read_holds.rs` but for a backup's pause; `wants_hold` in `reader.rs`; `ENTRY_WAIT`; and `IgnoreHold` with its tests.
-   `Repeat::rank_clock` also ranks a read that waits for a locked key. `queries_held` counts the queries that lock. `data::Stamp` is a request's time of sending, and needs another name.
-10. Nobody else has tried to break it with the switch on, and the study's model doesn't cover the departures above.
-11. The promises' paragraph on overtaken queries must then state rule 8, and `ARCHITECTURE.md` needs stamps in its walks and its words.
+1. **Nothing limits a query's requests to one server to ten.** Its rounds are bounded, and each retry after the second pauses, for up to 20 ms or 320 ms in a crowd. So only the deadline bounds those. A limit of ten would fail the queries that wait out an election.
+2. Keys that are written constantly, by commits that rely on an expiry within 2 s, can't be told as of a stamp. So a query of two such rate limiters takes locks, and five or six rounds.
+3. A lock ends after 0.8 s, so keys that keep expiring can't be read if cells' clocks are further apart. An older commit may take it away, and the query isn't told.
+4. When the first candidate restarts, leaders return to it within 0.25 s of each other, and overtaken queries may pause meanwhile. Nothing tells an operator which counter is in use, or that entries go without stamps.
+5. The simulation: 20,000 seeds, and the three bugs of our own conditions that only scripted and unit tests catch. `PastOverlooksExpiry` needs a checker that orders a write after an expiry which its client has seen.
+6. The study's model doesn't cover the departures above, and the counter hasn't served 133 real leaders.

@@ -78,6 +78,11 @@ In two such pairs, 0.6 failed 6 and 5 writes, against 15 and 12 before this chan
 
 **What is left.** A commit across cells still yields to every older query, so `nor_do_they_keep_a_commit_of_two_cells_out` is expected to fail. And servers that get only a few per cent of a core hold elections.
 
+## In 0.8
+
+[Stamps](../stamps.md) have replaced the holds, so a query of hot strings delays no write. One that must lock its keys takes its rank only two rounds earlier, and no younger one joins a lock for which a write is waiting.
+`nor_do_they_keep_a_commit_of_two_cells_out` now passes, with locks whose ranks are 0.5 s old. `written_set_limited` passed once with seed 4711, on a machine whose load average was over 100.
+
 ## Servers that didn't all become ready
 
 The scenario once failed in CI with five servers "still waiting" after a fault. We suspected a cell that stayed down. But the audit asks each server in turn, and needs one sweep in which all are ready.

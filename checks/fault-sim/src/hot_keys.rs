@@ -21,6 +21,12 @@ pub(crate) fn plan(scenario: &mut Scenario) {
 }
 
 impl World {
+    /// Every third server remembers only its last change or two, so that it often meets a gap.
+    pub fn history_bytes(&self, server: usize) -> usize {
+        let is_forgetful = self.has_hot_keys && server % 3 == server / 3 % 3;
+        if is_forgetful { 800 } else { huddle_cell::HISTORY_BYTES_DEFAULT }
+    }
+
     pub fn delay_of_request(&mut self) -> Micros {
         match self.has_hot_keys && self.should_inject(0.3) {
             true => self.random.random_range(0..DELAY_MAX),

@@ -103,6 +103,7 @@ impl World {
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             bundles: crate::bundles::config(server),
+            history_bytes: self.history_bytes(server),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
             ..Config::new(me, hosts, founders, self.random.random())
         };

@@ -53,6 +53,7 @@ fn planted_bugs_in_stamps_are_caught() {
         Bug::ReadPastLock,
         Bug::BundleKeepsRevoked,
         Bug::GoBackWithoutCheck,
+        Bug::OverlookGap,
         Bug::TakeUnstampedForLater,
         Bug::TakeUnstampedForEarlier,
         Bug::TakePastForLatest,

@@ -128,7 +128,7 @@ use log::pending::Pending;
 use moves::Leader;
 pub use read::{Arrival, Attempt, Reader, Served, WaitCounts};
 use read::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
-pub use stamps::counter_candidates;
+pub use stamps::{HISTORY_BYTES_DEFAULT, counter_candidates};
 use upkeep::backing_up::BackingUp;
 use upkeep::expiry::Expiry;
 use write::Writing;
@@ -148,6 +148,8 @@ pub struct CellConfig {
     pub revocation_interval: Duration,
     /// How this server keeps copies of other cells' items.
     pub bundles: BundleConfig,
+    /// The memory for recent changes, from which it answers as of a stamp.
+    pub history_bytes: usize,
 }
 
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain

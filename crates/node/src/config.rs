@@ -42,6 +42,8 @@ pub struct Config {
     pub revocation_interval: Duration,
     /// How it keeps copies of other cells' items.
     pub bundles: BundleConfig,
+    /// The memory for recent changes, from which it answers as of a stamp.
+    pub history_bytes: usize,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
     /// Random, and different in every incarnation of every server: nonces are drawn from it.
@@ -64,6 +66,7 @@ impl Config {
             calls_data_ports: false,
             timing: Timing::default(),
             revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
+            history_bytes: huddle_cell::HISTORY_BYTES_DEFAULT,
             bundles: BundleConfig::default(),
             log_bytes_max: 16 << 20,
             seed,

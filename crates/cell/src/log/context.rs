@@ -93,7 +93,7 @@ impl Context {
             space: Space::default(),
             pause: Pause::default(),
             read_locks: ReadLocks::default(),
-            stamps: Stamps::new(),
+            stamps: Stamps::new(config.history_bytes),
             adopting: Adopting::new(),
             unapplied_places: (0, 0),
             reached: Reached::default(),

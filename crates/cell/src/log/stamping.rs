@@ -16,7 +16,7 @@ use crate::stamps::Recent;
 impl Context {
     /// Forgets all stamps and changes, since a log may no longer have the entries that it had.
     pub fn forget_stamps(&mut self) {
-        *self.stamps.recent.write() = Recent::default();
+        *self.stamps.recent.write() = Recent::new(self.config.history_bytes);
         self.state.written = Some(Vec::new());
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_commands::{self as commands, Stored};
+use huddle_copies::Lock;
 use huddle_replica::Replica;
 use huddle_state::{
     Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, expiry_behind,
@@ -93,7 +94,8 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
     pub changes: &'a Changes,
     pub relied: &'a ReliedExpiries,
-    pub recent: &'a Recent,
+    /// Applying an entry waits for its readers, so a read takes it only for a moment.
+    pub recent: &'a Lock<Recent>,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
@@ -171,8 +173,13 @@ pub(super) fn look_up(
         // Of a record that is as old as `since`, only the head was fetched.
         let since = past::known(read, position, id).max(since);
         let latest = || Entry { cell: id, index: date() };
-        let past =
-            past::find(recent, read, (position, key), latest, (time.span.latest, &mut stamps));
+        let past = past::find(
+            || recent.read(),
+            read,
+            (position, key),
+            latest,
+            (time.span.latest, &mut stamps),
+        );
         let past = past.map(|(past, version)| {
             if let PastVersion::Later(item) = version {
                 (stored, index) = (item, past.index);
@@ -282,7 +289,7 @@ pub(super) fn look_up(
         lent: None,
         lent_items: Vec::new(),
         may_await: false,
-        stamps: Some(past::reply_stamps(recent, (age.changed, applied), stamps)),
+        stamps: Some(past::reply_stamps(&recent.read(), (age.changed, applied), stamps)),
     }
 }
 

@@ -80,7 +80,7 @@ pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
 /// Answers what it can from copies, and the rest by `look_up`.
 pub(super) fn look_up(
     now: Time,
-    (held, recent): (&Lock<Held>, &Recent),
+    (held, recent): (&Lock<Held>, &Lock<Recent>),
     read: &Read,
     look_up: impl FnOnce(&Read) -> ReadResults,
 ) -> ReadResults {
@@ -96,6 +96,7 @@ pub(super) fn look_up(
     let mut wanted = Vec::with_capacity(count);
     wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
     let found = held.get_all(&wanted);
+    let recent = recent.read();
     let block_bytes = if read.asks.is_empty() { likely_block_bytes(&found) } else { 0 };
     let mut block = Vec::with_capacity(block_bytes.min(room_bytes));
     let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.stored);
@@ -106,7 +107,7 @@ pub(super) fn look_up(
             Some(copy) if !copy.can_answer(asks) => {}
             Some(copy) => {
                 let key = (position, ItemKey { hash: item, bytes: key });
-                let earlier = past::lend(recent, read, key, copy, &mut of_copies);
+                let earlier = past::lend(&recent, read, key, copy, &mut of_copies);
                 let (answer, spent_bytes) = if let Some(answer) = earlier {
                     answer
                 } else if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
@@ -133,7 +134,7 @@ pub(super) fn look_up(
             None => revoked.extend(held.may_be_refilling(now, item).then_some(position)),
         }
     }
-    drop(held);
+    drop((held, recent));
     let may_await = !revoked.is_empty();
     if items.is_empty() {
         let mut results = look_up(read);

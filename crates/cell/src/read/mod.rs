@@ -368,7 +368,7 @@ impl Reading<'_> {
         };
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
-        let recent = &*self.context.stamps.recent.read();
+        let recent = &*self.context.stamps.recent;
         let holdings = Holdings {
             id,
             versions: state.versions(),

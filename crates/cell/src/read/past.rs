@@ -4,6 +4,8 @@
 //! back from there. Where it can't, it gives the latest, which the router may then make the others go with.
 
 use huddle_base::planted::{self, Bug};
+use std::ops::Deref;
+
 use huddle_base::{UnixMillis, probe};
 use huddle_commands as commands;
 use huddle_copies::Copy;
@@ -31,8 +33,8 @@ pub(super) fn least_known(read: &Read, cell: CellId) -> Option<u64> {
 
 /// The earlier version that is wanted, if it is known, and is still of use at `time`. A missing stamp is noted in `stamps`.
 #[inline]
-pub(super) fn find(
-    recent: &Recent,
+pub(super) fn find<R: Deref<Target = Recent>>(
+    recent: impl FnOnce() -> R,
     read: &Read,
     (position, key): (usize, ItemKey<'_>),
     latest: impl Fn() -> Entry,
@@ -42,7 +44,7 @@ pub(super) fn find(
     let known = known(read, position, latest.cell)?;
     // What such an ask is told depends on the time of day.
     let tells_time = read.asks.of(position).iter().any(Ask::needs_leader);
-    let found = recent.history.as_of(key, (known, latest), target);
+    let found = recent().history.as_of(key, (known, latest), target);
     stamps.lacks_stamp |= found.as_ref().is_err_and(|gap| *gap == Gap::Stamp);
     let found =
         found.ok()?.filter(|(past, _)| time <= past.until && !(tells_time && past.born.is_some()));
@@ -72,7 +74,8 @@ pub(super) fn lend(
     if known(read, position, latest.cell)? >= latest.index {
         return Some((Answer::Unchanged, 0));
     }
-    let (past, version) = find(recent, read, (position, key), || latest, (UnixMillis(0), stamps))?;
+    let (past, version) =
+        find(|| recent, read, (position, key), || latest, (UnixMillis(0), stamps))?;
     let answer = match version {
         PastVersion::Known => (Answer::Unchanged, 0),
         // Only an owner says that a key is absent.

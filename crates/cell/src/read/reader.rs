@@ -264,7 +264,7 @@ impl Reader {
             None
         };
         let (applied, leads) = (self.applied, self.authority.leads);
-        let recent = &*self.recent.read();
+        let recent = &*self.recent;
         let holdings = Holdings {
             id: self.cell,
             versions: self.versions,

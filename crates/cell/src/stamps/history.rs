@@ -17,19 +17,19 @@ use huddle_wire::{CellId, KeyHash};
 
 /// Derived: a query's default deadline.
 const KEPT_FOR: Duration = Duration::from_secs(3);
-/// Derived: that long of a group whose 2 KB items are written 10,000 times a second.
-const BYTES_MAX: usize = 64 << 20;
+/// The memory for changes. Derived: that long of a group whose 2 KB items are written 10,000 times a second.
+pub const HISTORY_BYTES_DEFAULT: usize = 64 << 20;
 /// What a change takes beside its key and its value. Derived from the sizes of its entries.
 const OVERHEAD_BYTES: usize = 256;
 /// A look-up goes back no further, which bounds its work. Guessed: 0.1 s of the hottest key's writes.
 const STEPS_MAX: usize = 1024;
 
-#[derive(Default)]
 pub(crate) struct History {
     items: SeededMap<KeyHash, Item>,
     /// One for each change, oldest first: when it came, its item, its entry and its bytes.
     in_order: VecDeque<(Time, KeyHash, u64, usize)>,
     bytes: usize,
+    bytes_max: usize,
 }
 
 struct Item {
@@ -57,13 +57,17 @@ pub(crate) enum PastVersion {
 }
 
 impl History {
+    pub(super) fn new(bytes_max: usize) -> Self {
+        Self { items: SeededMap::default(), in_order: VecDeque::new(), bytes: 0, bytes_max }
+    }
+
     /// A second change by one entry is merged with the first.
-    pub(super) fn add(&mut self, now: Time, cell: CellId, key: &[u8], mut change: Change) {
+    pub(super) fn add(&mut self, now: Time, cell: CellId, key: &Bytes, mut change: Change) {
         let (hash, index) = (KeyHash::of(key), change.index);
         let bytes = OVERHEAD_BYTES + key.len() + change.value_bytes();
-        let new = || Item { cell, key: Bytes::copy_from_slice(key), changes: VecDeque::new() };
+        let new = || Item { cell, key: key.clone(), changes: VecDeque::with_capacity(1) };
         let item = self.items.entry(hash).or_insert_with(new);
-        if item.cell != cell || item.key != key {
+        if item.cell != cell || item.key != *key {
             *item = new();
         }
         if let Some(first) = item.changes.pop_back_if(|last| last.index == index) {
@@ -83,7 +87,7 @@ impl History {
 
     pub(super) fn forget_old(&mut self, now: Time) {
         while let Some((_, hash, index, bytes)) =
-            self.in_order.pop_front_if(|it| self.bytes > BYTES_MAX || it.0 + KEPT_FOR <= now)
+            self.in_order.pop_front_if(|it| self.bytes > self.bytes_max || it.0 + KEPT_FOR <= now)
         {
             self.bytes -= bytes;
             let Some(item) = self.items.get_mut(&hash) else { continue };
@@ -182,11 +186,11 @@ mod tests {
 
     /// Each entry has its own index as its stamp, and names the version that it replaced.
     fn history(changes: &[(u64, Option<u64>)]) -> History {
-        let mut history = History::default();
+        let mut history = History::new(HISTORY_BYTES_DEFAULT);
         for &(index, previous) in changes {
             let effect = Some(Effect { stamp: stamp(index), relied: UnixMillis::NEVER });
             let change = Change { index, previous, effect, left: Left::Nothing };
-            history.add(Time::ZERO, CELL, b"key", change);
+            history.add(Time::ZERO, CELL, &"key".into(), change);
         }
         history
     }

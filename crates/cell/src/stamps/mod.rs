@@ -32,6 +32,7 @@ use huddle_wire::{CellId, Map, ServerId};
 use self::asking::{Asking, Output};
 pub use self::counters::counter_candidates;
 use self::entries::EntryStamps;
+pub use self::history::HISTORY_BYTES_DEFAULT;
 use self::history::History;
 pub(crate) use self::history::{Gap, PastVersion};
 use crate::log::pending::Pending;
@@ -42,10 +43,15 @@ const DECISIONS_MAX: usize = 4096;
 const UNTOLD_MAX: usize = 4096;
 
 /// What reads need. Reading threads share it, and may see more than their table shows.
-#[derive(Default)]
 pub(crate) struct Recent {
     pub entries: EntryStamps,
     pub history: History,
+}
+
+impl Recent {
+    pub fn new(history_bytes: usize) -> Self {
+        Self { entries: EntryStamps::default(), history: History::new(history_bytes) }
+    }
 }
 
 pub(crate) struct Stamps {
@@ -59,9 +65,15 @@ pub(crate) struct Stamps {
 }
 
 impl Stamps {
-    pub fn new() -> Self {
+    pub fn new(history_bytes: usize) -> Self {
         let (asking, decisions, in_order, untold) = Default::default();
-        Self { recent: Arc::new(Lock::new(Recent::default())), asking, decisions, in_order, untold }
+        Self {
+            recent: Arc::new(Lock::new(Recent::new(history_bytes))),
+            asking,
+            decisions,
+            in_order,
+            untold,
+        }
     }
 
     /// No later entry may be applied yet.

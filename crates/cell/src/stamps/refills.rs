@@ -33,7 +33,10 @@ impl Stamps {
 
     /// They are true of the owner's log, whether or not the copy is taken.
     pub fn take_changes(&self, now: Time, (cell, key): (CellId, &[u8]), copy: &mut Granted) {
-        let history = &mut self.recent.write().history;
+        if copy.changes.is_empty() {
+            return;
+        }
+        let (history, key) = (&mut self.recent.write().history, &Bytes::copy_from_slice(key));
         for mut change in std::mem::take(&mut copy.changes) {
             // A slice would keep the whole frame alive.
             change.left = match (change.left, &copy.stored) {

@@ -179,6 +179,7 @@ impl Replicas {
                 seed: self.random.random(),
                 revocation_interval: *revocation_interval,
                 bundles: *bundles,
+                history_bytes: self.config.history_bytes,
             };
             let cell = Cell::new(config, replica, map.clone());
             self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });
