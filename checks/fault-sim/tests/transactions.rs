@@ -24,7 +24,7 @@ fn check(seeds: u64, options: Options, probes: &[&str]) {
 fn transactions_are_whole_and_queries_are_snapshots() {
     let probes = [
         "router: a query's answers may not have held together",
-        "cell: an item was held for a query",
+        "cell: an item was locked for a query",
         "cell: a read waited for a locked key",
         "cell: a locked item stayed",
         "cell: served on a reader's proof",
