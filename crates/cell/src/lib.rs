@@ -172,6 +172,7 @@ pub struct Cell {
     eviction: upkeep::eviction::Eviction,
     flushing: upkeep::flushing::Flushing,
     announcing: upkeep::announcing::Announcing,
+    packing: upkeep::packing::Packing,
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,
@@ -208,6 +209,7 @@ impl Cell {
             eviction: Default::default(),
             flushing: Default::default(),
             announcing: Default::default(),
+            packing: Default::default(),
             reachability: Reachability::default(),
             losses: Losses::default(),
             starvation: Starvation::default(),
@@ -302,6 +304,7 @@ impl Cell {
         }
         self.traffic.gathered.news.drain(..).for_each(|sign| self.signs.announce(sign));
         self.signs.advance(now, &mut self.context, &mut self.feed.signs);
+        self.packing.advance(now, &mut self.context);
         self.traffic.evidence.send_if_due(now, &mut self.context);
         self.feed.advance(now, &mut self.context);
     }

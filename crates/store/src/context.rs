@@ -11,6 +11,8 @@ use crate::error::{DiskError, damaged};
 pub(crate) const DAMAGE_NOTE: &str = "damage";
 /// Guessed. Small, since each file is allocated in full and a thousand servers may share a disk.
 pub(crate) const LOG_FILE_BYTES: u64 = 2 << 20;
+/// A longer file is served before the pass over it has ended. Derived: a disk reads this in a second or so.
+pub(crate) const OPENED_WHOLE_BYTES_MAX: u64 = 256 << 20;
 
 /// How to open a real disk.
 #[derive(Clone)]
@@ -36,6 +38,8 @@ pub(crate) struct Context {
     pub current: PathBuf,
     /// The size at which the log begins a new file.
     pub log_file_bytes: u64,
+    /// A table of more bytes is served before all of it has been read.
+    pub opened_whole_bytes_max: u64,
     /// The address space of the table that was opened last, beyond which its file can't grow.
     pub map_bytes: AtomicU64,
     /// How many commits each has made durable, over all incarnations. Each append to the log is one.
@@ -61,6 +65,7 @@ impl Context {
             options,
             current,
             log_file_bytes,
+            opened_whole_bytes_max: OPENED_WHOLE_BYTES_MAX,
             map_bytes: Default::default(),
             log_commits: 0.into(),
             table_commits: 0.into(),

@@ -25,7 +25,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::context::{Context, DAMAGE_NOTE, LOG_FILE_BYTES, Options, sync_folder};
+use crate::context::{
+    Context, DAMAGE_NOTE, LOG_FILE_BYTES, OPENED_WHOLE_BYTES_MAX, Options, sync_folder,
+};
 use crate::error::{DiskError, require};
 use crate::log::FileLog;
 use crate::manifest::Manifest;
@@ -46,18 +48,37 @@ const LOCK_PAUSE: Duration = Duration::from_millis(20);
 /// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
 pub fn open(options: Options) -> Result<Disk, DiskError> {
     let folder = options.folder.clone();
-    open_with_log_files_of(LOG_FILE_BYTES, options).map_err(|error| error.explained(&folder))
+    let sizes = Sizes::default();
+    open_with(sizes, options).map_err(|error| error.explained(&folder))
 }
 
-/// Like [`open`], for tests that want the log to rotate and purge its files after few writes.
-pub fn open_with_log_files_of(bytes: u64, options: Options) -> Result<Disk, DiskError> {
+/// The sizes at which a disk changes its ways.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    /// The log begins a new file at this size.
+    pub log_file_bytes: u64,
+    /// A longer table is served before all of it has been read.
+    pub opened_whole_bytes_max: u64,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { log_file_bytes: LOG_FILE_BYTES, opened_whole_bytes_max: OPENED_WHOLE_BYTES_MAX }
+    }
+}
+
+/// Like [`open`], for tests that want a small disk to act as a large one.
+pub fn open_with(sizes: Sizes, options: Options) -> Result<Disk, DiskError> {
     let lock = lock(&options.folder)?;
     let current = options.folder.join(CURRENT);
     if !current.try_exists()? {
         create(&options, &lock)?;
     }
     let mut context = Context::new(options, current, lock);
-    context.log_file_bytes = bytes;
+    Sizes {
+        log_file_bytes: context.log_file_bytes,
+        opened_whole_bytes_max: context.opened_whole_bytes_max,
+    } = sizes;
     let context = Arc::new(context);
 
     let manifest = Manifest::read(&context.current)?;

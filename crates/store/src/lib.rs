@@ -39,8 +39,7 @@ use huddle_wire::coordination::DiskUse;
 pub use context::Options;
 pub use error::DiskError;
 pub use folder::{
-    delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_with_log_files_of,
-    sync_names,
+    Sizes, delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_with, sync_names,
 };
 pub use salvage::{Applied, open_salvaged_copy, salvage};
 pub use shown::Shown;
@@ -182,6 +181,14 @@ impl Fetch {
         Self { learning: None, ..self }
     }
 
+    /// One fetch that does the work of two, either of which may be none.
+    pub fn both(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        first.into_iter().chain(second).reduce(|first, second| Self {
+            work: Box::new(|| [first.work, second.work].into_iter().for_each(|work| work())),
+            learning: first.learning.or(second.learning),
+        })
+    }
+
     /// Returns once the disk has answered.
     pub fn run(self) {
         (self.work)();
@@ -222,11 +229,14 @@ pub trait Lookup {
     }
     /// What to fetch first, if reading `keys` up to `bytes_max` would wait for the disk. While all
     /// that it checks is in memory it checks only a sample, so it may overlook some. With
-    /// [`HEADS_ONLY`] it is for reading their heads.
+    /// [`HEADS_ONLY`] it is for reading their heads. [`Lookup::get`] needs both the heads and the values.
     fn missing(&self, _keys: LazyKeys<'_>, _bytes_max: usize) -> Option<Fetch> {
         None
     }
 }
+
+/// Keys whose values should lie together.
+pub type Group = Vec<Box<[u8]>>;
 
 /// A table as it was at one instant, which any thread may read.
 pub type FrozenTable = Arc<dyn Lookup + Send + Sync>;
@@ -270,6 +280,17 @@ pub trait Table: Lookup {
     fn disk_use(&self) -> Option<DiskUse> {
         self.is_short_of_space().then_some(DiskUse { needed_bytes: 0, room_bytes: 0 })
     }
+
+    /// Whether reads have lately needed the disk.
+    fn is_cold(&self) -> bool {
+        false
+    }
+    /// The next group that this table's peers should pack, if they serve its reads only when it fails.
+    fn poll_packing_advice(&mut self) -> Option<Group> {
+        None
+    }
+    /// Takes a group that a peer has packed. It changes no pair, and may be ignored.
+    fn take_packing_advice(&mut self, _group: Group) {}
 
     /// Where the table's file has the value of `key`, as of its last commit. It is for tests of packing.
     fn file_offset(&self, _key: &[u8]) -> Option<u64> {

@@ -172,7 +172,7 @@ pub struct Reply {
     pub term: u64,
     /// Whom the server takes to lead its cell.
     pub leader: Option<ServerId>,
-    /// How busy this server has lately been, in thousandths.
+    /// How busy this server has lately been, in thousandths, with [`COLD_BIT`].
     pub load: u32,
     /// How long the latest request of this connection had been on the server's machine before the server looked at it.
     pub waited_millis: u32,
@@ -183,6 +183,9 @@ pub struct Reply {
     /// The result.
     pub body: ReplyBody,
 }
+
+/// Set in a reply's load while the server's reads need its disk. Derived: the highest that leaves that at two bytes.
+pub const COLD_BIT: u32 = 1 << 13;
 
 impl Reply {
     /// The wait that it reports.

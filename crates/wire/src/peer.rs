@@ -215,6 +215,8 @@ pub enum CellMessage {
     Reads(Vec<crate::KeyHash>),
     /// A follower passes on that a router's packets to the leader are lost.
     LeaderLosesPackets,
+    /// From another replica, whose table has these pairs together, and may need its disk for reads.
+    Packed { names: crate::keys::Keys, is_cold: bool },
     /// From a leader to its followers: it gets only this share of a core.
     Starved { share_per_mille: u16 },
     /// The answer of a follower that gets far more.

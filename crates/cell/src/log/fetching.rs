@@ -42,14 +42,14 @@ impl Fetching {
     pub fn fetch<'k>(
         &mut self,
         table: &dyn Table,
-        keys: impl ExactSizeIterator<Item = &'k [u8]>,
+        keys: impl ExactSizeIterator<Item = &'k [u8]> + Clone,
     ) -> Option<Awaited> {
-        self.start(|| missing_records(table, keys, FETCHED_BYTES_MAX))
+        self.start(|| missing_whole(table, keys))
     }
 
     /// The same for one key. It fails if the record isn't in memory, with the fetch if there was room for one.
     pub fn warm_up(&mut self, table: &dyn Table, key: &[u8]) -> Result<(), Option<Awaited>> {
-        let missing = missing_records(table, [key].into_iter(), FETCHED_BYTES_MAX);
+        let missing = missing_whole(table, [key].into_iter());
         missing.map_or(Ok(()), |fetch| Err(self.start(|| Some(fetch))))
     }
 
@@ -80,8 +80,10 @@ impl Fetching {
         let share = if let Command::Commit(command) = command { command.share() } else { None };
         let needs_only_heads = matches!(command, Command::Flush(_))
             || share.is_some_and(|it| !it.commit.steps.iter().any(needs_value));
-        let bytes_max = if needs_only_heads { HEADS_ONLY } else { FETCHED_BYTES_MAX };
-        let awaited = self.start(|| missing_records(table, command.keys().into_iter(), bytes_max));
+        let awaited = self.start(|| match needs_only_heads {
+            true => missing_records(table, command.keys().into_iter(), HEADS_ONLY),
+            false => missing_whole(table, command.keys().into_iter()),
+        });
         self.entries.extend(awaited.map(|awaited| (index, awaited)));
     }
 
@@ -102,4 +104,13 @@ impl Fetching {
         self.entries.retain(|(_, awaited)| !awaited.has_ended());
         self.entries.iter().map(|(index, _)| index - 1).min().unwrap_or(u64::MAX)
     }
+}
+
+/// What getting these records one by one would wait for: their heads, which lie apart, and their values.
+fn missing_whole<'k>(
+    table: &dyn Table,
+    keys: impl ExactSizeIterator<Item = &'k [u8]> + Clone,
+) -> Option<Fetch> {
+    let heads = missing_records(table, keys.clone(), HEADS_ONLY);
+    Fetch::both(heads, missing_records(table, keys, FETCHED_BYTES_MAX))
 }

@@ -5,7 +5,7 @@
 
 use huddle_base::{DecayingAverage, Time};
 use huddle_state::Command;
-use huddle_wire::data::Answer;
+use huddle_wire::data::{Answer, COLD_BIT};
 use huddle_wire::usage::{CpuTime, Usage, Work};
 
 use crate::Cell;
@@ -58,7 +58,9 @@ impl Cell {
     /// Takes a reading of the server's CPU clocks.
     pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
         self.traffic.meter.note_cpu_time(now, cpu, self.leader.is_some());
-        self.context.load = (self.traffic.meter.utilization.get() * 1000.0) as u32;
+        let load = ((self.traffic.meter.utilization.get() * 1000.0) as u32).min(COLD_BIT - 1);
+        self.context.load =
+            load | if self.context.replica.table().is_cold() { COLD_BIT } else { 0 };
     }
 
     /// The latest such reading, with the work done until then.

@@ -76,7 +76,10 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
     if read.mode == ReadMode::SignOfLife || !is_within_limits(read) {
         return None;
     }
-    let fetch = missing_records(table, read.keys.iter(), lent_bytes_max(read))?;
+    let missing = |bytes_max| missing_records(table, read.keys.iter(), bytes_max);
+    // A later round looks at the heads first.
+    let heads = (read.repeat.is_some() || read.as_of.is_some()).then(|| missing(HEADS_ONLY));
+    let fetch = Fetch::both(heads.flatten(), missing(lent_bytes_max(read)))?;
     Some(if read.wants_values { fetch } else { fetch.without_learning() })
 }
 

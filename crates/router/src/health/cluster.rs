@@ -24,6 +24,7 @@ use crate::common::Common;
 use crate::health::server::{InCell, Link, Need, Server};
 use crate::health::silence::Silences;
 use crate::health::slowness::MedianLatency;
+use crate::health::usual_replica::RecentGroups;
 use crate::overload::{HeardCutoffs, MANY_CELLS, Starvation, UsualWait};
 use crate::{Output, Port};
 
@@ -91,6 +92,7 @@ pub(crate) struct Cluster {
     pub median_latency: MedianLatency,
     usual_wait: UsualWait,
     pub cutoffs: HeardCutoffs,
+    pub recent_groups: RecentGroups,
     pub random: SmallRng,
     /// Cells whose leader should be looked for again.
     pub leaders_to_check: Vec<CellId>,
@@ -122,6 +124,7 @@ impl Cluster {
             spare_connection_at: Time::ZERO,
             silent_in_one_domain: Vec::new(),
             silences: Silences::default(),
+            recent_groups: RecentGroups::default(),
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
             map_is_old: false,

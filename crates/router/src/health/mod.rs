@@ -7,3 +7,4 @@ pub(crate) mod outages;
 pub(crate) mod server;
 pub(crate) mod silence;
 pub(crate) mod slowness;
+pub(crate) mod usual_replica;

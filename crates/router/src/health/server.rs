@@ -108,6 +108,13 @@ pub(crate) struct Rank {
     load: u64,
 }
 
+impl Rank {
+    /// Whether it has failed no later than `best`, and owes at most `reads` more.
+    pub fn is_near(self, best: Self, reads: u32) -> bool {
+        self.failed_at <= best.failed_at && self.reads_awaited <= best.reads_awaited + reads
+    }
+}
+
 /// What a router and its siblings have all seen of a server, as microseconds of [`Time`].
 #[derive(Debug, Default)]
 pub(crate) struct Liveness {
@@ -121,6 +128,8 @@ pub(crate) struct Server {
     pub link: Link,
     /// Whether the router has a domain, and this server is in another.
     pub is_remote: bool,
+    /// Whether it last said that its reads need its disk.
+    pub is_cold: bool,
     pub slowness: Slowness,
     /// Whether a read is late, and this connection has brought no reply since it was sent.
     pub missed_read: bool,

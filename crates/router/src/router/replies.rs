@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
-use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::data::{COLD_BIT, Refusal, Reply, ReplyBody};
 use huddle_wire::snapshot::{Dates, Entry};
 use huddle_wire::{RequestId, ServerId};
 
@@ -104,7 +104,9 @@ impl Router {
         if reply.body == ReplyBody::Refused(Refusal::OverCutoff) {
             return self.handle_over_cutoff(now, server, reply.id);
         }
-        cluster.server(server).replied(now, reply.load);
+        let known = cluster.server(server);
+        known.replied(now, reply.load & !COLD_BIT);
+        known.is_cold = reply.load & COLD_BIT != 0;
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };

@@ -1,6 +1,7 @@
 //! One router against a fake cluster. Every query's fan-out is checked against what was sent.
 
 mod bundles;
+mod cold_cells;
 mod copies;
 mod costs;
 mod crowds;

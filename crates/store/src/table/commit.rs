@@ -20,6 +20,7 @@ use super::format::{
 use super::key_filter::KeyFilter;
 use super::layer::Change;
 use super::lmdb_format::PAGE_HEADER_BYTES;
+use super::pack_finder::PackedValue;
 use super::packs::Packs;
 use super::pages::read_ahead;
 use super::residency::{KEYS_PER_FETCH, read_leaves_ahead};
@@ -38,7 +39,8 @@ const SHARED_FRAME_BYTES_MAX: usize = PACK_BYTES_MAX / 4;
 /// Derived: about a quarter or more of a pack that is cleaned is holes, so cleaning keeps up.
 const CLEANING_BYTES_MIN: usize = 1 << 20;
 
-pub(super) type HashedKeys = Vec<(u64, Box<[u8]>)>;
+/// The hash of each key that a commit has set, moved or deleted, with its frame if that is in a pack.
+pub(super) type ChangedKeys = Vec<(u64, Option<PackedValue>)>;
 
 /// What a file holds in all.
 #[derive(Default)]
@@ -64,8 +66,6 @@ pub(super) struct Commit<'f> {
     /// What this one stores under each name that it has changed: nothing, if it has deleted it.
     entries: BTreeMap<Vec<u8>, Vec<u8>>,
     deferred_bytes_max: usize,
-    /// The keys whose old frames in packs have become holes.
-    outdated: HashedKeys,
     /// It shows another thread that this one is busy, and not stuck.
     steps: &'f AtomicU64,
 }
@@ -88,7 +88,6 @@ impl<'f> Commit<'f> {
             last_key: before.map(View::last_key).transpose()?.unwrap_or_default(),
             entries: BTreeMap::new(),
             deferred_bytes_max: before.map_or(0, |it| deferred_bytes_max(&it.pages.meta)),
-            outdated: Vec::new(),
             steps,
         })
     }
@@ -125,17 +124,13 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable, with the entries that the tree lacks, the keys whose packed
-    /// frames are outdated, and the hashes of all the keys that it has changed.
-    pub fn finish(
-        mut self,
-        commits: Commits,
-    ) -> Result<(Deferred, HashedKeys, Vec<u64>), DiskError> {
+    /// Returns once the changes are durable, with the entries that the tree lacks.
+    pub fn finish(mut self, commits: Commits) -> Result<(Deferred, ChangedKeys), DiskError> {
         self.clean()?;
         self.store_filling()?;
         self.delete_empty_packs()?;
-        let key_hashes = Vec::from_iter(self.entries.keys().map(|name| xxh3_64(&name[1..])));
-        key_hashes.iter().for_each(|&key_hash| self.contents.keys.add(key_hash));
+        let changed = self.changed_keys()?;
+        changed.iter().for_each(|&(key_hash, _)| self.contents.keys.add(key_hash));
         let deferred = self.fold_and_defer()?;
         let (transaction, runs_digest) =
             (self.transaction.id() as u64, self.contents.sweep.digest());
@@ -148,7 +143,16 @@ impl<'f> Commit<'f> {
         ]);
         self.store(Space::Summary, &[], &summary)?;
         self.transaction.commit()?;
-        Ok((deferred, self.outdated, key_hashes))
+        Ok((deferred, changed))
+    }
+
+    fn changed_keys(&self) -> Result<ChangedKeys, DiskError> {
+        let changed = self.entries.iter().map(|(name, stored)| {
+            let key = &name[1..];
+            let locator = if stored.is_empty() { None } else { Entry::claimed_locator(stored)? };
+            Ok((xxh3_64(key), locator.map(|locator| PackedValue::new(key, &locator))))
+        });
+        changed.collect()
     }
 
     fn fold_and_defer(&mut self) -> Result<Deferred, DiskError> {
@@ -212,7 +216,7 @@ impl<'f> Commit<'f> {
     fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
         let key_hash = xxh3_64(key);
         if let Some(Entry::Locator(Locator { pack, head, .. })) = self.entry(key, key_hash)? {
-            self.drop_frame(key, key_hash, pack, head.value_bytes)?;
+            self.drop_frame(key, pack, head.value_bytes)?;
         }
         match value {
             None => _ = self.entries.insert(Space::Pairs.name(key), Vec::new()),
@@ -229,16 +233,9 @@ impl<'f> Commit<'f> {
         self.entries.insert(Space::Pairs.name(key), stored);
     }
 
-    fn drop_frame(
-        &mut self,
-        key: &[u8],
-        key_hash: u64,
-        pack: u64,
-        value_bytes: usize,
-    ) -> Result<(), DiskError> {
+    fn drop_frame(&mut self, key: &[u8], pack: u64, value_bytes: usize) -> Result<(), DiskError> {
         let frame_bytes = Frame::bytes(key.len(), value_bytes);
         self.hole_bytes += frame_bytes;
-        self.outdated.push((key_hash, key.into()));
         self.contents.packs.note_frame_dropped(pack, frame_bytes)
     }
 
@@ -348,7 +345,7 @@ impl<'f> Commit<'f> {
             {
                 let (value, checksum) =
                     (locator.check_frame(key, &frames[offset..])?, locator.checksum);
-                self.drop_frame(key, xxh3_64(key), pack, value.len())?;
+                self.drop_frame(key, pack, value.len())?;
                 self.add_to_pack(key, value, checksum)?;
             }
         }

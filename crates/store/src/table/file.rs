@@ -17,10 +17,12 @@ use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 use rustix::io::Errno;
 
-use super::commit::{Commit, Contents, HashedKeys};
+use super::commit::{Commit, Contents};
 use super::deferred::Deferred;
 use super::inspect::{inspect, inspect_free_pages};
-use super::location_cache::{LeafChanges, LocationCache};
+use super::location_cache::{Changes, LocationCache};
+use super::opening_pass::OpeningPass;
+use super::pack_finder::PackFinder;
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
 use super::replay::replay;
@@ -40,6 +42,8 @@ const READER_LIST_BYTES: usize = (VIEWS_MAX as usize + 4) * 64;
 const CLOSING_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct TableFile {
+    /// It comes first, so that it has ended when the file is closed.
+    opening_pass: Option<OpeningPass>,
     pub manifest: Manifest,
     environment: Env<WithoutTls>,
     tree: Database<Raw, Raw>,
@@ -60,7 +64,7 @@ impl TableFile {
         Ok(file)
     }
 
-    pub fn open(context: &Context, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
+    pub fn open(context: &Arc<Context>, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
         let path = manifest.table_path(&context.current);
         let mut found = inspect(&path)?;
         let ([log, table, transaction, digest], rest) = decode_numbers(&found.summary)?;
@@ -89,6 +93,11 @@ impl TableFile {
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
+        if file.file.metadata()?.len() <= context.opened_whole_bytes_max {
+            OpeningPass::run(&file.view())?;
+        } else {
+            file.opening_pass = Some(OpeningPass::start(context.clone(), file.view())?);
+        }
         Ok((file, Commits { log, table }))
     }
 
@@ -116,6 +125,7 @@ impl TableFile {
         let file = File::open(path)?;
         let location_cache = Arc::new(LocationCache::new(environment.info().last_txn_id as u64));
         Ok(Self {
+            opening_pass: None,
             manifest,
             environment,
             tree,
@@ -128,12 +138,12 @@ impl TableFile {
         })
     }
 
-    /// Returns once the changes are durable, with the keys that the location cache has had to drop.
+    /// Returns once the changes are durable.
     pub fn commit(
         &mut self,
         commits: Commits,
         make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
-    ) -> Result<HashedKeys, DiskError> {
+    ) -> Result<(), DiskError> {
         self.try_commit(commits, make_changes).map_err(|error| self.diagnose(error))
     }
 
@@ -154,7 +164,7 @@ impl TableFile {
         &mut self,
         commits: Commits,
         make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
-    ) -> Result<HashedKeys, DiskError> {
+    ) -> Result<(), DiskError> {
         self.former_deferred = None;
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
         if before.is_some() {
@@ -164,7 +174,7 @@ impl TableFile {
         let mut commit =
             Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps)?;
         make_changes(&mut commit)?;
-        let (deferred, mut outdated, key_hashes) = commit.finish(commits)?;
+        let (deferred, changed) = commit.finish(commits)?;
         let pages = self.last_pages()?;
         let mut earlier = Earlier {
             subtrees: before.iter().map(|view| view.root.clone()).collect(),
@@ -175,10 +185,15 @@ impl TableFile {
         };
         let view = self.view_of(&pages, &mut earlier, deferred)?;
         let (replaced_pages, page_bytes) = (earlier.replaced_pages, pages.meta.page_bytes);
-        let leaves = LeafChanges { key_hashes, replaced_pages, page_bytes };
+        let (mut packs, mut keys) = (PackFinder::new(&view), Vec::with_capacity(changed.len()));
+        for (key_hash, packed) in changed {
+            keys.push((key_hash, packed.map(|value| packs.place_of(value)).transpose()?));
+        }
+        let changes = Changes { keys, replaced_pages, page_bytes };
+        self.location_cache.advance(pages.meta.transaction, changes);
+        self.opening_pass.iter().for_each(|pass| pass.move_on(&view));
         self.former_deferred = self.view.replace(view).map(|view| view.deferred);
-        self.location_cache.advance(pages.meta.transaction, &mut outdated, &leaves);
-        Ok(outdated)
+        Ok(())
     }
 
     /// The last commit.

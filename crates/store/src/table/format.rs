@@ -105,6 +105,12 @@ impl<'a> Entry<&'a [u8]> {
         }
     }
 
+    /// The locator, if that is what is stored, without the cost of checking.
+    pub fn claimed_locator(stored: &[u8]) -> Result<Option<Locator>, DiskError> {
+        let (kind, body, _) = split_trailer(stored)?;
+        (kind == Kind::Locator).then(|| Locator::decode(body)).transpose()
+    }
+
     pub fn copied(self) -> Entry<Bytes> {
         match self {
             Self::Plain { value, checksum } => {

@@ -12,14 +12,17 @@ use bytes::Bytes;
 use huddle_base::{prefetch, prefetch_all};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::advice::Advice;
 use super::format::{Entry, Frame};
-use super::grouping::{Grouping, SCATTERED_MIN, ScatteredValue, Source};
+use super::grouping::{
+    Grouping, SCATTERED_BYTES_MIN, SCATTERED_MIN, SMALL_READ_VALUES, ScatteredValue, Source,
+};
 use super::pages::Span;
 use super::residency::{self, Residency};
 use super::view::{Location, Place, View};
 use crate::context::Context;
 use crate::error::require;
-use crate::{DiskError, Fetch, Head, LazyKeys, Shown, Taker};
+use crate::{DiskError, Fetch, HEADS_ONLY, Head, LazyKeys, Shown, Taker};
 
 /// How many bytes of later values are being prefetched while one is copied. The distance is guessed;
 /// the gain from prefetching is measured (journal/speed.md).
@@ -42,7 +45,15 @@ pub(super) type Changed<'a> = Option<Option<&'a Bytes>>;
 pub(super) struct Shared {
     pub context: Arc<Context>,
     pub grouping: Grouping,
+    pub advice: Advice,
     pub residency: Residency,
+}
+
+impl Shared {
+    /// About how much waits to be packed.
+    pub fn waiting_bytes(&self) -> usize {
+        self.grouping.waiting_bytes() + self.advice.heard.keys() * SCATTERED_BYTES_MIN
+    }
 }
 
 /// A state of the table: a view of the file, and a way to look up the changes since.
@@ -57,8 +68,8 @@ pub(super) struct Lender<'a, Changes> {
 struct Wanted {
     /// Where it is in the file; nowhere if it is in memory.
     frame: Span,
-    /// The checksum that the frame must have.
-    checksum: u64,
+    /// As in [`Place`].
+    checksum: u32,
     key_hash: u64,
     /// Its key's place in the batch.
     position: usize,
@@ -173,12 +184,41 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         Ok(Located { values, changed, at_hand, stored })
     }
 
+    /// Those of these values that a read of them all would find scattered. It may wait for the disk.
+    pub fn scattered_among<'k>(
+        &self,
+        keys: &[&'k [u8]],
+    ) -> Result<Vec<ScatteredValue<'k>>, DiskError> {
+        let key_hashes = Vec::from_iter(keys.iter().map(|key| xxh3_64(key)));
+        let places = keys.iter().zip(self.view.cached_locations(&key_hashes));
+        let unknown = Vec::from_iter(places.filter(|it| it.1.is_none()).map(|it| *it.0));
+        residency::fetch_if_cold(self.view, &unknown, HEADS_ONLY)?;
+        Ok(self.locate(keys, usize::MAX)?.scattered(keys))
+    }
+
     fn note_scattered(&self, keys: &[&[u8]], located: &Located, source: Source) {
-        let Located { values, changed, at_hand, stored } = located;
+        let (scattered, meta) = (located.scattered(keys), &self.view.pages.meta);
+        if !scattered.is_empty() {
+            let are_changed = located.changed.len() * 2 > scattered.len();
+            let source = if are_changed { Source::RecentChanges } else { source };
+            self.shared.grouping.note(&scattered, source, meta.entries);
+        } else if located.stored.len() >= SMALL_READ_VALUES {
+            self.shared.advice.remind_if_due(keys, || {
+                let bytes: usize = located.stored.iter().map(|it| it.frame.bytes()).sum();
+                bytes as f64 / meta.page_bytes as f64 / meta.overflow_pages.max(1) as f64
+            });
+        }
+    }
+}
+
+impl Located<'_> {
+    /// None if they are too few to matter.
+    fn scattered<'k>(&self, keys: &[&'k [u8]]) -> Vec<ScatteredValue<'k>> {
+        let Self { values, changed, at_hand, stored } = self;
         let count_min = SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE);
         if keys.len() < count_min || changed.len() + at_hand.len() < count_min && are_packed(stored)
         {
-            return;
+            return Vec::new();
         }
         let mut stored = stored.clone();
         stored.sort_unstable_by_key(|wanted| wanted.frame.start);
@@ -190,16 +230,14 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             cluster.len() < CLUSTER_VALUES_MIN && bytes.sum::<u64>() < CLUSTER_BYTES_MIN
         };
         let scattered = clusters.filter(is_small).flatten().chain(changed).chain(at_hand);
-        let count = scattered.clone().count();
-        if count < count_min {
-            return;
+        if scattered.clone().count() < count_min {
+            return Vec::new();
         }
         let scattered = scattered.map(|&Wanted { frame, key_hash, position, .. }| {
             let value_bytes = values[position].as_ref().map_or(frame.bytes(), |it| it.len());
             ScatteredValue { key: keys[position], key_hash, value_bytes }
         });
-        let source = if changed.len() * 2 > count { Source::RecentChanges } else { source };
-        self.shared.grouping.note(&scattered.collect::<Vec<_>>(), source);
+        scattered.collect()
     }
 }
 
@@ -271,7 +309,7 @@ impl Wanted {
             return Ok(None);
         }
         let (value, found) = Entry::check(self.key_hash, frame.stored)?.plain()?;
-        require(found == self.checksum, "an old value is in the place of a newer one")?;
+        require(found as u32 == self.checksum, "an old value is in the place of a newer one")?;
         Ok(Some(value))
     }
 }

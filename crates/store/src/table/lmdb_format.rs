@@ -32,6 +32,8 @@ pub(super) struct Meta {
     /// How many branches and leaves the pairs take, and how many other pages.
     pub tree_pages: u64,
     pub overflow_pages: u64,
+    /// How many names they have: keys, but for the deferred ones, and packs.
+    pub entries: u64,
     pub last_page: u64,
     pub transaction: u64,
 }
@@ -101,6 +103,7 @@ fn read_meta(file: &File, offset: u64) -> Result<Meta, DiskError> {
         pairs: tree(88, false)?,
         tree_pages: field(96, 8)?.saturating_add(field(104, 8)?),
         overflow_pages: field(112, 8)?,
+        entries: field(120, 8)?,
         last_page: field(136, 8)?,
         transaction: field(144, 8)?,
     };

@@ -8,13 +8,14 @@
 //! |---|---|
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
 //! | `file`, `inspect`, `lmdb_format` | open the file, after checking all of it |
+//! | `opening_pass` | go through its packs after that |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
-//! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
+//! | `pages`, `tree`, `view`, `pack_finder` | read one commit through a memory map: bytes, nodes, checked pairs |
 //! | `page_checksums` | what each page of that commit's tree must hold |
 //! | `key_filter` | which keys it surely lacks |
 //! | `lending`, `location_cache`, `place_table` | read a batch into one buffer, mostly without the tree |
-//! | `grouping` | learn from those batches which values to pack together |
+//! | `grouping`, `sightings`, `advice` | learn from those batches, and from peers, which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
 //! | `frozen` | the table at one instant, for other threads |
 //! | `snapshot` | the same, for a peer that is catching up |
@@ -22,6 +23,7 @@
 //! | `layer` | changes that the file does not hold yet |
 //! | `freeing` | a thread that frees large layers |
 
+mod advice;
 mod commit;
 mod deferred;
 mod file;
@@ -35,12 +37,15 @@ mod layer;
 mod lending;
 mod lmdb_format;
 mod location_cache;
+mod opening_pass;
+mod pack_finder;
 mod packs;
 mod page_checksums;
 mod pages;
 mod place_table;
 mod replay;
 mod residency;
+mod sightings;
 mod snapshot;
 mod space;
 mod sweep;
@@ -65,14 +70,14 @@ use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
 use self::space::{DiskSpace, Space};
 use self::view::View;
-use self::writer::{Done, Job, Writer};
+use self::writer::{Done, Job, REPACKED_BYTES_MIN, Writer};
 use crate::changed_keys::ChangedKeys;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
 use crate::{
-    DiskError, Fetch, FrozenTable, Head, KEY_BYTES_MAX, LazyKeys, Lookup, Snapshot, Table, Taker,
-    Ticket, Visitor,
+    DiskError, Fetch, FrozenTable, Group, Head, KEY_BYTES_MAX, LazyKeys, Lookup, Snapshot, Table,
+    Taker, Ticket, Visitor,
 };
 
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
@@ -143,8 +148,8 @@ impl FileTable {
     fn start(context: Arc<Context>, file: TableFile) -> Result<Self, DiskError> {
         let view = file.view();
         let (sender, done) = mpsc::channel();
-        let (grouping, residency) = Default::default();
-        let shared = Arc::new(Shared { context: context.clone(), grouping, residency });
+        let (grouping, advice, residency) = Default::default();
+        let shared = Arc::new(Shared { context: context.clone(), grouping, advice, residency });
         let mut writer = Writer::new(shared.clone(), file, sender);
         Ok(Self {
             worker: Worker::start("table", context, move |jobs| writer.work(jobs))?,
@@ -213,15 +218,13 @@ impl FileTable {
     }
 
     fn repack_if_due(&mut self) {
-        let grouping = &self.shared.grouping;
+        let waiting_bytes = self.shared.waiting_bytes();
         let is_checkpoint_coming = self.open.bytes() > 0 || self.synced < self.issued;
         self.repacking = match self.repacking {
-            Repacking::Idle if !grouping.is_empty() => {
-                Repacking::GroupsWait { since: Instant::now() }
-            }
-            Repacking::GroupsWait { .. } if grouping.is_empty() => Repacking::Idle,
+            Repacking::Idle if waiting_bytes > 0 => Repacking::GroupsWait { since: Instant::now() },
+            Repacking::GroupsWait { .. } if waiting_bytes == 0 => Repacking::Idle,
             Repacking::GroupsWait { since }
-                if grouping.fills_a_commit()
+                if waiting_bytes >= REPACKED_BYTES_MIN
                     || !is_checkpoint_coming && since.elapsed() >= REPACK_WAIT =>
             {
                 self.worker.send(Job::Repack);
@@ -331,6 +334,19 @@ impl Table for FileTable {
 
     fn has_space_to_spare(&self) -> bool {
         self.space().is_none_or(Space::has_spare)
+    }
+
+    fn is_cold(&self) -> bool {
+        self.shared.residency.is_cold()
+    }
+
+    fn poll_packing_advice(&mut self) -> Option<Group> {
+        self.shared.advice.for_peers.pop()
+    }
+
+    fn take_packing_advice(&mut self, mut group: Group) {
+        group.retain(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
+        self.shared.advice.heard.push(group);
     }
 
     fn file_offset(&self, key: &[u8]) -> Option<u64> {

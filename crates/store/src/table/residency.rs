@@ -3,13 +3,14 @@
 //! Touching a page of the memory map that isn't in the kernel's cache stops the thread. `mincore`
 //! says so beforehand, but costs a system call. So while all is cached, only one key in 32 is
 //! checked, and after a long run without a miss, only one every few milliseconds. A thread that waits for
-//! the disk soon reaches the next. One miss makes every key be checked, until many in a row have been found cached.
+//! the disk soon reaches the next. One miss makes the table *cold* for a while. Every read is then checked whole, with
+//! one call for each stretch of the file that it needs.
 //!
 //! So a thread may still wait: for a few dozen reads when the cache first goes cold, and for a page
 //! that is evicted between the check and the read.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,8 +31,8 @@ const WARM_SAMPLE_INTERVAL_MILLIS: u64 = 20;
 const WRITER_SAMPLE_INTERVAL_KEYS: usize = 16;
 /// How many keys the writer fetches at once. Guessed: they fill a disk's queue, and stay in a small cache.
 pub(super) const KEYS_PER_FETCH: usize = 256;
-/// Derived: checks go on while more than about one key in 10,000 misses.
-const CHECKED_KEYS_AFTER_A_MISS: u64 = 1 << 16;
+/// Guessed: a cold table's misses may be many seconds apart, while each group is read at one replica.
+const COLD_AFTER_A_MISS: Duration = Duration::from_secs(30);
 /// Values this close are asked for in one piece. Guessed: a disk reads this in the time of a seek.
 const GAP_BYTES_MAX: u64 = 32 << 10;
 /// Each pass loads one more level of two searches, for a pair and for its pack, and then values.
@@ -40,30 +41,42 @@ const FETCH_PASSES_MAX: usize = 12;
 
 /// Decides which keys to check.
 pub(super) struct Residency {
+    /// Since the table was last cold.
     keys_read: AtomicU64,
-    checks_all_until: AtomicU64,
     opened_at: Instant,
+    /// In milliseconds since then, or zero once that has passed.
+    cold_until: AtomicU64,
     /// The interval since then in which the last sample was taken.
     sampled_in: AtomicU64,
 }
 
 impl Default for Residency {
     fn default() -> Self {
-        let (keys_read, checks_all_until, sampled_in) = Default::default();
-        Self { keys_read, checks_all_until, opened_at: Instant::now(), sampled_in }
+        let (keys_read, cold_until, sampled_in) = Default::default();
+        Self { keys_read, cold_until, opened_at: Instant::now(), sampled_in }
     }
 }
 
 impl Residency {
     /// How many to check of a batch of `count` keys, which are about to be read.
     pub fn keys_to_check(&self, count: usize) -> usize {
-        let before = self.keys_read.fetch_add(count as u64, Ordering::Relaxed);
-        let Some(warm_keys) = before.checked_sub(self.checks_all_until.load(Ordering::Relaxed))
-        else {
+        if self.is_cold() {
             return count;
-        };
+        }
+        let before = self.keys_read.fetch_add(count as u64, Ordering::Relaxed);
         let is_due = before % SAMPLE_INTERVAL_KEYS + count as u64 >= SAMPLE_INTERVAL_KEYS;
-        usize::from(is_due && (warm_keys < WARM_KEYS_MIN || self.begins_interval()))
+        usize::from(is_due && (before < WARM_KEYS_MIN || self.begins_interval()))
+    }
+
+    pub fn is_cold(&self) -> bool {
+        let until = self.cold_until.load(Ordering::Relaxed);
+        let has_passed = until > 0 && until <= self.opened_at.elapsed().as_millis() as u64;
+        if has_passed {
+            // If that undoes a new miss, the next one comes soon.
+            self.cold_until.store(0, Ordering::Relaxed);
+            self.keys_read.store(0, Ordering::Relaxed);
+        }
+        until > 0 && !has_passed
     }
 
     fn begins_interval(&self) -> bool {
@@ -80,8 +93,8 @@ impl Residency {
     ) -> Result<bool, DiskError> {
         let misses = !uncached(view, keys.iter().map(Vec::as_slice), bytes_max)?.is_empty();
         if misses {
-            let until = self.keys_read.load(Ordering::Relaxed) + CHECKED_KEYS_AFTER_A_MISS;
-            self.checks_all_until.store(until, Ordering::Relaxed);
+            let until = self.opened_at.elapsed() + COLD_AFTER_A_MISS;
+            self.cold_until.store(until.as_millis() as u64, Ordering::Relaxed);
         }
         Ok(misses)
     }

@@ -15,9 +15,10 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::{self, Deferred};
-use super::format::{Entry, Frame, Locator, Space};
+use super::format::{Entry, Locator, Space};
 use super::key_filter::KeyFilter;
 use super::location_cache::LocationCache;
+use super::pack_finder::{PackedValue, StoredPack};
 use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
 use super::tree::{Cursor, Node};
@@ -42,8 +43,8 @@ pub(super) struct View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place {
     pub frame: Span,
-    /// The checksum that the frame must have. A lost write may leave an old, sound frame there.
-    pub checksum: u64,
+    /// The low half of the checksum that the frame must have. A lost write may leave an old, sound frame there.
+    pub checksum: u32,
     /// Whether later commits leave the frame there, as long as they don't change or move the pair.
     pub stays: bool,
 }
@@ -124,26 +125,27 @@ impl View {
                 Some((_, Entry::Locator(locator))) => locator,
                 Some((node, Entry::Plain { checksum, .. })) => {
                     let frame = Span { start: node.start, end: node.stored.end };
-                    return Ok(Some(Location::InFile(Place { frame, checksum, stays: false })));
+                    let place = Place { frame, checksum: checksum as u32, stays: false };
+                    return Ok(Some(Location::InFile(place)));
                 }
                 None => return Ok(None),
             },
         };
-        let pack = seek(Space::Packs, &locator.pack.to_be_bytes())?;
-        pack.map(|pack| place_at(pack, key, &locator).map(Location::InFile)).transpose()
+        let Some(cursor) = seek(Space::Packs, &locator.pack.to_be_bytes())? else {
+            return Ok(None);
+        };
+        let pack = StoredPack::at(cursor, locator.pack)?;
+        PackedValue::new(key, &locator).place_in(pack).map(|place| Some(Location::InFile(place)))
     }
 
     /// The place that the location cache has under each hash. It may be that of another key.
     pub fn cached_locations(&self, key_hashes: &[u64]) -> Vec<Option<Place>> {
-        match self.location_cache.of_commit(self.pages.meta.transaction) {
-            Some(places) => places.get_all(key_hashes),
-            None => vec![None; key_hashes.len()],
-        }
+        self.location_cache.get_all(self.pages.meta.transaction, key_hashes)
     }
 
-    /// Tells the location cache what [`View::locate`] has found for keys with these hashes.
-    pub fn remember(&self, found: &[(u64, Place)]) {
-        self.location_cache.insert(self.pages.meta.transaction, found);
+    /// Tells the location cache where keys with these hashes have been found. False if this view is too old for that.
+    pub fn remember(&self, found: &[(u64, Place)]) -> bool {
+        self.location_cache.insert(self.pages.meta.transaction, found)
     }
 
     /// The value that an entry holds or locates.
@@ -192,20 +194,8 @@ impl View {
     }
 
     fn place_in_pack(&self, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
-        let pack =
-            Cursor::seek(&self.pages, &self.root, Space::Packs, &locator.pack.to_be_bytes())?;
-        place_at(pack, key, locator)
+        PackedValue::new(key, locator).place_in(StoredPack::find(self, locator.pack)?)
     }
-}
-
-/// Where a packed frame is, if the search for its pack ended at `cursor`.
-fn place_at(mut cursor: Cursor, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
-    let (number, pack) = (locator.pack.to_be_bytes(), cursor.node()?);
-    let start = pack.stored.start.saturating_add(locator.offset.into());
-    let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
-    let is_found = Space::split(&pack.name)? == (Space::Packs, &number[..]);
-    require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
-    Ok(Place { frame, checksum: locator.checksum, stays: pack.in_leaf.is_none() })
 }
 
 /// What a search for `key` has found, if it ended at `cursor`.

@@ -5,22 +5,29 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use huddle_base::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;
+use super::grouping::SCATTERED_BYTES_MIN;
 use super::layer::Layer;
-use super::lending::Shared;
+use super::lending::{Changed, Lender, Shared};
 use super::residency::fetch_if_cold;
-use super::view::{Location, View};
+use super::view::View;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
-use crate::{DiskError, Ticket};
+use crate::{DiskError, Group, HEADS_ONLY, Ticket};
 
-/// Readers wait while the location cache takes these in. Guessed: about as long as a query.
-const LOCATIONS_PER_INSERT: usize = 256;
+/// What a checkpoint rewrites of groups, but for its last. Writes wait for that commit's cleaning, and the log's syncs
+/// for its pages. Measured: see journal/full-servers.md.
+pub(super) const REPACKED_BYTES_MIN: usize = 1 << 20;
+/// A commit that only packs groups takes as many as it can in about this time, so that they share its fixed costs.
+/// Measured, as is the next: see journal/cold-cells.md.
+const REPACK_TIME: Duration = Duration::from_millis(200);
+const REPACKED_BYTES_MAX: usize = 8 << 20;
 
 pub(super) enum Job {
     /// The layers since the last checkpoint, oldest first.
@@ -48,6 +55,8 @@ pub(super) struct Writer {
     file: TableFile,
     replacement: Option<TableFile>,
     last_generation: u64,
+    /// What the next commit that only packs groups may rewrite.
+    repacked_bytes: usize,
     done: mpsc::Sender<Done>,
 }
 
@@ -59,6 +68,7 @@ impl Writer {
             last_generation: file.manifest.table_generation,
             file,
             replacement: None,
+            repacked_bytes: REPACKED_BYTES_MIN,
             done,
         }
     }
@@ -75,12 +85,12 @@ impl Writer {
                         ticket = later;
                         layers.extend(more);
                     }
-                    self.commit(&layers)?;
+                    let groups = self.take_groups(&layers, REPACKED_BYTES_MIN)?;
+                    self.commit(&layers, &groups)?;
                     self.reach(ticket);
                 }
                 Job::Repack => {
-                    self.commit(&[])?;
-                    self.context.table_commits.fetch_add(1, Ordering::Release);
+                    self.repack()?;
                     self.tell(Done::Repacked(self.file.view()));
                 }
                 Job::BeginReplacement => {
@@ -106,44 +116,67 @@ impl Writer {
         Ok(())
     }
 
-    /// Commits the layers, oldest first, and with them packs some groups that reads have made.
-    fn commit(&mut self, layers: &[Arc<Layer>]) -> Result<(), DiskError> {
-        let (groups, before, commits) =
-            (self.shared.grouping.take(), self.file.view(), self.next_commits());
-        let dropped = self.file.commit(commits, |commit| {
+    fn repack(&mut self) -> Result<(), DiskError> {
+        let (began, groups) = (Instant::now(), self.take_groups(&[], self.repacked_bytes)?);
+        if !groups.is_empty() {
+            self.commit(&[], &groups)?;
+            self.context.table_commits.fetch_add(1, Ordering::Release);
+            let has_more = self.shared.waiting_bytes() > 0;
+            let growth = REPACK_TIME.div_duration_f64(began.elapsed());
+            let bytes = self.repacked_bytes as f64 * growth.min(if has_more { 1.5 } else { 1.0 });
+            self.repacked_bytes = (bytes as usize).clamp(REPACKED_BYTES_MIN, REPACKED_BYTES_MAX);
+        }
+        Ok(())
+    }
+
+    /// Peers' advice comes first, so a table that can't keep up gives them none.
+    fn take_groups(
+        &self,
+        layers: &[Arc<Layer>],
+        mut bytes_max: usize,
+    ) -> Result<Vec<Group>, DiskError> {
+        let (shared, view, mut groups) = (&self.shared, &self.file.view(), Vec::new());
+        let changes = |key: &[u8], key_hash| changed(layers, key, key_hash);
+        let lender = Lender { shared, view, changes };
+        while bytes_max > 0
+            && let Some(advised) = shared.advice.heard.pop()
+        {
+            let scattered =
+                lender.scattered_among(&Vec::from_iter(advised.iter().map(|it| &**it)))?;
+            let bytes = scattered.iter().map(|it| it.value_bytes.max(SCATTERED_BYTES_MIN));
+            // Even advice that is of no use counts, so that this ends.
+            bytes_max = bytes_max.saturating_sub(bytes.sum::<usize>() + SCATTERED_BYTES_MIN);
+            groups.push(Vec::from_iter(scattered.iter().map(|it| it.key.into())));
+        }
+        for learned in shared.grouping.take(bytes_max) {
+            shared.advice.for_peers.push(learned.clone());
+            groups.push(learned);
+        }
+        groups.retain(|group| !group.is_empty());
+        Ok(groups)
+    }
+
+    /// Commits the layers, oldest first, and with them packs the groups.
+    fn commit(&mut self, layers: &[Arc<Layer>], groups: &[Group]) -> Result<(), DiskError> {
+        let (before, commits) = (self.file.view(), self.next_commits());
+        self.file.commit(commits, |commit| {
             let mut packed = SeededSet::default();
             let grouped: Vec<&[u8]> = groups.iter().flatten().map(|key| &**key).collect();
+            fetch_if_cold(&before, &grouped, HEADS_ONLY)?;
             fetch_if_cold(&before, &grouped, usize::MAX)?;
             for key in grouped {
                 let key_hash = xxh3_64(key);
-                let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
+                let value = match changed(layers, key, key_hash) {
                     Some(value) => value.cloned(),
                     None => before.get(key, key_hash)?,
                 };
-                if let Some(value) = value {
+                if let Some(value) = value.filter(|_| packed.insert(key)) {
                     commit.put_packed(key, &value)?;
-                    packed.insert(key);
                 }
             }
             let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
             commit.change_all(changes.filter(|(key, _)| !packed.contains(key)))
-        })?;
-        // Their leaves are in the cache now, and may not be when they are next read.
-        let after = self.file.view();
-        for keys in dropped.chunks(LOCATIONS_PER_INSERT) {
-            let mut places = Vec::new();
-            for (key_hash, key) in keys {
-                places.extend(
-                    after
-                        .locate(key, *key_hash)?
-                        .and_then(Location::in_file)
-                        .map(|place| (*key_hash, place)),
-                );
-            }
-            after.remember(&places);
-            self.context.table_steps.fetch_add(keys.len() as u64, Ordering::Relaxed);
-        }
-        Ok(())
+        })
     }
 
     fn replacement_with(
@@ -183,6 +216,11 @@ impl Writer {
             (self.context.options.on_progress)();
         }
     }
+}
+
+/// What the layers, oldest first, have done to a key.
+fn changed<'a>(layers: &'a [Arc<Layer>], key: &[u8], key_hash: u64) -> Changed<'a> {
+    layers.iter().rev().find_map(|layer| layer.get(key, key_hash))
 }
 
 pub(super) fn pair_bytes(pairs: &[(Bytes, Option<Bytes>)]) -> usize {

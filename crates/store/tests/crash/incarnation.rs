@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use huddle_store::{Applied, Disk, DiskError, LogContents, LogEntry, LogWrite, Options};
+use huddle_store::{Applied, Disk, DiskError, LogContents, LogEntry, LogWrite, Options, Sizes};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -125,7 +125,8 @@ pub fn run_incarnation(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: 
 impl Incarnation {
     /// Always as with the override, so that a disk that was given up must have lost nothing either.
     fn open(&mut self) -> Outcome {
-        let open = || huddle_store::open_with_log_files_of(LOG_FILE_BYTES, self.options.clone());
+        let sizes = Sizes { log_file_bytes: LOG_FILE_BYTES, ..Sizes::default() };
+        let open = || huddle_store::open_with(sizes, self.options.clone());
         let mut disk = open()?;
         if huddle_store::has_kept_disk(&self.options.folder)? {
             drop(disk);

@@ -121,6 +121,38 @@ fn a_table_that_has_left_the_cache_says_what_to_fetch_until_it_is_back() {
     assert_eq!((values.iter().flatten().count(), major_faults()), (50, faults_before));
 }
 
+/// A search would meet the damage.
+#[test]
+fn packed_values_are_read_without_their_leaves_after_a_start_and_after_each_commit() {
+    use std::os::unix::fs::FileExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let put = |disk: &mut Disk, items: std::ops::Range<u32>| {
+        items.for_each(|item| disk.table.put(&item.to_be_bytes(), vec![item as u8; 2100]));
+        checkpoint(disk);
+    };
+    put(&mut open(folder.path()).unwrap(), 0..3000);
+    let mut disk = open(folder.path()).unwrap();
+    let earlier = disk.table.freeze();
+    put(&mut disk, 3000..6000);
+
+    let path = folder.path().join("current/table-1");
+    let file = std::fs::OpenOptions::new().write(true).open(&path).unwrap();
+    for (number, page) in (0_u64..).zip(std::fs::read(&path).unwrap().chunks(4096)) {
+        if page[..8] == number.to_ne_bytes() && page[10..12] == 2_u16.to_ne_bytes() {
+            file.write_all_at(&[!page[4000]], number * 4096 + 4000).unwrap();
+        }
+    }
+    for (table, items) in [(&earlier, 3000), (&disk.table.freeze(), 6000_u32)] {
+        let is_lent = |item: &u32| {
+            let lend = || table.lend(&[&item.to_be_bytes()], usize::MAX);
+            let lent = std::panic::catch_unwind(std::panic::AssertUnwindSafe(lend));
+            lent.is_ok_and(|lent| lent == [Some(vec![*item as u8; 2100].into())])
+        };
+        assert_eq!((0..items).find(|item| !is_lent(item)), None);
+    }
+}
+
 /// How often this thread has waited for the disk to give it a page.
 #[cfg(target_os = "linux")]
 fn major_faults() -> u64 {

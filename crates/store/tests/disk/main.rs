@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use huddle_store::{Disk, DiskError, Options, Visitor};
+use huddle_store::{Disk, DiskError, Options, Sizes, Visitor};
 use rand::{Rng, rngs::SmallRng};
 
 type Pairs = Vec<(Bytes, Bytes)>;
@@ -33,6 +33,12 @@ fn options(folder: &Path, failures: Failures) -> Options {
 
 fn open_watched(folder: &Path, failures: Failures) -> Result<Disk, DiskError> {
     huddle_store::open(options(folder, failures))
+}
+
+/// It is served before all of it has been read.
+fn open_as_large(folder: &Path, failures: Failures) -> Result<Disk, DiskError> {
+    let sizes = Sizes { opened_whole_bytes_max: 0, ..Sizes::default() };
+    huddle_store::open_with(sizes, options(folder, failures))
 }
 
 fn open(folder: &Path) -> Result<Disk, DiskError> {

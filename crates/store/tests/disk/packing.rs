@@ -116,6 +116,47 @@ fn values_that_are_copied_out_together_stay_where_they_are() {
     assert_eq!(pieces(&*disk.table, &set), set.len());
 }
 
+fn scattered_table(folder: &Path) -> (Disk, Vec<u32>) {
+    let mut disk = open(folder).unwrap();
+    (0..ITEMS).for_each(|item| disk.table.put(&item.to_be_bytes(), value(item, 0)));
+    checkpoint(&mut disk);
+    (disk, (0..ITEMS).step_by(200).collect())
+}
+
+fn offsets(disk: &Disk, items: &[u32]) -> Vec<u64> {
+    items.iter().map(|item| disk.table.file_offset(&item.to_be_bytes()).unwrap()).collect()
+}
+
+#[test]
+fn a_table_packs_what_its_peer_has_packed_once_and_passes_nothing_on() {
+    let folders = [scratch(), scratch()];
+    let [(mut read, set), (mut peer, _)] = folders.each_ref().map(|it| scattered_table(it.path()));
+    wait_until(|| read.table.synced().0 > 0 && pieces(&*read.table, &set) <= 4);
+    let mut advice = read.table.poll_packing_advice().expect("it lists what it packs");
+    assert_eq!(advice.len(), set.len());
+    // No advice may do harm.
+    advice.extend([advice[0].clone(), [].into(), [9; 600].into(), [9].into()]);
+
+    let pairs = all_pairs(&peer);
+    let mut advise = || {
+        peer.table.take_packing_advice(advice.clone());
+        checkpoint(&mut peer);
+        offsets(&peer, &set)
+    };
+    assert_eq!(advise(), advise());
+    assert!(peer.table.poll_packing_advice().is_none());
+    assert!(pieces(&*peer.table, &set) <= 4 && all_pairs(&peer) == pairs);
+}
+
+#[test]
+fn a_table_reminds_its_peers_of_a_few_of_the_reads_that_it_finds_packed() {
+    let folder = scratch();
+    let (mut disk, _) = scattered_table(folder.path());
+    (0..100).for_each(|_| _ = lend(&*disk.table, &Vec::from_iter(0..1000)));
+    let reminders = std::iter::from_fn(|| disk.table.poll_packing_advice());
+    assert_eq!(Vec::from_iter(reminders.map(|it| it.len())), [1000]);
+}
+
 /// The location cache, groups, cleaning and frozen tables all at once, against a plain map.
 #[test]
 fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
@@ -146,6 +187,17 @@ fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
             190..193 => frozen = (disk.table.freeze(), model.clone()),
             193 => _ = disk.table.checkpoint(),
             194 => checkpoint(&mut disk),
+            195 => {
+                let advised = (item % 70..3000).step_by(70);
+                disk.table.take_packing_advice(advised.map(|it| it.to_be_bytes().into()).collect());
+            }
+            196 if round % 8 == 0 => {
+                // The pass after the start then runs beside the next commits.
+                checkpoint(&mut disk);
+                drop((disk, frozen));
+                disk = open_as_large(folder.path(), Failures::default()).unwrap();
+                frozen = (disk.table.freeze(), model.clone());
+            }
             _ => _ = disk.table.synced(),
         }
     }

@@ -110,11 +110,14 @@ impl Query {
         let may_choose = need != Need::Leader && slow.is_none();
         let answerer = may_choose.then(|| self.take_answerer(cell, shared)).flatten();
         let rank = self.search.ranking.rank();
-        let Some(server) =
-            answerer.or_else(|| shared.cluster.pick_for(now, cell, need, slow, rank))
-        else {
-            return;
+        let pick = || {
+            let best = shared.cluster.pick_for(now, cell, need, slow, rank)?;
+            let hashes = positions.iter().map(|&at| self.search.per_key[at as usize].hash);
+            let usual = (may_choose && need != Need::LeaderFirst)
+                .then(|| shared.cluster.usual_replica(now, (cell, best), hashes, rank));
+            Some(usual.flatten().unwrap_or(best))
         };
+        let Some(server) = answerer.or_else(pick) else { return };
         if !self.is_admitted_by(now, server, shared) {
             return;
         }
