@@ -1,25 +1,42 @@
 #!/usr/bin/env python3
-"""One cell with the target's share of items, queries, writes and moves. Every answer is checked.
+"""One full cell, with more data than memory, under the target's share of queries, writes and moves.
 
-    scripts/target_cell.py [--items 15000000] [--value-bytes 2048] [--seconds 1200]
+    sudo scripts/target_cell.py [--items 15000000] [--value-bytes 2048] [--learn 3600] [--seconds 1200]
 
-Moves need somewhere to go, so there is a second cell. It starts empty: the trace has only keys whose home is the first.
-Each item is in one set of 110. Half of the queries go round all sets, and the others favour a few.
-TMPDIR says where the data goes.
+It loads the cell, and limits each server's memory to half of its table. The load then runs while the tables learn,
+for the time that is judged, and through the death of a replica, which at last starts again with a cold cache. Every
+answer is checked. It exits with 1 if one is wrong, or if the judged time or the death has an error or a p99 over 10 ms.
+
+Each item is in one read group of 133, and a query reads three quarters of that. Half of the queries go round all
+groups, and the others favour a few. Groups move to a second cell, which starts empty, and soon back.
+TMPDIR says where the data goes. It needs about four times the items' bytes.
 """
 
 import argparse
+import contextlib
 import itertools
+import os
 import random
+import re
+import shutil
+import signal
 import statistics
 import sys
-from collections.abc import Iterator
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import lab
 from background import own_megabytes
+from large_cell import forget_files
+from memory_limit import default_parent, memory_groups
 
-SET_ITEMS, QUERY_RATE, QUERIES_PER_WRITE, QUERIES_PER_MOVE = 110, 2250, 10, 6
+GROUP_ITEMS, QUERIES_PER_WRITE, QUERIES_PER_MOVE, P99_MS_MAX = 133, 10, 6, 10
+SECONDS_AWAY, WARMUP_SECONDS, SECONDS_PER_LINE = 5, 3, 60
+Server = dict[str, Any]
 
 
 def keys_of_first_cell(cluster: lab.Huddle) -> Iterator[str]:
@@ -29,43 +46,167 @@ def keys_of_first_cell(cluster: lab.Huddle) -> Iterator[str]:
         yield from (key for key, cell in zip(keys, connection.call("HUDDLE.LOCATE", *keys), strict=True) if cell == "0")
 
 
-def trace_lines(keys: Iterator[str], items: int) -> Iterator[str]:
-    sets = [" ".join(itertools.islice(keys, SET_ITEMS)) for _ in range(0, items, SET_ITEMS)]
-    for each in sets:
-        for query in each, sets[int(len(sets) ** random.random()) - 1]:
-            yield f"{query}\n"
-            if random.randrange(QUERIES_PER_WRITE) == 0:
-                yield f"!set {random.choice(query.split())}\n"
+def trace_lines(groups: list[str]) -> Iterator[str]:
+    """Each round leaves out another quarter of each group."""
+    for quarter in range(4):
+        for each in random.sample(groups, len(groups)):
+            favoured = groups[int(len(groups) ** random.random()) - 1]
+            for group, left_out in (each, quarter), (favoured, random.randrange(4)):
+                query = group.split()
+                del query[left_out::4]
+                yield " ".join(query) + "\n"
+                if random.randrange(QUERIES_PER_WRITE) == 0:
+                    yield f"!set {random.choice(query)}\n"
 
 
-def main() -> None:
+@contextlib.contextmanager
+def moving(cluster: lab.Huddle, groups: list[str], items_per_second: float) -> Iterator[None]:
+    """Moves so many items out of the first cell, and as many back."""
+    stopped = threading.Event()
+
+    def visit(keys: list[str]) -> None:
+        connection = lab.Connection(cluster.addresses)
+        for cell in 1, 0:
+            # The report counts the moves that really happened.
+            with contextlib.suppress(OSError):
+                connection.call("HUDDLE.MOVE", cell, *keys)
+            stopped.wait(SECONDS_AWAY * cell)
+
+    def order() -> None:
+        while not stopped.wait(GROUP_ITEMS / items_per_second):
+            pool.submit(visit, random.choice(groups).split())
+
+    with ThreadPoolExecutor(64) as pool:
+        pool.submit(order)
+        try:
+            yield
+        finally:
+            stopped.set()
+
+
+def table_bytes(server: Server) -> int:
+    return max(path.stat().st_size for path in Path(server["dir"]).rglob("table-*"))
+
+
+def usage(cluster: lab.Huddle, servers: list[Server]) -> list[float]:
+    """Seconds, moves, CPU seconds, bytes read, the reads of the whole disk, and the page faults of nodes' threads."""
+    device = os.stat(cluster.folder).st_dev
+    disk_reads = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[0]
+    io = "".join(Path(f"/proc/{it['pid']}/io").read_text() for it in servers)
+    stats = [Path(f"/proc/{it['pid']}/task/{it['pid']}/stat").read_text() for it in servers]
+    return [
+        time.monotonic(),
+        cluster.status()["moves"],
+        sum(map(lab.cpu_seconds, servers)),
+        sum(map(int, re.findall(r"\nread_bytes: (\d+)", io))),
+        int(disk_reads),
+        sum(int(it.rsplit(")", 1)[1].split()[9]) for it in stats),
+    ]
+
+
+class Cell:
+    """The first cell of a cluster, and its load."""
+
+    def __init__(self, cluster: lab.Huddle, options: argparse.Namespace) -> None:
+        self.cluster, self.options, self.next_query, self.wrong_answers = cluster, options, 0, 0
+        self.servers = [cluster.servers[it["id"]] for it in cluster.status()["servers"] if it["cell"] == 0]
+        keys = keys_of_first_cell(cluster)
+        self.groups = [" ".join(itertools.islice(keys, GROUP_ITEMS)) for _ in range(0, options.items, GROUP_ITEMS)]
+        with Path(cluster.folder, "trace").open("w") as file:
+            file.writelines(trace_lines(self.groups))
+
+    def bench(self, *words: object, on_line: Callable[[str], None] | None = None) -> dict[str, Any]:
+        common = "--gateway", self.cluster.addresses, "--direct", "--value-bytes", self.options.value_bytes
+        return lab.bench(self.options.program, Path(self.cluster.folder, "trace"), *common, *words, on_line=on_line)
+
+    def play(self, name: str, seconds: int, event: Callable[[], object] = int, spared: Server | None = None) -> bool:
+        """Prints the figures, without those of the `spared` server, and says whether the target held."""
+        servers, rate, readings = [it for it in self.servers if it is not spared], self.options.rate, []
+
+        def on_line(line: str) -> None:
+            if found := re.match(r"measuring +(\d+)", line):
+                if (second := int(found[1]) - WARMUP_SECONDS) == 1:
+                    stack.enter_context(moving(self.cluster, self.groups, rate / QUERIES_PER_MOVE))
+                    threading.Thread(target=event).start()
+                if second % SECONDS_PER_LINE == 1 and second < seconds - 5 or second == seconds - 1:
+                    readings.append((second, usage(self.cluster, servers)))
+
+        words = f"--clients 4 --copies 0 --load none --read-back --rate {rate} --from {self.next_query}".split()
+        with contextlib.ExitStack() as stack:
+            run = self.bench(*words, "--warmup", WARMUP_SECONDS, "--seconds", seconds, on_line=on_line)
+        self.next_query, self.wrong_answers = run["next_query"], self.wrong_answers + run["wrong_answers"]
+        p99s = [second["p99_ms"] for second in run["timeline"][-seconds:]]
+        for (first, before), (last, after) in itertools.pairwise(readings):
+            took, moves, cpu, read_bytes, reads, faults = (it - was for was, it in zip(before, after, strict=True))
+            queries = rate * took
+            print(
+                f"  to {last} s: median p99 {statistics.median(p99s[first:last]):.1f} ms;",
+                f"a query {1e6 * cpu / queries:.0f} us, {reads / queries:.2f} reads, {read_bytes / queries / 1e3:.0f} KB;",
+                f"a second {moves / took:.0f} moves, {faults / took:.1f} faults",
+            )
+        errors = run["errors"]
+        print(
+            f"{name}: {run['queries_per_second']:.0f} queries a second, p50 {run['p50_ms']:.1f}, p99 {run['p99_ms']:.1f},",
+            f"writes' p99 {run['write_p99_ms']:.0f} ms; {errors} errors, {run['wrong_answers']} wrong",
+            flush=True,
+        )
+        return errors == 0 and run["p99_ms"] <= P99_MS_MAX
+
+    def comes_back(self, name: str, server: Server, limit: Callable[[int], None]) -> None:
+        began = time.monotonic()
+        self.cluster.restart(server["id"])
+        limit(server["pid"])
+        lab.wait_until(lambda: lab.is_ok(f"http://{server['http']}/ready"), "the server", 3600)
+        print(f"{name}: ready in {time.monotonic() - began:.1f} s, with {table_bytes(server) / 1e9:.1f} GB", flush=True)
+
+
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--items", type=int, default=15_000_000)
     parser.add_argument("--value-bytes", type=int, default=2048)
+    parser.add_argument("--rate", type=int, default=2250, help="queries a second; writes and moves follow it")
+    parser.add_argument("--memory", type=float, default=0.5, help="a server's memory, as a share of its fresh table")
+    parser.add_argument("--memory-group", type=Path, default=default_parent(), help="a control group to work under")
+    parser.add_argument("--learn", type=int, default=3600, help="seconds of load before those that are judged")
     parser.add_argument("--seconds", type=int, default=1200)
+    parser.add_argument("--death-seconds", type=int, default=120)
+    parser.add_argument("--rebuild-seconds", type=int, default=0, help="of load, while that replica is then rebuilt")
     parser.add_argument("--program", default=lab.PROGRAM)
-    options = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
     lab.prepare()
-    with lab.Huddle(
-        options.program, 6, "--capacity", lab.capacity(options.items, options.value_bytes, 3, 0.25)
-    ) as cluster:
-        trace = Path(cluster.folder, "trace")
-        with trace.open("w") as file:
-            file.writelines(trace_lines(keys_of_first_cell(cluster), options.items))
-        load = f"--direct --clients 8 --rate {QUERY_RATE} --force-moves {QUERY_RATE // QUERIES_PER_MOVE}"
-        load += " --warmup 30 --read-back"
-        sizes = "--value-bytes", options.value_bytes, "--seconds", options.seconds
-        run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load.split(), *sizes)
-        memory = max(map(own_megabytes, cluster.servers.values()))
-        disk = max(
-            sum(512 * path.stat().st_blocks for path in Path(it["dir"]).rglob("*")) for it in cluster.servers.values()
-        )
-    p99s = [second["p99_ms"] for second in run.pop("timeline")]
-    print(*(f"{name}: {figure}" for name, figure in run.items()), sep="\n")
-    slow = sum(p99 > 10 for p99 in p99s)
-    print(f"a second's p99: {statistics.median(p99s):.1f} ms at the median, and over 10 ms in {slow} of {len(p99s)}")
-    print(f"the largest server: {memory:.0f} MB of its own memory, and {disk / 1e9:.1f} GB of disk")
-    sys.exit(run["wrong_answers"] > 0)
+    settings = "--capacity", lab.capacity(options.items, options.value_bytes, 3, 0.25), "--move-budget", 10**7
+    with (
+        memory_groups(options.memory_group, 3) as groups,
+        lab.Huddle(options.program, 6, *settings, "--read-limit", "off", "--threads", 3) as cluster,
+    ):
+        cell = Cell(cluster, options)
+        for group, server in zip(groups, cell.servers, strict=True):
+            group.add(server["pid"])
+        cell.bench("--clients", 8, "--load-only")
+        limit_bytes = int(options.memory * max(map(table_bytes, cell.servers)))
+        print(f"{len(cell.groups)} groups; each server has {limit_bytes / 1e9:.2f} GB of memory", flush=True)
+        for group in groups:
+            group.limit(limit_bytes)
+
+        cell.play("learning", options.learn)
+        held = cell.play("judged", options.seconds)
+        memory, disk = max(map(own_megabytes, cell.servers)), max(map(table_bytes, cell.servers))
+        print(f"the largest server: {memory:.0f} MB of its own memory, and a table of {disk / 1e9:.1f} GB")
+        leaders = [it["id"] for it in cluster.status()["servers"] if it["leads"]]
+        group, victim = next(it for it in zip(groups, cell.servers, strict=True) if it[1]["id"] not in leaders)
+        held &= cell.play("death", options.death_seconds, lambda: cluster.signal(victim["id"], signal.SIGKILL), victim)
+        forget_files(victim)
+        cell.comes_back("cold start", victim, group.add)
+        if options.rebuild_seconds:
+            cluster.signal(victim["id"], signal.SIGKILL)
+            cluster.restarted[victim["id"]].wait()
+            shutil.rmtree(victim["dir"])
+            cell.play("rebuild", options.rebuild_seconds, lambda: cell.comes_back("rebuilt", victim, group.add), victim)
+    sys.exit(cell.wrong_answers > 0 or not held)
 
 
 if __name__ == "__main__":
