@@ -38,7 +38,7 @@ pub(crate) struct Context {
     pub current: PathBuf,
     /// The size at which the log begins a new file.
     pub log_file_bytes: u64,
-    /// A table of more bytes is served before all of it has been read.
+    /// A table of more bytes is served before all of it has been read. A salvaged one never is.
     pub opened_whole_bytes_max: u64,
     /// The address space of the table that was opened last, beyond which its file can't grow.
     pub map_bytes: AtomicU64,
@@ -65,7 +65,7 @@ impl Context {
             options,
             current,
             log_file_bytes,
-            opened_whole_bytes_max: OPENED_WHOLE_BYTES_MAX,
+            opened_whole_bytes_max: u64::MAX,
             map_bytes: Default::default(),
             log_commits: 0.into(),
             table_commits: 0.into(),

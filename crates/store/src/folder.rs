@@ -45,7 +45,7 @@ const LOCK_TRIES: u32 = 100;
 /// The wait between those tries. Guessed.
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
-/// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
+/// Opens or creates a disk, and checks all of it: the values of a large table in the background, and each when it is read. Call it on the thread that will use the disk.
 pub fn open(options: Options) -> Result<Disk, DiskError> {
     let folder = options.folder.clone();
     let sizes = Sizes::default();

@@ -19,9 +19,9 @@ use rustix::io::Errno;
 
 use super::commit::{Commit, Contents};
 use super::deferred::Deferred;
-use super::inspect::{inspect, inspect_free_pages};
+use super::inspect::{LongPacks, inspect, inspect_free_pages, with_threads};
 use super::location_cache::{Changes, LocationCache};
-use super::opening_pass::OpeningPass;
+use super::opening_pass::{OpeningPass, UnreadPacks};
 use super::pack_finder::PackFinder;
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
@@ -66,7 +66,8 @@ impl TableFile {
 
     pub fn open(context: &Arc<Context>, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
         let path = manifest.table_path(&context.current);
-        let mut found = inspect(&path)?;
+        let is_large = fs::metadata(&path)?.len() > context.opened_whole_bytes_max;
+        let mut found = inspect(&path, if is_large { LongPacks::Skip } else { LongPacks::Check })?;
         let ([log, table, transaction, digest], rest) = decode_numbers(&found.summary)?;
         // Up to format 7 there are no runs, and a summary ends here.
         let [runs_digest] = if rest.is_empty() { [0] } else { decode_numbers(rest)?.0 };
@@ -88,15 +89,20 @@ impl TableFile {
         let (subtrees, replaced_pages) = (found.leaves, Default::default());
         let earlier = &mut Earlier { subtrees, height: 0, pages: &pages, digest, replaced_pages };
         let tree = file.view_of(&pages, earlier, Deferred::default())?;
-        let deferred = Arc::new(replay(&runs, &tree, &mut file.contents)?);
+        let deferred =
+            Arc::new(with_threads(&file.file, || replay(&runs, &tree, &mut file.contents))?);
         file.view = Some(View { deferred, keys: file.contents.keys.clone(), ..tree });
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
-        if file.file.metadata()?.len() <= context.opened_whole_bytes_max {
-            OpeningPass::run(&file.view())?;
+        if is_large {
+            let unread = UnreadPacks {
+                file: file.file.try_clone()?,
+                last: file.contents.packs.last_number(),
+            };
+            file.opening_pass = Some(OpeningPass::start(context.clone(), file.view(), unread)?);
         } else {
-            file.opening_pass = Some(OpeningPass::start(context.clone(), file.view())?);
+            OpeningPass::locate_all(&file.view())?;
         }
         Ok((file, Commits { log, table }))
     }
@@ -153,7 +159,8 @@ impl TableFile {
         let no_memory = io::Error::from(Errno::NOMEM).to_string();
         if let DiskError::Failed(reason) = &error
             && (reason.contains("MDB_") || reason.contains(&no_memory))
-            && let Err(damage @ DiskError::Damaged(_)) = inspect(self.environment.path())
+            && let Err(damage @ DiskError::Damaged(_)) =
+                inspect(self.environment.path(), LongPacks::Check)
         {
             return damage;
         }

@@ -150,6 +150,10 @@ impl<Value: AsRef<[u8]>> Entry<Value> {
         }
     }
 
+    pub fn locator(&self) -> Option<Locator> {
+        if let Self::Locator(locator) = self { Some(*locator) } else { None }
+    }
+
     pub fn head(&self) -> Head {
         match self {
             Self::Plain { value, .. } => Head::of(value.as_ref()),

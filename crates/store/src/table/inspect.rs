@@ -1,9 +1,12 @@
-//! Checks a whole LMDB file before LMDB sees it, with ordinary reads that no content can crash.
+//! Checks an LMDB file before LMDB sees it, with ordinary reads that no content can crash.
 //!
 //! LMDB trusts its pages: a bad one can crash it, hide a key, or make it overwrite live data later.
 //! So this walks both of its trees, the pairs and the list of free pages, and checks that every
 //! page is well formed, that keys lie where a search will look, that no page is used twice, and
-//! that every value matches its checksum. Pages are read in file order, a level at a time.
+//! that every value matches its checksum. Pages are read in file order, a level at a time, and the
+//! leaves on several threads.
+//!
+//! It may leave the packs unread, which are most of a large file. `opening_pass` says why that is safe.
 //!
 //! `lmdb_format` parses each page.
 
@@ -12,10 +15,12 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::commit::{Contents, pack_disk_bytes};
-use super::format::{Entry, Frame, Space};
+use super::format::{Entry, Frame, Space, TRAILER_BYTES};
+use super::key_filter::KeyFilter;
 use super::lmdb_format::{
     BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, Meta, Node, OVERFLOW_PAGE, PAGE_HEADER_BYTES, Tree, Value,
     newest_meta, nodes, number,
@@ -27,6 +32,19 @@ use crate::error::{damaged, require};
 
 /// Free pages at the end of a file may never have been written. This bounds them. Guessed.
 const UNWRITTEN_PAGES_MAX: u64 = 1 << 20;
+/// The leaves that a thread asks the disk for at once. Guessed: they fill its queue, and stay in any cache.
+const LEAVES_PER_READ: usize = 256;
+/// Guessed: some can wait for the disk while others use a server's four cores.
+const THREADS_MAX: u64 = 8;
+/// A file gets a thread for so many bytes. Guessed: a twentieth of a second's work at most.
+const BYTES_PER_THREAD: u64 = 16 << 20;
+
+/// Whether to read the packs that have pages of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LongPacks {
+    Check,
+    Skip,
+}
 
 /// What a sound file holds.
 #[derive(Default)]
@@ -38,6 +56,8 @@ pub(super) struct Found {
     /// By their numbers, each with its checksum.
     pub runs: BTreeMap<u64, (Vec<u8>, u64)>,
     pub leaves: Vec<ExpectedPage>,
+    /// The packs and runs on pages of their own: the first of those, their bytes, and their names.
+    long: Vec<(u32, u32, Space, u64)>,
 }
 
 /// A page of a tree, and the keys that may be in it.
@@ -52,13 +72,21 @@ struct Pages<'f> {
     page_bytes: usize,
     file_bytes: u64,
     claimed: Vec<bool>,
-    /// The branches and leaves that have been read.
-    walked: Vec<u64>,
 }
 
 /// Checks a table file's structure and checksums, as opening a store does first. For the fuzzer.
 pub fn check_table_file(path: &Path) -> Result<(), DiskError> {
-    inspect(path).map(drop)
+    inspect(path, LongPacks::Check).map(drop)
+}
+
+/// Runs work on a file, whose parallel iterators get as many threads as its size is worth.
+pub(super) fn with_threads<T: Send>(
+    file: &File,
+    work: impl FnOnce() -> Result<T, DiskError> + Send,
+) -> Result<T, DiskError> {
+    let count = (file.metadata()?.len() / BYTES_PER_THREAD).clamp(1, THREADS_MAX);
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(count as usize).build();
+    threads.map_err(std::io::Error::other)?.install(work)
 }
 
 /// Checks only the headers and the list of free pages, which no checksum covers.
@@ -78,42 +106,85 @@ fn claim_free_pages(file: &File) -> Result<(Pages<'_>, Meta), DiskError> {
         page_bytes: meta.page_bytes,
         file_bytes,
         claimed: vec![false; meta.last_page as usize + 1],
-        walked: Vec::new(),
     };
     pages.claim(0, 2)?;
     check_free_list(&mut pages, &meta)?;
     Ok((pages, meta))
 }
 
-pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
+pub(super) fn inspect(path: &Path, long_packs: LongPacks) -> Result<Found, DiskError> {
     let file = File::open(path)?;
     let (mut pages, meta) = claim_free_pages(&file)?;
-    let mut found = Found { transaction: meta.transaction, ..Found::default() };
-    let mut large = Vec::new();
-    found.leaves =
-        pages.walk(meta.pairs, |_, node| match (Space::split(&node.key)?, &node.value) {
-            ((space, key), Value::Inline(stored)) => found.count(space, key, stored),
-            ((space @ (Space::Packs | Space::Runs), key), &Value::Overflow { page, bytes }) => {
-                large.push((page, bytes, space, number_in(key)?));
-                Ok(())
-            }
-            _ => Err(damaged("a pair is outside its leaf")),
-        })?;
-    large.sort_unstable_by_key(|(page, ..)| *page);
-    for (page, bytes, space, number) in large {
-        let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
-        found.count(space, &number.to_be_bytes(), stored)?;
+    let leaves = pages.find_leaves(meta.pairs)?;
+    // Nothing has checked the header's count, and a wrong one only makes the filter less useful.
+    let keys =
+        KeyFilter::expecting((meta.entries as usize).min(leaves.len() * meta.page_bytes / 16));
+    let mut found = with_threads(&file, || {
+        let reads = leaves.par_chunks(LEAVES_PER_READ);
+        let reads_min = reads.len().div_ceil(rayon::current_num_threads() * 2);
+        let counted =
+            reads.with_min_len(reads_min).try_fold(Found::default, |mut found, leaves| {
+                pages.read_ahead(leaves);
+                leaves
+                    .iter()
+                    .try_for_each(|leaf| found.count_leaf(&pages, meta.pairs, leaf, &keys))?;
+                Ok(found)
+            });
+        counted.try_reduce_with(|left, right| Ok(left.and(right))).transpose()
+    })?
+    .unwrap_or_default();
+    (found.transaction, found.contents.keys) = (meta.transaction, keys);
+
+    let mut long = std::mem::take(&mut found.long);
+    long.sort_unstable_by_key(|(page, ..)| *page);
+    for &(page, bytes, ..) in long.iter().filter(|it| it.2 == Space::Runs) {
+        pages.read_bytes_ahead(page.into(), PAGE_HEADER_BYTES as u64 + u64::from(bytes));
     }
-    // The values of a large table have pushed its tree out of the cache. A query can ask for all its
-    // values at once, but would wait for each of its leaves in turn.
-    pages.walked.iter().for_each(|page| pages.read_ahead(*page));
+    for (page, bytes, space, number) in long {
+        if space == Space::Packs && long_packs == LongPacks::Skip {
+            pages.claim_unread(page, bytes)?;
+            let frames_bytes = (bytes as usize).saturating_sub(TRAILER_BYTES);
+            found.contents.packs.note_stored(number, pack_disk_bytes(frames_bytes));
+        } else {
+            let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
+            found.count(space, &number.to_be_bytes(), stored)?;
+        }
+    }
     Ok(found)
 }
 
 impl Found {
-    /// Checks what one node stores, and adds it to the totals.
-    fn count(&mut self, space: Space, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
-        let (key_hash, Contents { digest, keys, packs, .. }) = (xxh3_64(key), &mut self.contents);
+    fn count_leaf(
+        &mut self,
+        pages: &Pages,
+        tree: Tree,
+        leaf: &Subtree,
+        keys: &KeyFilter,
+    ) -> Result<(), DiskError> {
+        let page = pages.read(leaf.page, LEAF_PAGE, pages.page_bytes)?;
+        let nodes = leaf.nodes(&page, LEAF_PAGE, tree)?;
+        let mut key_hashes = Vec::with_capacity(nodes.len());
+        for node in &nodes {
+            match (Space::split(&node.key)?, &node.value) {
+                ((space, key), Value::Inline(stored)) => {
+                    let key_hash = self.count(space, key, stored)?;
+                    key_hashes.extend((space == Space::Pairs).then_some(key_hash));
+                }
+                ((space @ (Space::Packs | Space::Runs), key), &Value::Overflow { page, bytes }) => {
+                    self.long.push((page, bytes, space, number_in(key)?));
+                }
+                _ => return Err(damaged("a pair is outside its leaf")),
+            }
+        }
+        keys.add_expected(&key_hashes);
+        let number = leaf.page as u32;
+        self.leaves.push(ExpectedPage::leaf(number, Page::parse(page.into(), number, true)?));
+        Ok(())
+    }
+
+    /// Checks what one node stores, adds it to the totals, and returns the hash of its key.
+    fn count(&mut self, space: Space, key: &[u8], stored: &[u8]) -> Result<u64, DiskError> {
+        let (key_hash, Contents { digest, packs, .. }) = (xxh3_64(key), &mut self.contents);
         let entry = Entry::check(key_hash, stored)?;
         match space {
             Space::Summary => self.summary = entry.plain()?.0.to_vec(),
@@ -125,14 +196,24 @@ impl Found {
                 self.runs.insert(number_in(key)?, (frames.to_vec(), checksum));
             }
             Space::Pairs => {
-                keys.add(key_hash);
                 *digest = digest.wrapping_add(entry.value_checksum());
                 if let Entry::Locator(it) = entry {
                     packs.note_frame_added(it.pack, Frame::bytes(key.len(), it.head.value_bytes));
                 }
             }
         }
-        Ok(())
+        Ok(key_hash)
+    }
+
+    /// The totals of two parts of the leaves.
+    fn and(mut self, mut other: Self) -> Self {
+        self.contents.digest = self.contents.digest.wrapping_add(other.contents.digest);
+        self.contents.packs.absorb(other.contents.packs);
+        self.summary.append(&mut other.summary);
+        self.runs.append(&mut other.runs);
+        self.leaves.append(&mut other.leaves);
+        self.long.append(&mut other.long);
+        self
     }
 }
 
@@ -142,68 +223,53 @@ fn number_in(key: &[u8]) -> Result<u64, DiskError> {
 
 /// Each record lists the pages that one commit freed: a count, then their numbers, descending.
 fn check_free_list(pages: &mut Pages, meta: &Meta) -> Result<(), DiskError> {
-    pages.walk(meta.free, |pages, node| {
-        let is_past_commit =
-            node.key[..] <= meta.transaction.to_be_bytes()[..] && node.key != [0; 8];
-        require(is_past_commit, "the table's free list names an unknown commit")?;
-        let list = match node.value {
-            Value::Inline(list) => list.to_vec(),
-            Value::Overflow { page, bytes } => {
-                pages.overflow(page, bytes)?.split_off(PAGE_HEADER_BYTES)
+    for leaf in pages.find_leaves(meta.free)? {
+        let page = pages.read(leaf.page, LEAF_PAGE, pages.page_bytes)?;
+        for node in leaf.nodes(&page, LEAF_PAGE, meta.free)? {
+            let is_past_commit =
+                *node.key <= meta.transaction.to_be_bytes()[..] && *node.key != [0; 8];
+            require(is_past_commit, "the table's free list names an unknown commit")?;
+            let list = match node.value {
+                Value::Inline(list) => list.to_vec(),
+                Value::Overflow { page, bytes } => {
+                    pages.overflow(page, bytes)?.split_off(PAGE_HEADER_BYTES)
+                }
+            };
+            let mut previous = u64::MAX;
+            for place in 0..number(&list, 0, 8)? as usize {
+                let page = number(&list, 8 + place * 8, 8)?;
+                require(
+                    std::mem::replace(&mut previous, page) > page,
+                    "the table's free list is out of order",
+                )?;
+                pages.claim(page, 1)?;
             }
-        };
-        let mut previous = u64::MAX;
-        for place in 0..number(&list, 0, 8)? as usize {
-            let page = number(&list, 8 + place * 8, 8)?;
-            require(
-                std::mem::replace(&mut previous, page) > page,
-                "the table's free list is out of order",
-            )?;
-            pages.claim(page, 1)?;
         }
-        Ok(())
-    })?;
+    }
     Ok(())
 }
 
 impl Pages<'_> {
-    /// Checks the shape of a tree, and visits the nodes of its leaves. Returns the leaves.
-    fn walk(
-        &mut self,
-        tree: Tree,
-        mut visit: impl FnMut(&mut Self, &Node) -> Result<(), DiskError>,
-    ) -> Result<Vec<ExpectedPage>, DiskError> {
+    /// Checks the branches of a tree, and claims all its pages. Returns the leaves, in the file's order.
+    fn find_leaves(&mut self, tree: Tree) -> Result<Vec<Subtree>, DiskError> {
         require(
             tree.depth <= DEPTH_MAX as u64 && (tree.depth == 0) == (tree.root == u64::MAX),
             "a tree has a bad root",
         )?;
-        let mut leaves = Vec::new();
-        let mut level = vec![Subtree { page: tree.root, lowest: Vec::new(), below: None }];
+        let root = Subtree { page: tree.root, lowest: Vec::new(), below: None };
+        let mut level = Vec::from_iter((tree.depth > 0).then_some(root));
         for height in (0..tree.depth).rev() {
             level.sort_unstable_by_key(|subtree| subtree.page);
-            level.iter().for_each(|subtree| self.read_ahead(subtree.page));
-            for subtree in std::mem::take(&mut level) {
-                self.claim(subtree.page, 1)?;
-                self.walked.push(subtree.page);
-                let kind = if height == 0 { LEAF_PAGE } else { BRANCH_PAGE };
-                let page = self.read(subtree.page, kind, self.page_bytes)?;
-                let nodes = nodes(&page, kind, tree)?;
-                // A search never looks at the first key of a branch.
-                require(
-                    subtree.admits(&nodes[usize::from(height > 0)..]),
-                    "the table's keys are out of order",
-                )?;
-                if height == 0 {
-                    nodes.iter().try_for_each(|node| visit(self, node))?;
-                    let number = subtree.page as u32;
-                    leaves
-                        .push(ExpectedPage::leaf(number, Page::parse(page.into(), number, true)?));
-                } else {
-                    level.extend(subtree.children(&nodes));
+            level.iter().try_for_each(|subtree| self.claim(subtree.page, 1))?;
+            if height > 0 {
+                self.read_ahead(&level);
+                for branch in std::mem::take(&mut level) {
+                    let page = self.read(branch.page, BRANCH_PAGE, self.page_bytes)?;
+                    level.extend(branch.children(&branch.nodes(&page, BRANCH_PAGE, tree)?));
                 }
             }
         }
-        Ok(leaves)
+        Ok(level)
     }
 
     fn claim(&mut self, first: u64, count: u64) -> Result<(), DiskError> {
@@ -214,15 +280,21 @@ impl Pages<'_> {
         Ok(())
     }
 
+    /// They are in the file's order.
+    fn read_ahead(&self, subtrees: &[Subtree]) {
+        for run in subtrees.chunk_by(|left, right| left.page + 1 == right.page) {
+            self.read_bytes_ahead(run[0].page, (run.len() * self.page_bytes) as u64);
+        }
+    }
+
     #[cfg(target_os = "linux")]
-    fn read_ahead(&self, page: u64) {
-        let page_bytes = self.page_bytes as u64;
-        let (offset, bytes) = (page.saturating_mul(page_bytes), page_bytes.try_into().ok());
+    fn read_bytes_ahead(&self, page: u64, bytes: u64) {
+        let (offset, bytes) = (page.saturating_mul(self.page_bytes as u64), bytes.try_into().ok());
         _ = rustix::fs::fadvise(self.file, offset, bytes, rustix::fs::Advice::WillNeed);
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn read_ahead(&self, _: u64) {}
+    fn read_bytes_ahead(&self, _: u64, _: u64) {}
 
     fn read(&self, page: u64, kind: u16, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let offset = page * self.page_bytes as u64;
@@ -234,6 +306,14 @@ impl Pages<'_> {
             "a page has a bad header",
         )?;
         Ok(contents)
+    }
+
+    /// Claims the pages that a value of this length needs.
+    fn claim_unread(&mut self, page: u32, bytes: u32) -> Result<(), DiskError> {
+        let (bytes, page_bytes) =
+            (PAGE_HEADER_BYTES as u64 + u64::from(bytes), self.page_bytes as u64);
+        require(u64::from(page) * page_bytes + bytes <= self.file_bytes, "the table is cut short")?;
+        self.claim(page.into(), bytes.div_ceil(page_bytes))
     }
 
     /// A value on pages of its own, after the header of the first.
@@ -249,17 +329,28 @@ impl Pages<'_> {
 }
 
 impl Subtree {
+    /// Those of its own page, if they are where a search will look.
+    fn nodes<'p>(&self, page: &'p [u8], kind: u16, tree: Tree) -> Result<Vec<Node<'p>>, DiskError> {
+        let nodes = nodes(page, kind, tree)?;
+        // A search never looks at the first key of a branch.
+        let are_admitted = self.admits(&nodes[usize::from(kind == BRANCH_PAGE)..]);
+        require(are_admitted, "the table's keys are out of order").map(|()| nodes)
+    }
+
     fn admits(&self, nodes: &[Node]) -> bool {
         nodes.is_sorted_by(|left, right| left.key < right.key)
-            && nodes.first().is_none_or(|first| first.key >= self.lowest)
-            && nodes.last().zip(self.below.as_ref()).is_none_or(|(last, below)| last.key < *below)
+            && nodes.first().is_none_or(|first| *first.key >= *self.lowest)
+            && nodes.last().zip(self.below.as_ref()).is_none_or(|(last, below)| *last.key < **below)
     }
 
     fn children(&self, nodes: &[Node]) -> impl Iterator<Item = Subtree> {
         nodes.iter().enumerate().map(|(place, node)| Subtree {
             page: node.child,
-            lowest: if place == 0 { self.lowest.clone() } else { node.key.clone() },
-            below: nodes.get(place + 1).map(|next| next.key.clone()).or_else(|| self.below.clone()),
+            lowest: if place == 0 { self.lowest.clone() } else { node.key.to_vec() },
+            below: nodes
+                .get(place + 1)
+                .map(|next| next.key.to_vec())
+                .or_else(|| self.below.clone()),
         })
     }
 }
@@ -279,7 +370,8 @@ mod tests {
         let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let folder = scratch();
         let original = write_table(folder.path());
-        let (sound, bytes) = (inspect(&original).unwrap(), std::fs::read(&original).unwrap());
+        let (sound, bytes) =
+            (inspect(&original, LongPacks::Check).unwrap(), std::fs::read(&original).unwrap());
         huddle_fuzz::fuzz_batches("table files", |random| {
             let folder = scratch();
             let path = folder.path().join("table");
@@ -294,7 +386,7 @@ mod tests {
                     huddle_fuzz::mutate(random, window, &bytes[page..][..WINDOW_BYTES]);
                 mutant.truncate(WINDOW_BYTES);
                 file.write_all_at(&mutant, start as u64).unwrap();
-                let found = inspect(&path);
+                let found = inspect(&path, LongPacks::Check);
                 file.write_all_at(window, start as u64).unwrap();
                 // The caller compares the digest with the summary's, and the summary with the log.
                 found.is_ok_and(|found| found.contents.digest == sound.contents.digest)

@@ -4,16 +4,17 @@
 //! before the view that needs them is made, so views share them. Whatever hands a view to another
 //! thread makes those bits visible there.
 //!
-//! It grows by adding parts. Once they are all full, it lets ever more absent keys pass.
+//! It grows by adding parts, and starts with one that has room for all keys of the file.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Derived: a full part then lets about one absent key in a hundred pass.
 const KEYS_PER_WORD: usize = 5;
-/// The words of each part. Derived: from 16 KiB, to 53 MiB in all for 35 million keys.
-const PART_WORDS: [usize; 8] =
-    [1 << 11, 1 << 13, 1 << 15, 1 << 17, 1 << 19, 1 << 21, 1 << 21, 1 << 21];
+/// Guessed: 16 KiB.
+const PART_WORDS_MIN: usize = 1 << 11;
+/// A new part has three times the words of all others up to this many, and else half as many. Guessed: 16 MiB.
+const QUICK_WORDS_MAX: usize = 1 << 21;
 
 #[derive(Clone, Default)]
 pub(super) struct KeyFilter {
@@ -24,6 +25,23 @@ pub(super) struct KeyFilter {
 }
 
 impl KeyFilter {
+    /// For so many keys, which [`Self::add_expected`] takes, and a quarter more.
+    pub fn expecting(keys: usize) -> Self {
+        let mut filter = Self::default();
+        filter.add_part(keys * 5 / 4 / KEYS_PER_WORD);
+        Self { room: filter.room - keys, ..filter }
+    }
+
+    /// Any number of threads may call this at once.
+    pub fn add_expected(&self, key_hashes: &[u64]) {
+        let words = key_hashes.iter().map(|&key_hash| word(&self.parts[0], key_hash));
+        // Loads overlap, where each change would wait for its own.
+        words.clone().for_each(|word| _ = std::hint::black_box(word.load(Ordering::Relaxed)));
+        words
+            .zip(key_hashes)
+            .for_each(|(word, &it)| _ = word.fetch_or(bits(it), Ordering::Relaxed));
+    }
+
     pub fn may_have(&self, key_hash: u64) -> bool {
         let bits = bits(key_hash);
         self.parts.iter().any(|part| word(part, key_hash).load(Ordering::Relaxed) & bits == bits)
@@ -33,18 +51,23 @@ impl KeyFilter {
         if self.may_have(key_hash) {
             return;
         }
-        if let (0, Some(&words)) = (self.room, PART_WORDS.get(self.parts.len())) {
-            let part = (0..words).map(|_| AtomicU64::new(0)).collect();
-            self.parts = std::iter::once(part).chain(self.parts.iter().cloned()).collect();
-            self.room = words * KEYS_PER_WORD;
+        if self.room == 0 {
+            let words: usize = self.parts.iter().map(|part| part.len()).sum();
+            self.add_part((3 * words).min(QUICK_WORDS_MAX).max(words / 2));
         }
-        self.room = self.room.saturating_sub(1);
-        word(&self.parts[0], key_hash).fetch_or(bits(key_hash), Ordering::Relaxed);
+        self.room -= 1;
+        self.add_expected(&[key_hash]);
+    }
+
+    fn add_part(&mut self, words: usize) {
+        let part: Arc<[_]> = (0..words.max(PART_WORDS_MIN)).map(|_| AtomicU64::new(0)).collect();
+        self.room = part.len() * KEYS_PER_WORD;
+        self.parts = std::iter::once(part).chain(self.parts.iter().cloned()).collect();
     }
 }
 
 fn word(part: &[AtomicU64], key_hash: u64) -> &AtomicU64 {
-    &part[(key_hash >> 32) as usize & (part.len() - 1)]
+    &part[((key_hash >> 32) as usize * part.len()) >> 32]
 }
 
 fn bits(key_hash: u64) -> u64 {

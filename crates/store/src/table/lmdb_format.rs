@@ -6,6 +6,7 @@
 //! It knows version 1 of LMDB's format on a 64-bit machine, without duplicates or named trees. The
 //! constants here are LMDB's own, so review them whenever `heed` is upgraded.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
@@ -52,7 +53,7 @@ pub(super) enum Value<'a> {
 
 pub(super) struct Node<'a> {
     /// In a form that sorts as bytes.
-    pub key: Vec<u8>,
+    pub key: Cow<'a, [u8]>,
     /// The page below, in a branch.
     pub child: u64,
     pub value: Value<'a>,
@@ -75,9 +76,9 @@ pub(super) fn summary_offset(file: &File, meta: &Meta) -> Result<u64, DiskError>
         let start = number.saturating_mul(meta.page_bytes as u64);
         file.read_exact_at(&mut page, start)?;
         let nodes = nodes(&page, if height == 0 { LEAF_PAGE } else { BRANCH_PAGE }, meta.pairs)?;
-        let node = &nodes[nodes[1..].partition_point(|node| node.key <= name)];
+        let node = &nodes[nodes[1..].partition_point(|node| *node.key <= *name)];
         if let (0, Value::Inline(stored)) = (height, &node.value)
-            && node.key == name
+            && *node.key == *name
         {
             return Ok(start + (stored.as_ptr().addr() - page.as_ptr().addr()) as u64);
         }
@@ -121,7 +122,9 @@ pub(super) fn nodes(page: &[u8], kind: u16, tree: Tree) -> Result<Vec<Node<'_>>,
     let in_order = PAGE_HEADER_BYTES + 2 * fewest <= free_start && free_start <= free_end;
     require(in_order && (free_start | free_end) % 2 == 0, "a page has bad bounds")?;
 
-    let (mut nodes, mut spans) = (Vec::new(), vec![(0, free_end)]);
+    let count = (free_start - PAGE_HEADER_BYTES) / 2;
+    let (mut nodes, mut spans) = (Vec::with_capacity(count), Vec::with_capacity(count + 1));
+    spans.push((0, free_end));
     for at in (PAGE_HEADER_BYTES..free_start).step_by(2) {
         let start = number(page, at, 2)? as usize;
         let (node, end) = node(page, start, kind, tree)?;
@@ -137,11 +140,11 @@ pub(super) fn nodes(page: &[u8], kind: u16, tree: Tree) -> Result<Vec<Node<'_>>,
 fn node(page: &[u8], start: usize, kind: u16, tree: Tree) -> Result<(Node<'_>, usize), DiskError> {
     let (size, flags) = (number(page, start, 4)?, number(page, start + 4, 2)?);
     let mut key =
-        slice(page, start + NODE_HEADER_BYTES, number(page, start + 6, 2)? as usize)?.to_vec();
+        Cow::from(slice(page, start + NODE_HEADER_BYTES, number(page, start + 6, 2)? as usize)?);
     let key_end = start + NODE_HEADER_BYTES + key.len();
     if tree.is_free_list && !key.is_empty() {
         require(key.len() == 8, "the table's free list has a bad key")?;
-        key = number(&key, 0, 8)?.to_be_bytes().to_vec();
+        key = number(&key, 0, 8)?.to_be_bytes().to_vec().into();
     }
     let (value, end) = match (kind, flags) {
         (BRANCH_PAGE, _) => (Value::Inline(&[]), key_end),
@@ -162,6 +165,7 @@ fn slice(page: &[u8], at: usize, bytes: usize) -> Result<&[u8], DiskError> {
 }
 
 /// An unsigned number of up to eight bytes, in this machine's order.
+#[inline]
 pub(super) fn number(page: &[u8], at: usize, bytes: usize) -> Result<u64, DiskError> {
     let mut whole = [0; 8];
     let start = if cfg!(target_endian = "big") { 8 - bytes } else { 0 };

@@ -7,8 +7,8 @@
 //! | module | what it does |
 //! |---|---|
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
-//! | `file`, `inspect`, `lmdb_format` | open the file, after checking all of it |
-//! | `opening_pass` | go through its packs after that |
+//! | `file`, `inspect`, `lmdb_format` | open the file, after checking its trees |
+//! | `opening_pass` | then locate its packed values, and check them |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view`, `pack_finder` | read one commit through a memory map: bytes, nodes, checked pairs |

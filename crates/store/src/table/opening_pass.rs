@@ -1,23 +1,38 @@
-//! One pass over a file that has just been opened, which tells the location cache where each packed value is.
+//! One pass over a file that has just been opened. It tells the location cache where each packed value is, and then
+//! checks the packs that `inspect` has left unread.
 //!
 //! A large file is served meanwhile, and the pass runs on a thread of its own. Each step takes the latest commit, so
 //! the pass keeps no space from being reused. Later commits give the cache their own places.
+//!
+//! A pack that is damaged and not yet checked is like one that goes bad while the file is open. Each value is compared
+//! with its locator whenever it is read, moved or given to a peer, and LMDB frees no pack whose header is wrong. All
+//! that says which keys exist, and the whole log, has been checked before the replica votes or answers.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::Entry;
+use super::format::{Entry, Space};
+use super::lmdb_format::PAGE_HEADER_BYTES;
 use super::pack_finder::{PackFinder, PackedValue};
+use super::tree::Cursor;
 use super::view::View;
 use crate::DiskError;
 use crate::context::Context;
 
 /// Guessed: a millisecond's work.
 const KEYS_PER_STEP: usize = 2048;
+/// Guessed: a read waits for about a millisecond behind this.
+const PACK_BYTES_PER_STEP: usize = 1 << 20;
+/// Packs are checked at this rate, or faster if that would take longer than the next. Guessed: a tenth of a fast disk.
+const CHECKED_BYTES_PER_SECOND: f64 = 100e6;
+/// Derived: half of the hour within which all damage is to be found.
+const CHECK_TIME_MAX: Duration = Duration::from_secs(1800);
 
 /// Dropping it ends the pass.
 pub(super) struct OpeningPass {
@@ -25,38 +40,38 @@ pub(super) struct OpeningPass {
     running: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
 
-/// How far the pass has got.
-enum Progress {
-    /// It has located the values of all lower keys.
-    Locating(Bytes),
-    Done,
+/// The packs that were there when the file was opened.
+pub(super) struct UnreadPacks {
+    pub file: File,
+    /// The highest of their numbers.
+    pub last: u64,
+}
+
+/// The pass, as its own thread has it.
+struct Pass {
+    latest: Arc<Mutex<View>>,
+    dropped: mpsc::Receiver<()>,
 }
 
 impl OpeningPass {
-    /// Makes the whole pass on the caller's thread.
-    pub fn run(view: &View) -> Result<(), DiskError> {
-        let mut progress = Progress::start(view);
-        while !matches!(progress, Progress::Done) {
-            progress = progress.step(view)?;
+    /// All that a file needs whose packs have been checked, on the caller's thread.
+    pub fn locate_all(view: &View) -> Result<(), DiskError> {
+        let mut next = first_to_locate(view);
+        while let Some(from) = next {
+            next = locate(view, from)?;
         }
         Ok(())
     }
 
-    pub fn start(context: Arc<Context>, view: View) -> Result<Self, DiskError> {
-        let mut progress = Progress::start(&view);
+    pub fn start(
+        context: Arc<Context>,
+        view: View,
+        unread: UnreadPacks,
+    ) -> Result<Self, DiskError> {
         let (latest, (sender, dropped)) = (Arc::new(Mutex::new(view)), mpsc::channel());
-        let weak = Arc::downgrade(&latest);
-        let thread = thread::Builder::new().name("opening".into()).spawn(move || {
-            while !matches!(progress, Progress::Done)
-                && dropped.recv_timeout(Duration::ZERO) == Err(mpsc::RecvTimeoutError::Timeout)
-            {
-                let view = latest.lock().expect("nothing panics under this lock").clone();
-                match progress.step(&view) {
-                    Ok(further) => progress = further,
-                    Err(error) => return context.report(error),
-                }
-            }
-        })?;
+        let (weak, pass) = (Arc::downgrade(&latest), Pass { latest, dropped });
+        let work = move || pass.run(&unread).unwrap_or_else(|error| context.report(error));
+        let thread = thread::Builder::new().name("opening".into()).spawn(work)?;
         Ok(Self { latest: weak, running: Some((sender, thread)) })
     }
 
@@ -77,34 +92,84 @@ impl Drop for OpeningPass {
     }
 }
 
-impl Progress {
-    fn start(view: &View) -> Self {
-        if view.pages.meta.overflow_pages == 0 { Self::Done } else { Self::Locating(Bytes::new()) }
+impl Pass {
+    fn run(&self, unread: &UnreadPacks) -> Result<(), DiskError> {
+        let Some(view) = self.view_at(Instant::now()) else { return Ok(()) };
+        let bytes = view.pages.meta.overflow_pages as f64 * view.pages.meta.page_bytes as f64;
+        let rate = CHECKED_BYTES_PER_SECOND.max(bytes / CHECK_TIME_MAX.as_secs_f64());
+        let (mut next_key, mut next_pack) = (first_to_locate(&view), Some(0));
+        drop(view);
+        let mut due = Instant::now();
+        while let Some(number) = next_pack
+            && let Some(view) = self.view_at(due)
+        {
+            match next_key {
+                Some(from) => next_key = locate(&view, from)?,
+                None => {
+                    due =
+                        Instant::now() + Duration::from_secs_f64(PACK_BYTES_PER_STEP as f64 / rate);
+                    next_pack = check_packs(&view, unread, number)?;
+                }
+            }
+        }
+        Ok(())
     }
 
-    fn step(self, view: &View) -> Result<Self, DiskError> {
-        match self {
-            Self::Locating(from) => locate(view, from),
-            Self::Done => Ok(Self::Done),
-        }
+    /// The latest view at that time, unless the pass is dropped first.
+    fn view_at(&self, due: Instant) -> Option<View> {
+        let waited = self.dropped.recv_timeout(due.saturating_duration_since(Instant::now()));
+        (waited == Err(mpsc::RecvTimeoutError::Timeout))
+            .then(|| self.latest.lock().expect("nothing panics under this lock").clone())
     }
 }
 
-fn locate(view: &View, from: Bytes) -> Result<Progress, DiskError> {
-    let (mut entries, mut packed) = (view.entries_from(&from)?, Vec::new());
-    for _ in 0..KEYS_PER_STEP {
-        match entries.next_entry()? {
-            Some((key, Entry::Locator(locator))) => {
-                packed.push((xxh3_64(&key), PackedValue::new(&key, &locator)));
-            }
-            Some(_) => {}
-            None => break,
+fn first_to_locate(view: &View) -> Option<Bytes> {
+    (view.pages.meta.overflow_pages > 0).then(Bytes::new)
+}
+
+/// Locates the values of some keys, and returns the next key.
+fn locate(view: &View, from: Bytes) -> Result<Option<Bytes>, DiskError> {
+    let (mut entries, mut packs) = (view.entries_from(&from)?, PackFinder::new(view));
+    let mut places = Vec::new();
+    for entry in std::iter::from_fn(|| entries.next_entry().transpose()).take(KEYS_PER_STEP) {
+        if let (key, Entry::Locator(locator)) = entry? {
+            places.push((xxh3_64(&key), packs.place_of(PackedValue::new(&key, &locator))?));
         }
     }
-    let mut packs = PackFinder::new(view);
-    let places = packed.iter().map(|&(key_hash, value)| Ok((key_hash, packs.place_of(value)?)));
-    if !view.remember(&places.collect::<Result<Vec<_>, DiskError>>()?) {
-        return Ok(Progress::Locating(from));
+    match view.remember(&places) {
+        true => Ok(entries.next_entry()?.map(|(key, _)| key)),
+        false => Ok(Some(from)),
     }
-    Ok(entries.next_entry()?.map_or(Progress::Done, |(key, _)| Progress::Locating(key)))
+}
+
+/// Checks some packs, and returns the number of the next. An ordinary read gives a failing disk's error, where the
+/// memory map would end the process.
+fn check_packs(view: &View, unread: &UnreadPacks, from: u64) -> Result<Option<u64>, DiskError> {
+    let mut cursor = Cursor::seek(&view.pages, &view.root, Space::Packs, &from.to_be_bytes())?;
+    let (mut packs, mut bytes, mut next) = (Vec::new(), 0, None);
+    while cursor.has_node()?
+        && let node = cursor.node()?
+        && let (Space::Packs, key) = Space::split(&node.name)?
+        && let Some(number) = key.try_into().ok().map(u64::from_be_bytes)
+        && number <= unread.last
+    {
+        if bytes >= PACK_BYTES_PER_STEP {
+            next = Some(number);
+            break;
+        }
+        bytes += node.stored.bytes();
+        if node.in_leaf.is_none() {
+            view.pages.read_ahead(node.stored);
+            packs.push((xxh3_64(key), node.stored));
+        }
+        cursor.step_forward();
+    }
+    let mut contents = Vec::new();
+    for (key_hash, stored) in packs {
+        contents.resize(PAGE_HEADER_BYTES + stored.bytes(), 0);
+        unread.file.read_exact_at(&mut contents, stored.start - PAGE_HEADER_BYTES as u64)?;
+        view.pages.check_header(stored, &contents)?;
+        Entry::check(key_hash, &contents[PAGE_HEADER_BYTES..])?.plain()?;
+    }
+    Ok(next)
 }

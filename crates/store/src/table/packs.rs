@@ -93,6 +93,21 @@ impl Packs {
         self.usage.get(&pack).is_none_or(|usage| usage.live_bytes == 0)
     }
 
+    /// Adds what another thread has counted of the same file.
+    pub fn absorb(&mut self, other: Self) {
+        for (pack, Usage { live_bytes, disk_bytes }) in other.usage {
+            self.note_frame_added(pack, live_bytes as usize);
+            if disk_bytes > 0 {
+                self.note_stored(pack, disk_bytes as usize);
+            }
+        }
+    }
+
+    /// The highest that any pack has had.
+    pub fn last_number(&self) -> u64 {
+        self.last_number
+    }
+
     /// After a whole file has been counted: every locator must have its pack.
     pub fn check(&mut self) -> Result<(), DiskError> {
         // The tree's outdated locators may have named packs that are gone.

@@ -17,7 +17,9 @@ use heed::{Database, Env, RoTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
 
 use super::format::Space;
-use super::lmdb_format::{Meta, PAGE_HEADER_BYTES, newest_meta, number, summary_offset};
+use super::lmdb_format::{
+    Meta, OVERFLOW_PAGE, PAGE_HEADER_BYTES, newest_meta, number, summary_offset,
+};
 use crate::DiskError;
 use crate::error::{damaged, require};
 
@@ -87,12 +89,20 @@ impl Pages {
 
     /// Checks that LMDB has `found` the value at `stored`, and that its header names just its own pages.
     pub fn check_own_pages(&self, stored: Span, found: &[u8]) -> Result<(), DiskError> {
+        let header =
+            self.copy(Span::at(stored.start - PAGE_HEADER_BYTES as u64, PAGE_HEADER_BYTES))?;
+        let is_found = found.as_ptr() == self.address(stored.start as usize);
+        require(is_found, "a large value has a bad header")?;
+        self.check_header(stored, &header)
+    }
+
+    /// Checks the header that precedes a value on pages of its own.
+    pub fn check_header(&self, stored: Span, header: &[u8]) -> Result<(), DiskError> {
         let (start, page_bytes) =
             (stored.start - PAGE_HEADER_BYTES as u64, self.meta.page_bytes as u64);
-        let header = self.copy(Span::at(start, PAGE_HEADER_BYTES))?;
-        let is_sound = found.as_ptr() == self.address(stored.start as usize)
-            && number(&header, 0, 8)? == start / page_bytes
-            && number(&header, 12, 4)? == (stored.end - start).div_ceil(page_bytes);
+        let is_sound = number(header, 0, 8)? == start / page_bytes
+            && number(header, 10, 2)? == u64::from(OVERFLOW_PAGE)
+            && number(header, 12, 4)? == (stored.end - start).div_ceil(page_bytes);
         require(is_sound, "a large value has a bad header")
     }
 

@@ -238,9 +238,7 @@ impl<'a> Cursor<'a> {
 
     /// The node at this place, after moving on to the next leaf if this one has ended.
     pub fn node(&mut self) -> Result<Node, DiskError> {
-        if self.is_past_leaf() {
-            require(self.change_leaf(Ordering::Greater)?, "the table ends early")?;
-        }
+        require(self.has_node()?, "the table ends early")?;
         let (header, name, rest) = self.leaf.parts(self.place())?;
         let name_end = self.leaf.start + (self.leaf.bytes.len() - rest.len()) as u64;
         let (stored_start, in_leaf) = match (header.flags, rest.first_chunk()) {
@@ -260,6 +258,11 @@ impl<'a> Cursor<'a> {
             stored: Span::at(stored_start, header.size as usize),
             in_leaf,
         })
+    }
+
+    /// Whether any node is at this place or beyond it.
+    pub fn has_node(&mut self) -> Result<bool, DiskError> {
+        Ok(!self.is_past_leaf() || self.change_leaf(Ordering::Greater)?)
     }
 
     /// Moves past the node that [`Cursor::node`] returned.

@@ -111,11 +111,14 @@ fn the_real_disk_answers_like_the_simulated_one() {
     for seed in 0..2 {
         let (folder, simulated) = (tempfile::tempdir().unwrap(), MemoryDisk::instant());
         let (mut random, mut span) = (SmallRng::seed_from_u64(seed), (1, 1));
-        for _incarnation in 0..20 {
-            let disks = [open(folder.path()).unwrap(), simulated.open()];
+        for incarnation in 0..20 {
+            let failures = Failures::default();
+            let open = [open_watched, open_as_large][incarnation % 2];
+            let disks = [open(folder.path(), failures.clone()).unwrap(), simulated.open()];
             let mut twins = Twins { disks, snapshots: None, random, span };
             twins.both(|disk| (disk.log.recover(), all_pairs(disk)));
             (0..3000).for_each(|_| twins.step());
+            assert!(failures.lock().unwrap().is_empty(), "a false alarm");
             (random, span) = (twins.random, twins.span);
         }
     }

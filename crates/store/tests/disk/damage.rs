@@ -151,6 +151,66 @@ fn random_damage_to_the_log_and_the_other_files_is_never_served() {
     assert!(damage_at_random(30, 400, |path| path != Path::new(TABLE)) > 100);
 }
 
+/// Whatever refuses a small table must refuse a large one too, or stop it before long, with no read to help.
+#[test]
+#[ignore = "long"]
+fn random_damage_to_a_table_that_is_served_at_once_is_found_and_never_served() {
+    let (files, _, pairs) = used_disk(1);
+    let mut found_later = 0;
+    for seed in 0..std::env::var("HUDDLE_FUZZ_RUNS").map_or(1000, |runs| runs.parse().unwrap()) {
+        let mut copy = files.clone();
+        copy.damage(Path::new(TABLE), &mut SmallRng::seed_from_u64(seed));
+        let is_damaged = open(copy.write().path()).is_err();
+        let (folder, failures) = (copy.write(), Failures::default());
+        let disk = match open_as_large(folder.path(), failures.clone()) {
+            Ok(disk) => disk,
+            Err(DiskError::Damaged(_)) if is_damaged => continue,
+            Err(other) => panic!("seed {seed}: {other}"),
+        };
+        if is_damaged {
+            wait_until(|| !failures.lock().unwrap().is_empty());
+            assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]), "seed {seed}");
+            found_later += 1;
+        }
+        for (key, value) in &pairs {
+            let lend = || disk.table.lend(&[key], usize::MAX).remove(0);
+            for read in [&lend as &dyn Fn() -> _, &|| disk.table.get(key)] {
+                let found = catch_unwind(AssertUnwindSafe(read));
+                assert!(found.map_or(is_damaged, |it| it.as_ref() == Some(value)), "seed {seed}");
+            }
+        }
+        drop(disk);
+        let reopened = open_as_large(folder.path(), failures);
+        assert_eq!(reopened.is_err(), is_damaged, "seed {seed}");
+    }
+    assert!(found_later > 100, "{found_later}");
+}
+
+/// The pass takes many steps here, between which packs are cleaned away and added.
+#[test]
+fn a_large_table_is_served_before_its_last_pack_is_found_damaged_but_never_salvaged() {
+    let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+    let mut disk = open(folder.path()).unwrap();
+    (0..5000_u32).for_each(|item| disk.table.put(&item.to_be_bytes(), vec![7; 2000]));
+    disk.table.put(b"last", [&[7; 50_000][..], b"the middle", &[7; 50_000]].concat());
+    checkpoint(&mut disk);
+    disk.table.put(b"last", [&[7; 50_000][..], b"the centre", &[7; 50_000]].concat());
+    checkpoint(&mut disk);
+    drop(disk);
+    rot(folder.path(), b"the centre", 0);
+    assert!(matches!(salvaged::<0>(&Files::read(folder.path())), Err(DiskError::Damaged(_))));
+
+    let mut disk = open_as_large(folder.path(), failures.clone()).unwrap();
+    assert_eq!(disk.table.get(&[0; 4]), Some(vec![7; 2000].into()));
+    let mut items = (0..5000_u32).step_by(2).cycle();
+    wait_until(|| {
+        items.by_ref().take(200).for_each(|it| disk.table.put(&it.to_be_bytes(), vec![8; 2000]));
+        checkpoint(&mut disk);
+        !failures.lock().unwrap().is_empty()
+    });
+    assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
+}
+
 #[test]
 fn the_log_or_the_table_going_back_alone_is_damage() {
     let (old, ..) = used_disk(3);
