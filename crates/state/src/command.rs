@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::flushes::FlushCommand;
 use super::old_writes::OldWrite;
-use super::parts::PART_KEYS_MAX;
+use super::parts::{PART_KEYS_MAX, SHORT_PART_KEYS_MAX};
 use super::{
     BackupCommand, CommitCommand, LoggedRules, ReconcileCommand, RecoveryCommand, TimeCommand,
 };
@@ -54,6 +54,8 @@ pub enum Command {
     Flush(FlushCommand),
     /// Routers enrol or are forgotten, or holders are banned.
     Routers(super::RoutersCommand),
+    /// [`Self::ReleaseSlots`] for a crowded slot, whose directory follows in parts whatever its bytes.
+    ReleaseCrowdedSlot { request: Request, handover: Handover },
 }
 
 /// One step of a move.
@@ -78,10 +80,12 @@ pub enum Step {
     Adopt(Vec<(MoveId, Bytes)>),
     /// At the target: installs the next part of a directory.
     KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)>, epoch_floor: u64 },
-    /// At the source: gives up the next part of a directory.
+    /// Only logs of format 9 hold this. Its part has [`PART_KEYS_MAX`].
     ReleasePart { id: MoveId, part: u32 },
     /// At the target: takes over the times that the source of the next Stage has used.
     Time(TimeCommand),
+    /// At the source: gives up the next part of a directory, of [`SHORT_PART_KEYS_MAX`].
+    ReleaseShortPart { id: MoveId, part: u32 },
 }
 
 impl Step {
@@ -107,6 +111,7 @@ impl Step {
             Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
             Self::Settle { decision: Decision::SlotsInParts { .. }, .. } => 1,
             Self::ReleasePart { .. } | Self::OldReleasePart { .. } => PART_KEYS_MAX,
+            Self::ReleaseShortPart { .. } => SHORT_PART_KEYS_MAX,
             Self::Repoint { pointers, .. }
             | Self::KeepPart { pointers, .. }
             | Self::OldKeepPart { pointers, .. } => pointers.len(),
@@ -131,6 +136,7 @@ impl Step {
             | Self::Close(_)
             | Self::Time(_)
             | Self::ReleasePart { .. }
+            | Self::ReleaseShortPart { .. }
             | Self::OldReleasePart { .. } => 0,
         }
     }
@@ -203,7 +209,7 @@ impl Command {
             Self::Flush(FlushCommand::Delete(keys)) => {
                 Some(Touched::Items(keys.iter().map(|key| KeyHash::of(key)).collect()))
             }
-            Self::Round(steps) if steps.iter().any(|it| matches!(it, Step::ReleasePart { .. })) => {
+            Self::Round(steps) if steps.iter().any(|it| matches!(it, Step::ReleasePart { .. } | Step::ReleaseShortPart { .. })) => {
                 Some(Touched::Slots)
             }
             Self::Round(steps) => {
@@ -219,6 +225,7 @@ impl Command {
                 ))
             }
             Self::ReleaseSlots { .. }
+            | Self::ReleaseCrowdedSlot { .. }
             | Self::Recover(RecoveryCommand::Reconcile(ReconcileCommand::Disown { .. })) => {
                 Some(Touched::Slots)
             }

@@ -33,11 +33,13 @@ const HANDOVER_SLACK_BYTES: u64 = 256;
 /// reserve's slack, and for pointers that encode to nearly twice their charge.
 const DIRECTORY_BYTES_MAX: u64 = 7 << 20;
 const _: () = assert!(DIRECTORY_BYTES_MAX <= FRAME_BYTES_MAX as u64 / 16 * 7);
+/// So is a slot with more keys than this. Derived: twice what a handover is meant to have.
+const SLOT_KEYS_MAX: usize = 2 * HANDOVER_KEYS_MAX;
 /// A handover that reserves more than this goes in parts.
 pub(super) const WHOLE_RESERVE_BYTES_MAX: u64 =
     reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);
 /// A leader measures this many keys of a crowded slot in one turn. Guessed: a few milliseconds.
-const MEASURED_KEYS_MAX: usize = 8192;
+const MEASURED_KEYS_MAX: usize = 4096;
 
 /// Why none of some slots can be handed over.
 pub enum NoHandover {
@@ -105,25 +107,27 @@ pub fn plan_handover(
 }
 
 /// Cuts `slots` short after enough keys, and returns what their directory counts for, or else the
-/// slot that takes it past the limit.
+/// slot that takes it past a limit.
 fn measure_directory(
     table: &dyn Table,
     mut slots: SlotRange,
     keys_max: usize,
 ) -> Result<(SlotRange, u64), Slot> {
-    let (mut keys, mut bytes, mut slot) = (0, 0, slots.first);
+    let (mut keys, mut slot_keys, mut bytes, mut slot) = (0, 0, 0, slots.first);
+    let fits = |slot_keys, bytes| slot_keys <= SLOT_KEYS_MAX && bytes <= DIRECTORY_BYTES_MAX;
     scan_keys(table, Section::Records, first_hash(slots.first), |key, _| {
         let inside = slots.contains(key.hash.slot());
         if inside {
+            slot_keys = if key.hash.slot() == slot { slot_keys + 1 } else { 1 };
             (keys, slot) = (keys + 1, key.hash.slot());
             bytes += charge_bytes(key.bytes, None);
             if keys == keys_max {
                 slots.last = slot;
             }
         }
-        inside && bytes <= DIRECTORY_BYTES_MAX
+        inside && fits(slot_keys, bytes)
     });
-    if bytes <= DIRECTORY_BYTES_MAX { Ok((slots, bytes)) } else { Err(slot) }
+    if fits(slot_keys, bytes) { Ok((slots, bytes)) } else { Err(slot) }
 }
 
 pub(super) fn first_hash(slot: Slot) -> KeyHash {
@@ -153,9 +157,9 @@ impl Applier<'_> {
         Applied::Repointed { source, keys, homes }
     }
 
-    pub(super) fn release_slots(&mut self, request: Request, handover: Handover) -> Applied {
+    pub(super) fn release_slots(&mut self, request: Request, handover: Handover, is_crowded: bool) -> Applied {
         let Handover { slots, reserve_bytes } = handover;
-        let is_in_parts = reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
+        let is_in_parts = is_crowded || reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {
             let pointers = if !applier.pin_locked_keys(|key| slots.contains(key.hash.slot())) {
                 None

@@ -75,7 +75,7 @@ pub use layout::{
 };
 pub use pages::PageReader;
 use parts::Border;
-pub use parts::PART_KEYS_MAX;
+pub use parts::{PART_KEYS_MAX, SHORT_PART_KEYS_MAX};
 pub use reconciling::{ReconcileCommand, Reconciling};
 pub use recovery::{Announcement, Recovery, RecoveryCommand, plan_rebuild};
 use removals::LoggedRules;
@@ -306,7 +306,10 @@ impl Applier<'_> {
                 return Applied::Steps(steps.into_iter().map(|step| self.step(step)).collect());
             }
             Command::ReleaseSlots { request, handover } => {
-                return Applied::Steps(vec![self.release_slots(request, handover)]);
+                return Applied::Steps(vec![self.release_slots(request, handover, false)]);
+            }
+            Command::ReleaseCrowdedSlot { request, handover } => {
+                return Applied::Steps(vec![self.release_slots(request, handover, true)]);
             }
             Command::ReturnPermits { granted_total, kept } => {
                 self.return_permits(granted_total, kept)
@@ -346,11 +349,12 @@ impl Applier<'_> {
             Step::OldKeepPart { number, part, pointers } => {
                 self.keep_part(number, part, &pointers, None)
             }
-            Step::OldReleasePart { id, part } => self.release_part(id, part, false),
+            Step::OldReleasePart { id, part } => self.release_part(id, part, false, PART_KEYS_MAX),
             Step::KeepPart { number, part, pointers, epoch_floor } => {
                 self.keep_part(number, part, &pointers, Some(epoch_floor))
             }
-            Step::ReleasePart { id, part } => self.release_part(id, part, true),
+            Step::ReleasePart { id, part } => self.release_part(id, part, true, PART_KEYS_MAX),
+            Step::ReleaseShortPart { id, part } => self.release_part(id, part, true, SHORT_PART_KEYS_MAX),
             Step::Adopt(items) => self.adopt_for_readers(&items),
             Step::Time(command) => {
                 self.change_time(command);

@@ -20,6 +20,8 @@ use super::{Applied, Applier, Outgoing, State};
 
 /// Derived: a part is at most about 1 MiB, as a write is.
 pub const PART_KEYS_MAX: usize = 2048;
+/// What a handover releases at once. Measured: see journal/cold-cells.md. Logs depend on both.
+pub const SHORT_PART_KEYS_MAX: usize = 512;
 
 type Part = Vec<(Bytes, Pointer)>;
 
@@ -90,7 +92,7 @@ impl Applier<'_> {
         self.state.leaving.insert(id, border);
     }
 
-    pub(super) fn release_part(&mut self, id: MoveId, part: u32, takes_side: bool) -> Applied {
+    pub(super) fn release_part(&mut self, id: MoveId, part: u32, takes_side: bool, keys_max: usize) -> Applied {
         let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part).cloned()
         else {
             return Applied::Done;
@@ -99,7 +101,7 @@ impl Applier<'_> {
         if takes_side && !self.pin_locked_keys(|key| border.has_passed(key) == Some(false)) {
             return Applied::Done;
         }
-        let pointers = self.part_beyond(&border);
+        let pointers = self.part_beyond(&border, keys_max);
         if let Some(border) = border.after(&pointers) {
             layout::save(self.table, Section::OutgoingParts, (id, part), &pointers);
             if takes_side {
@@ -108,15 +110,15 @@ impl Applier<'_> {
             self.set_leaving(id, border);
             pointers.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
         }
-        if pointers.len() < PART_KEYS_MAX {
+        if pointers.len() < keys_max {
             self.set_side(border.slots, None);
             self.complete_decision(id);
         }
         Applied::PartReleased(id, part)
     }
 
-    pub(super) fn part_beyond(&self, border: &Border) -> Part {
-        let mut counts = 0..PART_KEYS_MAX;
+    pub(super) fn part_beyond(&self, border: &Border, keys_max: usize) -> Part {
+        let mut counts = 0..keys_max;
         self.pointers(border.slots, border.last.as_deref(), |_| counts.next().is_some())
     }
 

@@ -30,7 +30,7 @@ impl Applier<'_> {
 
     /// Sweeps one part now, and keeps the border if there may be more.
     pub(super) fn sweep_beyond(&mut self, border: Border) {
-        let part = self.part_beyond(&border);
+        let part = self.part_beyond(&border, PART_KEYS_MAX);
         for key in part.iter().map(|(key, _)| ItemKey::new(key)) {
             if !self.state.keeps_directory(key) {
                 self.stop_being_home(key);
@@ -48,7 +48,7 @@ impl Applier<'_> {
         if let Some(border) = self.state.sweeps.pop() {
             self.sweep_beyond(border);
         } else if let Some((&id, border)) = self.state.leaving.first_key_value() {
-            self.release_part(id, border.parts, false);
+            self.release_part(id, border.parts, false, PART_KEYS_MAX);
         }
     }
 }

@@ -13,10 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, backoff};
 use huddle_state::{
-    CrowdedSlot, Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys_after,
+    Command, CrowdedSlot, Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys_after,
 };
 use huddle_wire::coordination::Drain;
-use huddle_wire::moves::Handover;
+use huddle_wire::moves::{Handover, Request};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, KeyHash, Slot, SlotRange};
 use rand::SeedableRng;
@@ -119,6 +119,14 @@ impl Homing {
     pub fn handover_ended(&mut self, now: Time, was_released: bool) {
         self.is_offering_slots = false;
         self.slots.note(now, was_released);
+    }
+
+    /// The entry that gives up the slots of the last handover that was planned.
+    pub fn release(&self, request: Request, handover: Handover) -> Command {
+        match self.oversized.is_some_and(|slot| handover.slots.contains(slot)) {
+            true => Command::ReleaseCrowdedSlot { request, handover },
+            false => Command::ReleaseSlots { request, handover },
+        }
     }
 
     /// Where an item that counts for `bytes` should go.

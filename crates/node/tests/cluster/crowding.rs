@@ -10,7 +10,7 @@ use huddle_router::{Found, Options, Output, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
-use huddle_wire::moves::MoveMessage;
+use huddle_wire::moves::{Decision, MoveMessage};
 use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
 
@@ -122,6 +122,34 @@ fn a_drain_ends_though_a_slot_has_a_directory_that_fits_in_no_frame() {
         shop.change(numbers.iter().map(|&at| Change::delete(twin(at))).collect());
     }
     assert_eq!(list_all(&mut shop, None, |_| {}), ITEMS.map(key).collect());
+}
+
+/// In a full cell every slot is like this one, whose directory would fit in a frame.
+#[test]
+fn a_slot_of_many_keys_is_handed_over_in_short_parts() {
+    const KEYS: u32 = 5000;
+    let settings = Settings { move_budget: 3_000_000.into(), ..hashed() };
+    let mut shop = Shop::open_with(6, 6, settings);
+    let (home, _) = write_twins(&mut shop, KEYS);
+    let most_keys = Rc::new(Cell::new(0));
+    let noted = most_keys.clone();
+    shop.loses = Box::new(move |packet| {
+        carries(packet, |message| {
+            let keys = match message {
+                MoveMessage::Part { pointers, .. } => pointers.len(),
+                MoveMessage::Settle { decision: Decision::Slots(it), .. } => it.pointers.len(),
+                _ => 0,
+            };
+            noted.set(noted.get().max(keys));
+            false
+        })
+    });
+    order(&mut shop, Order::DrainCell(home)).unwrap();
+    shop.run(seconds(60));
+    assert_ne!(shop.map().home(KeyHash::of(&twin(0))), home);
+    assert_eq!(most_keys.get(), 512);
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
+    read_twins(&mut shop, 0..KEYS);
 }
 
 #[test]

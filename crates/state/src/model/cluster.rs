@@ -189,7 +189,7 @@ impl Cluster {
                         Step::KeepPart { number, part, pointers, epoch_floor },
                     )
                 }
-                None => self.may_propose(source, Step::ReleasePart { id, part }),
+                None => self.may_propose(source, Step::ReleaseShortPart { id, part }),
             };
         }
         if decision == Decision::Items(vec![0]) {

@@ -93,7 +93,7 @@ impl Leader {
             (Some(Contents::Slots(offered)), StagedContents::Slots(handover))
                 if *offered == handover
                     && context
-                        .propose(&Command::ReleaseSlots { request, handover }, Purpose::Moves)
+                        .propose(&self.homing.release(request, handover), Purpose::Moves)
                         .is_ok() =>
             {
                 self.deciding.insert(id, offer);
@@ -167,7 +167,7 @@ impl Deciding {
                 .is_some_and(|(last, at)| last == (id, part) && now - at < REPEAT_SPAN);
             if part == next && !is_repeat && context.may_add_steps() {
                 self.released_part = Some(((id, part), now));
-                context.add_step(now, Step::ReleasePart { id, part }, Pace::Now);
+                context.add_step(now, Step::ReleaseShortPart { id, part }, Pace::Now);
             }
         } else if let Some(decision) = context.state.decision(id) {
             send_decision(context, id, decision);
