@@ -127,7 +127,7 @@ class Cell:
             if found := re.match(r"measuring +(\d+)", line):
                 if (second := int(found[1]) - WARMUP_SECONDS) == 1:
                     stack.enter_context(moving(self.cluster, self.groups, rate / QUERIES_PER_MOVE))
-                    threading.Thread(target=event).start()
+                    stack.callback(stack.enter_context(ThreadPoolExecutor(1)).submit(event).result)
                 if second % SECONDS_PER_LINE == 1 and second < seconds - 5 or second == seconds - 1:
                     readings.append((second, usage(self.cluster, servers)))
 

@@ -209,7 +209,11 @@ impl Command {
             Self::Flush(FlushCommand::Delete(keys)) => {
                 Some(Touched::Items(keys.iter().map(|key| KeyHash::of(key)).collect()))
             }
-            Self::Round(steps) if steps.iter().any(|it| matches!(it, Step::ReleasePart { .. } | Step::ReleaseShortPart { .. })) => {
+            Self::Round(steps)
+                if steps.iter().any(|it| {
+                    matches!(it, Step::ReleasePart { .. } | Step::ReleaseShortPart { .. })
+                }) =>
+            {
                 Some(Touched::Slots)
             }
             Self::Round(steps) => {

@@ -157,7 +157,12 @@ impl Applier<'_> {
         Applied::Repointed { source, keys, homes }
     }
 
-    pub(super) fn release_slots(&mut self, request: Request, handover: Handover, is_crowded: bool) -> Applied {
+    pub(super) fn release_slots(
+        &mut self,
+        request: Request,
+        handover: Handover,
+        is_crowded: bool,
+    ) -> Applied {
         let Handover { slots, reserve_bytes } = handover;
         let is_in_parts = is_crowded || reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {

@@ -354,7 +354,9 @@ impl Applier<'_> {
                 self.keep_part(number, part, &pointers, Some(epoch_floor))
             }
             Step::ReleasePart { id, part } => self.release_part(id, part, true, PART_KEYS_MAX),
-            Step::ReleaseShortPart { id, part } => self.release_part(id, part, true, SHORT_PART_KEYS_MAX),
+            Step::ReleaseShortPart { id, part } => {
+                self.release_part(id, part, true, SHORT_PART_KEYS_MAX)
+            }
             Step::Adopt(items) => self.adopt_for_readers(&items),
             Step::Time(command) => {
                 self.change_time(command);

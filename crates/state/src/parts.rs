@@ -92,7 +92,13 @@ impl Applier<'_> {
         self.state.leaving.insert(id, border);
     }
 
-    pub(super) fn release_part(&mut self, id: MoveId, part: u32, takes_side: bool, keys_max: usize) -> Applied {
+    pub(super) fn release_part(
+        &mut self,
+        id: MoveId,
+        part: u32,
+        takes_side: bool,
+        keys_max: usize,
+    ) -> Applied {
         let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part).cloned()
         else {
             return Applied::Done;

@@ -31,10 +31,12 @@ mod sync_times;
 mod table;
 mod worker;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_wire::coordination::DiskUse;
+use huddle_wire::replica::Packed;
 
 pub use context::Options;
 pub use error::DiskError;
@@ -306,6 +308,10 @@ pub trait Table: Lookup {
     fn begin_replacement(&mut self);
     /// Sets keys of the replacement, or deletes those without a value. Key order is quickest.
     fn extend_replacement(&mut self, changes: Vec<(Bytes, Option<Bytes>)>);
+    /// The same, after it has taken pieces of one [`Snapshot`]'s table, in their order. Only a table on a disk has any.
+    fn extend_replacement_with(&mut self, _: Vec<Packed>, changes: Vec<(Bytes, Option<Bytes>)>) {
+        self.extend_replacement(changes);
+    }
     /// Swaps the replacement in, atomically. It shows from the call of [`Table::synced`] that first
     /// reaches the ticket; until then the caller must not change the table.
     fn finish_replacement(&mut self) -> Ticket;
@@ -329,6 +335,17 @@ fn take_bytes(
 /// Work that reads a snapshot, and may wait for the disk.
 pub type SnapshotRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
 
+/// What a copy of a table needs of a pair.
+pub enum ForCopy<'a> {
+    /// Its value.
+    Value(&'a [u8]),
+    /// The body of its [`Packed::Locator`].
+    Locator(Vec<u8>),
+}
+
+/// Like a [`Visitor`].
+pub type CopyVisitor<'a> = &'a mut dyn FnMut(&[u8], ForCopy<'_>) -> bool;
+
 /// A frozen view of a table. The disk can't reuse space while it lives, so it should live briefly.
 pub trait Snapshot {
     /// The value of `key`.
@@ -338,6 +355,17 @@ pub trait Snapshot {
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
 
-    /// Starts to read about `bytes` of those pairs from the disk, and doesn't wait for them.
-    fn prefetch(&self, _from: &[u8], _bytes: usize) {}
+    /// The highest number of the packs that its values lie in, or zero. A pack never changes, and a later one has a
+    /// higher number. So a copy can take the packs first, in long reads, from any later snapshots of the same table.
+    fn last_pack(&self) -> u64 {
+        0
+    }
+    /// The first of these packs, of about `bytes`, and the number of the next.
+    fn packs(&self, _numbers: RangeInclusive<u64>, _bytes: usize) -> (Vec<Packed>, Option<u64>) {
+        (Vec::new(), None)
+    }
+    /// Like [`Snapshot::scan`], for a copy that has the packs through `last_pack`, and will take about `bytes`.
+    fn scan_for_copy(&self, from: &[u8], _last_pack: u64, _bytes: usize, visit: CopyVisitor<'_>) {
+        self.scan(from, &mut |key, value| visit(key, ForCopy::Value(value)));
+    }
 }

@@ -389,6 +389,28 @@ pub struct Page {
     /// Keys and their values. A key that has changed since an earlier page comes again, with no
     /// value if it was deleted.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
+    /// The other pairs, whose values stay in their packs. All packs come before any key.
+    pub packed: Vec<Packed>,
     /// Whether the transfer ends here.
     pub is_last: bool,
+}
+
+/// A piece of a table on a disk, as that stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants say what the fields are")]
+pub enum Packed {
+    /// Many values, end to end, of which some may be outdated.
+    Pack { number: u64, frames: Bytes },
+    /// A key, and where its value is in a pack that has come before.
+    Locator { key: Bytes, locator: Bytes },
+}
+
+impl Packed {
+    /// About how long it is.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Pack { frames, .. } => frames.len(),
+            Self::Locator { key, locator } => key.len() + locator.len(),
+        }
+    }
 }

@@ -13,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, backoff};
 use huddle_state::{
-    Command, CrowdedSlot, Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys_after,
+    Command, CrowdedSlot, Header, NoHandover, Outgoing, Section, State, plan_handover,
+    scan_keys_after,
 };
 use huddle_wire::coordination::Drain;
 use huddle_wire::moves::{Handover, Request};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_store::{KEY_BYTES_MAX, Table, Ticket};
-use huddle_wire::replica::{Incarnation, Page, Position, Pull, Pulled, Token};
+use huddle_wire::replica::{Incarnation, Packed, Page, Position, Pull, Pulled, Token};
 
 use crate::Seat;
 use crate::log::memory_log::is_possible;
@@ -153,16 +153,16 @@ impl Receiver {
 
     /// Stores a page, and asks for the next or begins the swap.
     pub fn take_page(&mut self, now: Time, source: Seat, page: Page, table: &mut dyn Table) {
-        let Page { transfer, number, applied, mut changes, is_last } = page;
+        let Page { transfer, number, applied, mut changes, packed, is_last } = page;
         if number == 0 {
             table.begin_replacement();
         }
         if !is_last {
-            table.extend_replacement(changes);
+            table.extend_replacement_with(packed, changes);
             return self.request(now, source, Pull::Page { transfer, number: number + 1 });
         }
         changes.push((Bytes::from_static(APPLIED_KEY), Some(encode_applied(applied).into())));
-        table.extend_replacement(changes);
+        table.extend_replacement_with(packed, changes);
         self.timeouts = [0; 3];
         self.activity = Activity::Swapping { ticket: table.finish_replacement(), applied };
     }
@@ -177,6 +177,10 @@ impl Receiver {
 pub(crate) fn is_possible_page(page: &Page, term: u64) -> bool {
     let is_callers = |key: &Bytes| key.len() <= KEY_BYTES_MAX && key.first() > Some(&0);
     is_possible(page.applied, term)
-        && (page.is_last || !page.changes.is_empty())
+        && (page.is_last || !page.changes.is_empty() || !page.packed.is_empty())
+        && page
+            .packed
+            .iter()
+            .all(|it| !matches!(it, Packed::Locator { key, .. } if !is_callers(key)))
         && page.changes.iter().all(|(key, _)| is_callers(key))
 }

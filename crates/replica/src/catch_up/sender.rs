@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_store::Table;
-use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled, RebuildNeeds};
+use huddle_wire::replica::{EntryRange, Packed, Page, Position, Pull, Pulled, RebuildNeeds};
 
 use super::transfer::{Transfer, VIEW_AGE_MAX};
 use crate::log::memory_log::MemoryLog;
@@ -225,6 +225,7 @@ impl Sender {
 fn crossing_time(page: &Page) -> Duration {
     let sizes =
         page.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
+    let sizes = sizes.chain(page.packed.iter().map(Packed::bytes));
     Duration::from_secs_f64(sizes.sum::<usize>() as f64 / SLOW_LINK_BYTES)
 }
 

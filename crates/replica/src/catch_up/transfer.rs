@@ -9,6 +9,10 @@
 //! to the scan's position, except for the `stale` keys. So when the scan is complete and no key is
 //! stale, it holds that view.
 //!
+//! Values lie in packs, far from the order of their keys. So the packs that the first view has go first, as they are,
+//! which takes long reads and keeps together what is read together. The scan then gives only the places of the values
+//! that are still in those.
+//!
 //! Pages are read on the table's background thread, so a cold disk delays no read of a client's.
 
 use std::collections::BTreeMap;
@@ -17,8 +21,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_store::{Snapshot, Table};
-use huddle_wire::replica::{Page, Position};
+use huddle_store::{ForCopy, Snapshot, Table};
+use huddle_wire::replica::{Packed, Page, Position};
 
 use crate::Config;
 use crate::log::recovery::FIRST_CALLER_KEY;
@@ -62,8 +66,27 @@ struct View {
 /// How far the scan has got.
 #[derive(Clone)]
 enum Scan {
-    After(Bytes),
+    Unstarted,
+    /// It has passed no key, and these packs are left.
+    Packs {
+        next: u64,
+        last_pack: u64,
+    },
+    After {
+        key: Bytes,
+        last_pack: u64,
+    },
     Complete,
+}
+
+impl Scan {
+    fn has_passed(&self, key: &[u8]) -> bool {
+        match self {
+            Self::Unstarted | Self::Packs { .. } => false,
+            Self::After { key: position, .. } => key <= &position[..],
+            Self::Complete => true,
+        }
+    }
 }
 
 /// The page that was asked for last.
@@ -103,7 +126,7 @@ impl Keys {
 impl Transfer {
     pub fn new(number: u64, allowed_bytes: usize) -> Self {
         let (stale, changed) = Default::default();
-        let scan = Scan::After(Bytes::new());
+        let scan = Scan::Unstarted;
         let latest = Latest::None;
         Self { number, view: None, scan, stale, changed, allowed_bytes, latest, prompt_pages: 0 }
     }
@@ -178,7 +201,7 @@ impl Transfer {
             return;
         }
         for (key, cost_bytes) in std::mem::take(&mut self.changed).costs {
-            if !matches!(&self.scan, Scan::After(position) if key > position) {
+            if self.scan.has_passed(&key) {
                 probe::hit("replica: a key that a transfer has passed is sent again");
                 self.stale.insert(key, cost_bytes);
             }
@@ -214,7 +237,8 @@ impl Transfer {
             self.allowed_bytes = allowed_bytes.saturating_sub(sent_bytes / 2);
         }
         let (transfer, applied, is_last) = (self.number, view.applied, self.stale.bytes == 0);
-        let page = Page { transfer, number, applied, changes: Vec::new(), is_last };
+        let page =
+            Page { transfer, number, applied, changes: Vec::new(), packed: Vec::new(), is_last };
         let (scan, (sender, receiver)) = (self.scan.clone(), mpsc::channel());
         view.snapshot.read_in_background(Box::new(move |snapshot| {
             // The transfer may have been dropped meanwhile.
@@ -240,7 +264,7 @@ fn fill_page(
     snapshot: &dyn Snapshot,
     mut page: Page,
     stale_keys: Vec<Bytes>,
-    scan: Scan,
+    mut scan: Scan,
     bytes_max: usize,
 ) -> (Page, Scan) {
     let mut bytes = 0;
@@ -249,21 +273,43 @@ fn fill_page(
         bytes += key.len() + value.as_ref().map_or(0, Bytes::len) + PAIR_OVERHEAD_BYTES;
         page.changes.push((key, value));
     }
-    let Scan::After(after) = scan else { return (page, scan) };
+    if let Scan::Unstarted = scan {
+        scan = Scan::Packs { next: 0, last_pack: snapshot.last_pack() };
+    }
+    if let Scan::Packs { next, last_pack } = scan {
+        let (packs, next) = snapshot.packs(next..=last_pack, bytes_max);
+        (bytes, page.packed) = (packs.iter().map(Packed::bytes).sum(), packs);
+        if let Some(next) = next {
+            return (Page { is_last: false, ..page }, Scan::Packs { next, last_pack });
+        }
+        scan = Scan::After { key: Bytes::new(), last_pack };
+    }
+    let Scan::After { key: after, last_pack } = scan else { return (page, scan) };
     let (from, mut scan) = (FIRST_CALLER_KEY.max(&after[..]), Scan::Complete);
-    snapshot.prefetch(from, bytes_max.saturating_sub(bytes));
-    snapshot.scan(from, &mut |key, value| {
+    snapshot.scan_for_copy(from, last_pack, bytes_max.saturating_sub(bytes), &mut |key, found| {
         if key <= &after[..] {
             return true;
         }
         let key = Bytes::copy_from_slice(key);
-        bytes += key.len() + value.len() + PAIR_OVERHEAD_BYTES;
-        page.changes.push((key.clone(), Some(Bytes::copy_from_slice(value))));
+        bytes += key.len() + PAIR_OVERHEAD_BYTES;
+        match found {
+            ForCopy::Value(value) => {
+                bytes += value.len();
+                page.changes.push((key.clone(), Some(Bytes::copy_from_slice(value))));
+            }
+            ForCopy::Locator(locator) => {
+                bytes += locator.len();
+                page.packed.push(Packed::Locator { key: key.clone(), locator: locator.into() });
+            }
+        }
         if bytes >= bytes_max {
-            scan = Scan::After(key);
+            scan = Scan::After { key, last_pack };
         }
         bytes < bytes_max
     });
     page.is_last &= matches!(scan, Scan::Complete);
     (page, scan)
 }
+
+#[cfg(test)]
+mod tests;

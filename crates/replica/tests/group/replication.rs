@@ -435,6 +435,7 @@ fn nonsense(group: &mut Group) -> Body {
             number: 0,
             applied: position,
             changes,
+            packed: Vec::new(),
             is_last: true,
         })),
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
+use huddle_wire::replica::Packed;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::{self, Deferred};
@@ -59,6 +60,7 @@ pub(super) struct Commit<'f> {
     /// The number and the frames of the pack that is being filled.
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
+    keeps_packs: bool,
     /// The last commit, unless this is the file's first.
     before: Option<&'f View>,
     /// Its highest key. Those beyond it, as in a copy of a table, need no search.
@@ -84,6 +86,7 @@ impl<'f> Commit<'f> {
             contents,
             filling: None,
             hole_bytes: 0,
+            keeps_packs: false,
             before,
             last_key: before.map(View::last_key).transpose()?.unwrap_or_default(),
             entries: BTreeMap::new(),
@@ -95,6 +98,32 @@ impl<'f> Commit<'f> {
     /// Has every entry reach the tree with this commit.
     pub fn defer_nothing(&mut self) {
         self.deferred_bytes_max = 0;
+    }
+
+    /// Has it neither clean nor delete any pack, since a copy's locators come after its packs.
+    pub fn keep_packs(&mut self) {
+        self.keeps_packs = true;
+    }
+
+    /// Takes a piece of another table as it is. All of that one's packs must come before any value or locator.
+    pub fn put_copied(&mut self, packed: &Packed) -> Result<(), DiskError> {
+        match packed {
+            &Packed::Pack { number, ref frames } => {
+                let is_new =
+                    (self.contents.packs.last_number() + 1..u64::MAX / 2).contains(&number);
+                require(is_new, "a peer's packs are out of order")?;
+                self.store_pack(number, frames)
+            }
+            Packed::Locator { key, locator } => {
+                let Locator { pack, head, .. } = Locator::decode(locator)?;
+                self.replace(key, None, false)?;
+                self.contents
+                    .packs
+                    .note_frame_added(pack, Frame::bytes(key.len(), head.value_bytes));
+                self.set_entry(key, Kind::Locator, locator);
+                Ok(())
+            }
+        }
     }
 
     /// Sets or deletes each key.
@@ -126,9 +155,13 @@ impl<'f> Commit<'f> {
 
     /// Returns once the changes are durable, with the entries that the tree lacks.
     pub fn finish(mut self, commits: Commits) -> Result<(Deferred, ChangedKeys), DiskError> {
-        self.clean()?;
+        if !self.keeps_packs {
+            self.clean()?;
+        }
         self.store_filling()?;
-        self.delete_empty_packs()?;
+        if !self.keeps_packs {
+            self.delete_empty_packs()?;
+        }
         let changed = self.changed_keys()?;
         changed.iter().for_each(|&(key_hash, _)| self.contents.keys.add(key_hash));
         let deferred = self.fold_and_defer()?;

@@ -21,7 +21,7 @@ use super::commit::{Commit, Contents};
 use super::deferred::Deferred;
 use super::inspect::{LongPacks, inspect, inspect_free_pages, with_threads};
 use super::location_cache::{Changes, LocationCache};
-use super::opening_pass::{OpeningPass, UnreadPacks};
+use super::opening_pass::OpeningPass;
 use super::pack_finder::PackFinder;
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
@@ -48,7 +48,7 @@ pub(super) struct TableFile {
     environment: Env<WithoutTls>,
     tree: Database<Raw, Raw>,
     contents: Contents,
-    file: File,
+    file: Arc<File>,
     location_cache: Arc<LocationCache>,
     steps: Arc<AtomicU64>,
     /// The last commit. There is one once the file has been created or opened.
@@ -96,11 +96,7 @@ impl TableFile {
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
         if is_large {
-            let unread = UnreadPacks {
-                file: file.file.try_clone()?,
-                last: file.contents.packs.last_number(),
-            };
-            file.opening_pass = Some(OpeningPass::start(context.clone(), file.view(), unread)?);
+            file.opening_pass = Some(OpeningPass::start(context.clone(), file.view())?);
         } else {
             OpeningPass::locate_all(&file.view())?;
         }
@@ -128,7 +124,7 @@ impl TableFile {
             .open_database(&transaction, None)?
             .ok_or_else(|| damaged("the table has no tree"))?;
         transaction.commit()?;
-        let file = File::open(path)?;
+        let file = Arc::new(File::open(path)?);
         let location_cache = Arc::new(LocationCache::new(environment.info().last_txn_id as u64));
         Ok(Self {
             opening_pass: None,

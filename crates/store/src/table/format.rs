@@ -170,7 +170,7 @@ impl Locator {
         [&pack[..], &offset, &checksum, &value_bytes, self.head.bytes()].concat()
     }
 
-    fn decode(body: &[u8]) -> Result<Self, DiskError> {
+    pub fn decode(body: &[u8]) -> Result<Self, DiskError> {
         Self::parse(body).ok_or_else(|| damaged("a bad locator"))
     }
 

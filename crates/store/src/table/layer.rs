@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::format::{Entry, prefix};
 use super::freeing::{Freeing, MANY_CHANGES};
 use super::view::View;
-use crate::{DiskError, Head, Visitor};
+use crate::{CopyVisitor, DiskError, ForCopy, Head, Visitor};
 
 /// A key and its new value; none if it was deleted.
 pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -85,6 +85,22 @@ pub(super) fn scan<'a>(
     merge(layers, view, from, |key, found| match found {
         Found::Changed(value) => Ok(visit(key, value)),
         Found::Stored(entry) => Ok(visit(key, &view.value(key, entry)?)),
+    })
+}
+
+/// The same, but it only locates the values that are in the packs through `last_pack`.
+pub(super) fn scan_for_copy<'a>(
+    layers: impl Iterator<Item = &'a Layer>,
+    view: &'a View,
+    (from, last_pack): (&[u8], u64),
+    visit: CopyVisitor<'_>,
+) -> Result<(), DiskError> {
+    merge(layers, view, from, |key, found| match found {
+        Found::Changed(value) => Ok(visit(key, ForCopy::Value(value))),
+        Found::Stored(Entry::Locator(locator)) if locator.pack <= last_pack => {
+            Ok(visit(key, ForCopy::Locator(locator.encode())))
+        }
+        Found::Stored(entry) => Ok(visit(key, ForCopy::Value(&view.value(key, entry)?))),
     })
 }
 

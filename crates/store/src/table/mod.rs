@@ -60,6 +60,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use huddle_wire::replica::Packed;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
@@ -70,7 +71,7 @@ use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
 use self::space::{DiskSpace, Space};
 use self::view::View;
-use self::writer::{Done, Job, REPACKED_BYTES_MIN, Writer};
+use self::writer::{Done, Extension, Job, REPACKED_BYTES_MIN, Writer};
 use crate::changed_keys::ChangedKeys;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
@@ -368,9 +369,18 @@ impl Table for FileTable {
         self.worker.send(Job::BeginReplacement);
     }
 
-    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Option<Bytes>)>) {
-        self.replacement_bytes += writer::pair_bytes(&pairs);
-        self.worker.send(Job::ExtendReplacement(pairs));
+    fn extend_replacement(&mut self, changes: Vec<(Bytes, Option<Bytes>)>) {
+        self.extend_replacement_with(Vec::new(), changes);
+    }
+
+    fn extend_replacement_with(
+        &mut self,
+        packed: Vec<Packed>,
+        changes: Vec<(Bytes, Option<Bytes>)>,
+    ) {
+        let extension = Extension { packed, changes };
+        self.replacement_bytes += extension.bytes();
+        self.worker.send(Job::ExtendReplacement(extension));
     }
 
     fn finish_replacement(&mut self) -> Ticket {

@@ -8,8 +8,6 @@
 //! with its locator whenever it is read, moved or given to a peer, and LMDB frees no pack whose header is wrong. All
 //! that says which keys exist, and the whole log, has been checked before the replica votes or answers.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -17,10 +15,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::{Entry, Space};
-use super::lmdb_format::PAGE_HEADER_BYTES;
-use super::pack_finder::{PackFinder, PackedValue};
-use super::tree::Cursor;
+use super::format::Entry;
+use super::pack_finder::{PackFinder, PackedValue, last_pack, read_packs};
 use super::view::View;
 use crate::DiskError;
 use crate::context::Context;
@@ -40,13 +36,6 @@ pub(super) struct OpeningPass {
     running: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
 
-/// The packs that were there when the file was opened.
-pub(super) struct UnreadPacks {
-    pub file: File,
-    /// The highest of their numbers.
-    pub last: u64,
-}
-
 /// The pass, as its own thread has it.
 struct Pass {
     latest: Arc<Mutex<View>>,
@@ -63,14 +52,11 @@ impl OpeningPass {
         Ok(())
     }
 
-    pub fn start(
-        context: Arc<Context>,
-        view: View,
-        unread: UnreadPacks,
-    ) -> Result<Self, DiskError> {
+    pub fn start(context: Arc<Context>, view: View) -> Result<Self, DiskError> {
+        let last = last_pack(&view)?;
         let (latest, (sender, dropped)) = (Arc::new(Mutex::new(view)), mpsc::channel());
         let (weak, pass) = (Arc::downgrade(&latest), Pass { latest, dropped });
-        let work = move || pass.run(&unread).unwrap_or_else(|error| context.report(error));
+        let work = move || pass.run(last).unwrap_or_else(|error| context.report(error));
         let thread = thread::Builder::new().name("opening".into()).spawn(work)?;
         Ok(Self { latest: weak, running: Some((sender, thread)) })
     }
@@ -93,7 +79,7 @@ impl Drop for OpeningPass {
 }
 
 impl Pass {
-    fn run(&self, unread: &UnreadPacks) -> Result<(), DiskError> {
+    fn run(&self, last_pack: u64) -> Result<(), DiskError> {
         let Some(view) = self.view_at(Instant::now()) else { return Ok(()) };
         let bytes = view.pages.meta.overflow_pages as f64 * view.pages.meta.page_bytes as f64;
         let rate = CHECKED_BYTES_PER_SECOND.max(bytes / CHECK_TIME_MAX.as_secs_f64());
@@ -108,7 +94,7 @@ impl Pass {
                 None => {
                     due =
                         Instant::now() + Duration::from_secs_f64(PACK_BYTES_PER_STEP as f64 / rate);
-                    next_pack = check_packs(&view, unread, number)?;
+                    next_pack = read_packs(&view, number..=last_pack, PACK_BYTES_PER_STEP)?.1;
                 }
             }
         }
@@ -140,36 +126,4 @@ fn locate(view: &View, from: Bytes) -> Result<Option<Bytes>, DiskError> {
         true => Ok(entries.next_entry()?.map(|(key, _)| key)),
         false => Ok(Some(from)),
     }
-}
-
-/// Checks some packs, and returns the number of the next. An ordinary read gives a failing disk's error, where the
-/// memory map would end the process.
-fn check_packs(view: &View, unread: &UnreadPacks, from: u64) -> Result<Option<u64>, DiskError> {
-    let mut cursor = Cursor::seek(&view.pages, &view.root, Space::Packs, &from.to_be_bytes())?;
-    let (mut packs, mut bytes, mut next) = (Vec::new(), 0, None);
-    while cursor.has_node()?
-        && let node = cursor.node()?
-        && let (Space::Packs, key) = Space::split(&node.name)?
-        && let Some(number) = key.try_into().ok().map(u64::from_be_bytes)
-        && number <= unread.last
-    {
-        if bytes >= PACK_BYTES_PER_STEP {
-            next = Some(number);
-            break;
-        }
-        bytes += node.stored.bytes();
-        if node.in_leaf.is_none() {
-            view.pages.read_ahead(node.stored);
-            packs.push((xxh3_64(key), node.stored));
-        }
-        cursor.step_forward();
-    }
-    let mut contents = Vec::new();
-    for (key_hash, stored) in packs {
-        contents.resize(PAGE_HEADER_BYTES + stored.bytes(), 0);
-        unread.file.read_exact_at(&mut contents, stored.start - PAGE_HEADER_BYTES as u64)?;
-        view.pages.check_header(stored, &contents)?;
-        Entry::check(key_hash, &contents[PAGE_HEADER_BYTES..])?.plain()?;
-    }
-    Ok(next)
 }

@@ -1,10 +1,14 @@
-//! From a locator, which names a pack, to a place in the file.
+//! Finds packs in the file: that of a locator, or all in turn.
 
+use std::ops::RangeInclusive;
+
+use huddle_wire::replica::Packed;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::{Frame, Locator, Space};
+use super::format::{Entry, Frame, Locator, Space};
 use super::pages::Span;
-use super::tree::Cursor;
+use super::tree::{Cursor, Node};
 use super::view::{Place, View};
 use crate::DiskError;
 use crate::error::require;
@@ -72,4 +76,44 @@ impl<'a> PackFinder<'a> {
         self.found.insert(value.pack, pack);
         value.place_in(pack)
     }
+}
+/// The highest number of a pack, or zero.
+pub(super) fn last_pack(View { pages, root, .. }: &View) -> Result<u64, DiskError> {
+    let mut cursor = Cursor::seek(pages, root, Space::Runs, &[])?;
+    // The summary comes before any pack.
+    cursor.step_back()?;
+    Ok(number_of_pack(&cursor.node()?).unwrap_or(0))
+}
+
+/// Reads and checks the first of these packs, until they reach `bytes_min`. Also returns the number of the next.
+pub(super) fn read_packs(
+    View { pages, root, .. }: &View,
+    numbers: RangeInclusive<u64>,
+    bytes_min: usize,
+) -> Result<(Vec<Packed>, Option<u64>), DiskError> {
+    let mut cursor = Cursor::seek(pages, root, Space::Packs, &numbers.start().to_be_bytes())?;
+    let (mut found, mut bytes, mut next) = (Vec::new(), 0, None);
+    while cursor.has_node()?
+        && let node = cursor.node()?
+        && let Some(number) = number_of_pack(&node).filter(|it| it <= numbers.end())
+    {
+        if bytes >= bytes_min.max(1) {
+            next = Some(number);
+            break;
+        }
+        bytes += node.stored.bytes();
+        pages.read_ahead(node.stored);
+        found.push((number, node));
+        cursor.step_forward();
+    }
+    let read = |(number, node): (u64, Node)| {
+        let stored = node.in_leaf.map_or_else(|| pages.read_once(node.stored), Ok)?;
+        let (frames, _) = Entry::check(xxh3_64(&number.to_be_bytes()), &stored)?.plain()?;
+        Ok(Packed::Pack { number, frames: stored.slice_ref(frames) })
+    };
+    Ok((found.into_iter().map(read).collect::<Result<_, DiskError>>()?, next))
+}
+
+fn number_of_pack(node: &Node) -> Option<u64> {
+    node.name.strip_prefix(&[Space::Packs as u8])?.try_into().ok().map(u64::from_be_bytes)
 }

@@ -9,7 +9,8 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
@@ -43,6 +44,7 @@ impl Span {
 /// One commit. Its pages are not reused while this lives.
 pub(super) struct Pages {
     pub meta: Meta,
+    file: Arc<File>,
     /// The address of the file's first byte.
     map_start: usize,
     /// Where the commit's last page ends.
@@ -57,7 +59,7 @@ impl Pages {
     pub fn of_last_commit(
         environment: &Env<WithoutTls>,
         tree: Database<Raw, Raw>,
-        file: &File,
+        file: &Arc<File>,
     ) -> Result<Self, DiskError> {
         let (pin, meta) = (environment.clone().static_read_txn()?, newest_meta(file)?);
         let end = meta.last_page.saturating_add(1).saturating_mul(meta.page_bytes as u64);
@@ -69,7 +71,7 @@ impl Pages {
         let offset = summary_offset(file, &meta)?;
         let map_start = summary.as_ptr().expose_provenance().wrapping_sub(offset as usize);
         require(map_start % rustix::param::page_size() == 0, "the table's summary has moved")?;
-        Ok(Self { meta, map_start, end, _pin: Mutex::new(pin) })
+        Ok(Self { meta, file: file.clone(), map_start, end, _pin: Mutex::new(pin) })
     }
 
     /// The bytes of a span, where later damage to the file can't reach them.
@@ -96,8 +98,17 @@ impl Pages {
         self.check_header(stored, &header)
     }
 
+    /// Copies a value that has pages of its own, and checks their header. This is an ordinary read, so it gives a
+    /// failing disk's error, and the kernel doesn't take the pages for ones that are in use.
+    pub fn read_once(&self, stored: Span) -> Result<Bytes, DiskError> {
+        let mut contents = vec![0; PAGE_HEADER_BYTES + stored.bytes()];
+        self.file.read_exact_at(&mut contents, stored.start - PAGE_HEADER_BYTES as u64)?;
+        self.check_header(stored, &contents)?;
+        Ok(Bytes::from(contents).slice(PAGE_HEADER_BYTES..))
+    }
+
     /// Checks the header that precedes a value on pages of its own.
-    pub fn check_header(&self, stored: Span, header: &[u8]) -> Result<(), DiskError> {
+    fn check_header(&self, stored: Span, header: &[u8]) -> Result<(), DiskError> {
         let (start, page_bytes) =
             (stored.start - PAGE_HEADER_BYTES as u64, self.meta.page_bytes as u64);
         let is_sound = number(header, 0, 8)? == start / page_bytes

@@ -3,17 +3,20 @@
 //! After each read the thread pauses for as long as that read took. So it uses at most half of one
 //! core or of the disk's time, and less of the disk the busier that is.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use huddle_wire::replica::Packed;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{self, Layer};
+use super::pack_finder::{last_pack, read_packs};
 use super::view::View;
 use crate::context::Context;
 use crate::worker::Worker;
-use crate::{Snapshot, SnapshotRead, Visitor};
+use crate::{CopyVisitor, Snapshot, SnapshotRead, Visitor};
 
 /// The longest such pause. Derived: with a read as long, it is within the 100 ms after which a peer
 /// asks again.
@@ -64,8 +67,18 @@ impl Snapshot for FileSnapshot {
         self.context.or_stop(layer::scan(layers, &self.view, from, visit));
     }
 
-    fn prefetch(&self, from: &[u8], bytes: usize) {
-        self.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
+    fn last_pack(&self) -> u64 {
+        self.context.or_stop(last_pack(&self.view))
+    }
+
+    fn packs(&self, numbers: RangeInclusive<u64>, bytes: usize) -> (Vec<Packed>, Option<u64>) {
+        self.context.or_stop(read_packs(&self.view, numbers, bytes))
+    }
+
+    fn scan_for_copy(&self, from: &[u8], last_pack: u64, bytes: usize, visit: CopyVisitor<'_>) {
+        let (layers, view) = (self.layers.iter().map(|layer| &**layer), &self.view);
+        self.context.or_stop(view.entries_from(from).and_then(|it| it.prefetch(last_pack, bytes)));
+        self.context.or_stop(layer::scan_for_copy(layers, view, (from, last_pack), visit));
     }
 
     fn read_in_background(&mut self, read: SnapshotRead) {

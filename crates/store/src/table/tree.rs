@@ -18,6 +18,8 @@ use super::pages::{Pages, Span};
 use crate::DiskError;
 use crate::error::{damaged, require};
 
+/// The most leaves that a scan asks the disk for at once. Guessed: they fill its queue.
+const LEAVES_AHEAD_MAX: usize = 64;
 /// A leaf's node has this flag if it stores only the number of the first page of its value.
 const ON_OWN_PAGES: u16 = 1;
 
@@ -50,6 +52,8 @@ pub(super) struct Cursor<'a> {
     root: &'a ExpectedPage,
     /// The place taken in each page from the root to the leaf.
     path: [u16; DEPTH_MAX],
+    /// How many leaves it has left behind.
+    leaves_passed: usize,
 }
 
 /// A name to search for.
@@ -195,7 +199,8 @@ impl<'a> Cursor<'a> {
     ) -> Result<Self, DiskError> {
         let sought = Sought::new(space, key);
         let (leaf, path) = descend(root, &sought)?;
-        Self { pages, leaf: leaf.read_checked(pages)?, root, path }.search_leaf(&sought)
+        Self { pages, leaf: leaf.read_checked(pages)?, root, path, leaves_passed: 0 }
+            .search_leaf(&sought)
     }
 
     /// The same, if `is_cached` holds for the leaf, and for the one beside it if the name is absent from its
@@ -214,8 +219,8 @@ impl<'a> Cursor<'a> {
         if !is_cached(leaf) {
             return Ok(None);
         }
-        let found =
-            Self { pages, leaf: leaf.read_checked(pages)?, root, path }.search_leaf(&sought)?;
+        let found = Self { pages, leaf: leaf.read_checked(pages)?, root, path, leaves_passed: 0 }
+            .search_leaf(&sought)?;
         let step = match found.place() {
             0 if sought.order_of(found.leaf.parts(0)?.1).is_ne() => -1,
             end if end == found.leaf.node_count() => 1,
@@ -291,6 +296,19 @@ impl<'a> Cursor<'a> {
         self.path[..level].iter().fold(self.root, |page, &it| &page.children()[usize::from(it)])
     }
 
+    /// Leaves lie all over the file, so a scan would wait for the disk once for each. The longer it has gone on, the
+    /// more it asks for when its next leaf isn't cached. A look at a neighbour asks for none.
+    fn read_ahead(&mut self) {
+        let count = LEAVES_AHEAD_MAX.min(4 * self.leaves_passed);
+        self.leaves_passed += 1;
+        let parent = self.leaf_level() - 1;
+        let leaves = &self.page_at(parent).children()[self.path[parent].into()..];
+        let spans = leaves.iter().take(count).map(|leaf| Page::span(self.pages, leaf.number));
+        if spans.clone().next().is_some_and(|next| self.pages.cached_pages(next).contains(&false)) {
+            spans.for_each(|span| self.pages.read_ahead(span));
+        }
+    }
+
     /// Moves to the nearest node of the next leaf in a direction, and says whether there is one.
     fn change_leaf(&mut self, direction: Ordering) -> Result<bool, DiskError> {
         let nearest = |count: usize| if direction.is_lt() { count as u16 - 1 } else { 0 };
@@ -301,6 +319,9 @@ impl<'a> Cursor<'a> {
             self.path[turn] = place;
             for level in turn + 1..self.leaf_level() {
                 self.path[level] = nearest(self.page_at(level).children().len());
+            }
+            if direction.is_gt() {
+                self.read_ahead();
             }
             self.leaf = self.page_at(self.leaf_level()).read_checked(self.pages)?;
             self.path[self.leaf_level()] = nearest(self.leaf.node_count());

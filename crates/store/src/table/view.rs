@@ -225,20 +225,23 @@ fn checked_pair(node: &Node) -> Result<Option<Pair>, DiskError> {
 }
 
 impl Entries<'_> {
-    /// Asks the kernel for the next `bytes` of values, without touching them. They may lie all
+    /// Asks the kernel for the next `bytes` of values in packs beyond `last_pack`, without touching them. They may lie all
     /// over the file, so a scan would otherwise wait for the disk once for each. If the first of them
     /// are all in the cache, it takes the others to be.
-    pub fn prefetch(mut self, mut bytes: usize) -> Result<(), DiskError> {
+    pub fn prefetch(mut self, last_pack: u64, mut bytes: usize) -> Result<(), DiskError> {
         let (pages, mut cached, mut is_cold) = (&self.view.pages, 0, false);
         while cached < SAMPLED_VALUES
             && let Some((key, entry)) = self.next_entry()?
         {
-            if let Entry::Locator(locator) = entry {
+            let mut value_bytes = entry.head().value_bytes;
+            if entry.locator().is_some_and(|it| it.pack <= last_pack) {
+                value_bytes = size_of::<Locator>();
+            } else if let Entry::Locator(locator) = entry {
                 let frame = self.view.place_in_pack(&key, &locator)?.frame;
                 is_cold = is_cold || pages.cached_pages(frame).contains(&false);
                 if is_cold { pages.read_ahead(frame) } else { cached += 1 }
             }
-            let Some(left) = bytes.checked_sub(key.len() + entry.head().value_bytes) else { break };
+            let Some(left) = bytes.checked_sub(key.len() + value_bytes) else { break };
             bytes = left;
         }
         Ok(())

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use huddle_base::SeededSet;
+use huddle_wire::replica::Packed;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;
@@ -35,8 +36,23 @@ pub(super) enum Job {
     /// Packs the groups that reads have made, without a change to any pair.
     Repack,
     BeginReplacement,
-    ExtendReplacement(Vec<(Bytes, Option<Bytes>)>),
+    ExtendReplacement(Extension),
     FinishReplacement(Ticket),
+}
+
+/// More of a replacement.
+pub(super) struct Extension {
+    pub packed: Vec<Packed>,
+    pub changes: Vec<(Bytes, Option<Bytes>)>,
+}
+
+impl Extension {
+    pub fn bytes(&self) -> usize {
+        let changed = |(key, value): &(Bytes, Option<Bytes>)| {
+            key.len() + value.as_ref().map_or(0, Bytes::len)
+        };
+        self.packed.iter().map(Packed::bytes).chain(self.changes.iter().map(changed)).sum()
+    }
 }
 
 pub(super) enum Done {
@@ -96,14 +112,16 @@ impl Writer {
                 Job::BeginReplacement => {
                     self.replacement.take().map(TableFile::remove).transpose()?;
                 }
-                Job::ExtendReplacement(mut pairs) => {
+                Job::ExtendReplacement(first) => {
+                    let mut extensions = vec![first];
                     while let Some(Job::ExtendReplacement(more)) =
                         jobs.next_if(|job| matches!(job, Job::ExtendReplacement(_)))
                     {
-                        pairs.extend(more);
+                        extensions.push(more);
                     }
-                    self.replacement = Some(self.replacement_with(&pairs)?);
-                    self.tell(Done::Stored { replacement_bytes: pair_bytes(&pairs) });
+                    self.replacement = Some(self.replacement_with(&extensions)?);
+                    let replacement_bytes = extensions.iter().map(Extension::bytes).sum();
+                    self.tell(Done::Stored { replacement_bytes });
                 }
                 Job::FinishReplacement(ticket) => {
                     let replacement = self.replacement_with(&[])?;
@@ -179,10 +197,8 @@ impl Writer {
         })
     }
 
-    fn replacement_with(
-        &mut self,
-        pairs: &[(Bytes, Option<Bytes>)],
-    ) -> Result<TableFile, DiskError> {
+    /// With no extension, it is complete.
+    fn replacement_with(&mut self, extensions: &[Extension]) -> Result<TableFile, DiskError> {
         let mut replacement = match self.replacement.take() {
             Some(replacement) => replacement,
             None => {
@@ -196,7 +212,11 @@ impl Writer {
         replacement.commit(self.next_commits(), |commit| {
             // They come in order, so they share their leaves already.
             commit.defer_nothing();
-            commit.change_all(pairs.iter().map(|(key, value)| (&key[..], value.as_deref())))
+            extensions.iter().try_for_each(|Extension { packed, changes }| {
+                commit.keep_packs();
+                packed.iter().try_for_each(|packed| commit.put_copied(packed))?;
+                commit.change_all(changes.iter().map(|(key, value)| (&key[..], value.as_deref())))
+            })
         })?;
         Ok(replacement)
     }
@@ -221,8 +241,4 @@ impl Writer {
 /// What the layers, oldest first, have done to a key.
 fn changed<'a>(layers: &'a [Arc<Layer>], key: &[u8], key_hash: u64) -> Changed<'a> {
     layers.iter().rev().find_map(|layer| layer.get(key, key_hash))
-}
-
-pub(super) fn pair_bytes(pairs: &[(Bytes, Option<Bytes>)]) -> usize {
-    pairs.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
 }
