@@ -21,6 +21,7 @@ import re
 import shutil
 import signal
 import statistics
+import subprocess
 import sys
 import threading
 import time
@@ -159,6 +160,11 @@ class Cell:
         lab.wait_until(lambda: lab.is_ok(f"http://{server['http']}/ready"), "the server", 3600)
         print(f"{name}: ready in {time.monotonic() - began:.1f} s, with {table_bytes(server) / 1e9:.1f} GB", flush=True)
 
+    def back_up(self) -> None:
+        began, command = time.monotonic(), [self.options.program, "backup", "--gateway", self.cluster.addresses]
+        subprocess.run([*command, "--to", "-"], stdout=subprocess.DEVNULL, check=True)
+        print(f"backed up in {time.monotonic() - began:.1f} s", flush=True)
+
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -171,6 +177,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=1200)
     parser.add_argument("--death-seconds", type=int, default=120)
     parser.add_argument("--rebuild-seconds", type=int, default=0, help="of load, while that replica is then rebuilt")
+    parser.add_argument("--backup-seconds", type=int, default=0, help="of load, while a backup is then thrown away")
     parser.add_argument("--program", default=lab.PROGRAM)
     return parser.parse_args()
 
@@ -206,6 +213,8 @@ def main() -> None:
             cluster.restarted[victim["id"]].wait()
             shutil.rmtree(victim["dir"])
             cell.play("rebuild", options.rebuild_seconds, lambda: cell.comes_back("rebuilt", victim, group.add), victim)
+        if options.backup_seconds:
+            cell.play("backup", options.backup_seconds, cell.back_up)
     sys.exit(cell.wrong_answers > 0 or not held)
 
 

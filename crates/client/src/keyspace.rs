@@ -1,19 +1,16 @@
-//! The calls that concern a whole database: scanning, counting and flushing it.
+//! The calls that concern a whole database: scanning and flushing it.
 //!
-//! Scans and counts are built from pages, which homes list in the order of the keys' hashes. So a key that
+//! Scans are built from pages, which homes list in the order of the keys' hashes. So a key that
 //! exists from the start of a scan to its end is returned exactly once, however items and slots
 //! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
 use bytes::Bytes;
 use huddle_wire::CellId;
-use huddle_wire::control::{Control, Notice};
 use huddle_wire::item::{Kind, Projection, Value};
-use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
-use tokio::task::JoinSet;
+use huddle_wire::keyspace::{Cursor, Database, List, Page, unqualified};
 
 use crate::crowded::Position;
 use crate::driver::Call;
-use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::{Client, Error, Flush, Glob};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
@@ -146,35 +143,6 @@ impl Client {
         Ok(all)
     }
 
-    /// How many keys a whole scan of this database gives. It keeps one page at a time, and takes as
-    /// long as that scan. [`Self::key_counts`] is quick, and not exact.
-    pub async fn key_count(&self) -> Result<u64, Error> {
-        let options = ScanOptions::default();
-        let (mut scan, mut count) = (self.whole_scan(&options), 0);
-        while let Some(keys) = scan.next_page().await? {
-            count += keys.len() as u64;
-        }
-        Ok(count)
-    }
-
-    /// The sum of the cells' running counts, for each database. It is off by the items that are
-    /// between two cells, and includes those whose expiry has only just passed.
-    pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
-        self.pass_guard().await?;
-        let mut asking = JoinSet::new();
-        for cell in self.stocked_cells() {
-            asking.spawn(self.clone().key_counts_of(cell));
-        }
-        let mut totals = [KeyCount::default(); DATABASES];
-        for counts in asking.join_all().await {
-            for (total, count) in totals.iter_mut().zip(counts?) {
-                total.keys = total.keys.saturating_add(count.keys);
-                total.expiring = total.expiring.saturating_add(count.expiring);
-            }
-        }
-        Ok(totals)
-    }
-
     /// Deletes every key of this database, each at some instant during the call. A key that is
     /// written meanwhile may stay. After [`Error::Unknown`] some keys may be left, and a delete may
     /// yet be applied; after any other error nothing was deleted.
@@ -197,17 +165,6 @@ impl Client {
     pub(crate) async fn pass_guard(&self) -> Result<(), Error> {
         let page = self.call(|caller| Call::List(list_from(Cursor::END, None, 1), caller)).await?;
         page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))
-    }
-
-    async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
-        match self
-            .ask_needed_leader(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT)
-            .await
-        {
-            Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
-            _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
-            _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
-        }
     }
 
     pub(crate) async fn list(&self, list: &List) -> Result<Page, Error> {

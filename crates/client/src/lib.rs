@@ -6,6 +6,7 @@ mod commands;
 mod commit;
 mod connections;
 mod contacts;
+mod counting;
 mod crowded;
 mod dialer;
 mod driver;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_store::Table;
 use huddle_wire::KeyHash;
-use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
+use huddle_wire::keyspace::{Calm, DATABASES, Database, KeyCount};
 
 use super::layout::{Header, ItemKey, Section, scan_keys};
 use super::{Applier, State, Totals};
@@ -64,6 +64,21 @@ impl ExpiryPlace {
 }
 
 impl State {
+    /// None if a key that it counts may be gone at `wall_time`, or one that it doesn't count may be its own.
+    pub fn calm(&self, wall_time: UnixMillis) -> Option<Calm> {
+        let totals = &self.totals;
+        let has_due_keys = self.expiry_floor.expires_at <= wall_time
+            && totals.key_counts.iter().any(|it| it.expiring > 0);
+        let is_busy = !self.incoming.is_empty()
+            || !self.flushes.open.is_empty()
+            || totals.recovery.is_under_way();
+        (!has_due_keys && !is_busy).then(|| Calm {
+            staged: totals.moves_staged,
+            released: totals.permits.moved_total.wrapping_sub(self.paid_for_copies),
+            targets: self.targets(),
+        })
+    }
+
     /// The keys of the first `count_max` items whose expiry is before `wall_time`, and that aren't locked.
     pub fn due_keys(
         &mut self,

@@ -5,13 +5,13 @@
 //! when it reaches the log, and so mostly passes while it is being synced. It changes no result.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_commands::needs_value;
 use huddle_state::{Command, ItemKey, Section, missing_records};
-use huddle_store::{Fetch, HEADS_ONLY, Table};
+use huddle_store::{Fetch, HEADS_ONLY, Lookup, Table};
 
 /// Guessed. Work beyond this is done without a fetch.
 const FETCHES_MAX: usize = 256;
@@ -53,15 +53,26 @@ impl Fetching {
         missing.map_or(Ok(()), |fetch| Err(self.start(|| Some(fetch))))
     }
 
-    /// The same, for records of any item sections.
-    pub fn fetch_from<'k>(
+    /// If any of these records isn't in memory, has them fetched and then read on that thread, as they are now. The
+    /// table learns nothing from it.
+    pub fn read_if_cold<'k, T: Send + 'static>(
         &mut self,
-        table: &dyn Table,
+        table: &mut dyn Table,
         keys: impl ExactSizeIterator<Item = (Section, &'k [u8])>,
-    ) -> Option<Awaited> {
+        read: impl FnOnce(&dyn Lookup) -> T + Send + 'static,
+    ) -> Option<mpsc::Receiver<T>> {
         let mut names =
             keys.map(|(section, key)| ItemKey::new(key).within(section, <[u8]>::to_vec));
-        self.start(|| Some(table.missing(&mut names, FETCHED_BYTES_MAX)?.without_learning()))
+        let (sender, result) = mpsc::channel();
+        let fetch_and_read = || {
+            let fetch = table.missing(&mut names, FETCHED_BYTES_MAX)?.without_learning();
+            let frozen = table.freeze();
+            Some(Fetch::new(move || {
+                fetch.run();
+                _ = sender.send(read(&*frozen));
+            }))
+        };
+        self.start(fetch_and_read).map(|_| result)
     }
 
     fn start(&mut self, missing: impl FnOnce() -> Option<Fetch>) -> Option<Awaited> {

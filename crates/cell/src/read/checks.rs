@@ -202,12 +202,15 @@ impl Reading<'_> {
     }
 
     /// Answers a scan or a count from the table as it is.
-    pub(super) fn answer_about_all(&mut self, question: Question) {
+    pub(super) fn answer_about_all(&mut self, now: Time, question: Question) {
         match question {
             Question::List(requester, list) => listing::list(self.context, requester, &list),
             Question::CountKeys(Requester { connection, id, .. }) => {
-                let counts = Box::new(self.context.state.totals.key_counts);
-                self.context.notify(connection, Notice::KeyCounts { id, counts });
+                let (context, state) = (&self.context, &self.context.state);
+                let time = context.clock.at(now).through(state.time.unwrap_or_default().reached);
+                let calm = state.calm(time.latest).filter(|_| !context.is_reconciling());
+                let counts = Box::new(state.totals.key_counts);
+                self.context.notify(connection, Notice::KeyCounts { id, counts, calm });
             }
             _ => unreachable!("it is about some keys only"),
         }

@@ -121,7 +121,7 @@ impl Reading<'_> {
         let index = replica.in_effect();
         let is_free = index <= replica.applied() && !shares.has_any_through(index);
         if is_free || planted::is_on(Bug::ScanPastLock) {
-            return self.answer_about_all(question);
+            return self.answer_about_all(now, question);
         }
         if !self.locked_out.has_room() {
             return self.give_up(question, Refusal::Blocked);
@@ -175,7 +175,7 @@ impl Reading<'_> {
                     if is_overdue { PendingKeys::AskLeader } else { PendingKeys::Answer };
                 self.serve_unlocked(now, requester, &read, pending_keys)
             }
-            question if is_free => self.answer_about_all(question),
+            question if is_free => self.answer_about_all(now, question),
             question => self.give_up(question, Refusal::Blocked),
         }
     }

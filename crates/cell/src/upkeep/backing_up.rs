@@ -3,6 +3,8 @@
 //! Nothing here is trusted, and a new leader starts from the state (`state::backup`). It goes on with
 //! a backup whose cut was confirmed, and holds no commit back for any other.
 
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +13,7 @@ use huddle_base::{Time, UnixMillis};
 use huddle_state::{
     BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, PageReader, Record, State,
 };
+use huddle_store::Lookup;
 use huddle_wire::backup::{
     BackupId, BackupReply, BackupRequest, GRACE_MAX, Lapse, PAUSE_MAX, SILENCE_MAX, Standing,
 };
@@ -19,7 +22,6 @@ use huddle_wire::dump::LOAD_ENTRIES_MAX;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
 
 use crate::log::context::Context;
-use crate::log::fetching::Awaited;
 use crate::log::proposal::Requester;
 use crate::upkeep::announced_loads::AnnouncedLoads;
 
@@ -45,8 +47,8 @@ struct Waiting {
     requester: Requester,
     id: BackupId,
     request: BackupRequest,
-    /// That of a page's values.
-    fetch: Option<Awaited>,
+    /// A page whose values are being read from the disk, on another thread.
+    cold_page: Option<Receiver<BackupReply>>,
     is_new: bool,
 }
 
@@ -84,7 +86,7 @@ impl BackingUp {
     ) {
         match self.waiting.len() < WAITING_MAX {
             true => {
-                self.waiting.push(Waiting { requester, id, request, fetch: None, is_new: true })
+                self.waiting.push(Waiting { requester, id, request, cold_page: None, is_new: true })
             }
             false => reply(context, requester, BackupReply::NotYet),
         }
@@ -144,7 +146,7 @@ impl BackingUp {
         &mut self,
         now: Time,
         context: &mut Context,
-        Waiting { id, request, fetch, is_new, .. }: &mut Waiting,
+        Waiting { id, request, cold_page, is_new, .. }: &mut Waiting,
         wall_time: UnixMillis,
     ) -> Option<BackupReply> {
         use {BackupRequest as Request, BackupStage as Stage};
@@ -226,16 +228,17 @@ impl BackingUp {
                 BackupReply::Resumed { targets: context.state.targets() }
             }
             (Request::Page { from, to, after }, Some(Stage::Confirmed(cut))) => {
-                if fetch.as_ref().is_some_and(|it| !it.has_ended()) {
-                    return None;
+                match cold_page.as_ref().map(Receiver::try_recv) {
+                    Some(Ok(page)) => return Some(page),
+                    Some(Err(TryRecvError::Empty)) => return None,
+                    Some(Err(TryRecvError::Disconnected)) | None => {}
                 }
-                let plan = plan_page(context, cut, (*from, *to), after.as_deref());
-                if fetch.is_none() {
-                    let keys = plan.items.iter().map(|(section, key)| (*section, &key[..]));
-                    *fetch = context.fetching.fetch_from(context.replica.table(), keys);
-                    fetch.is_none().then_some(())?;
-                }
-                read_page(context, plan)
+                let plan = Arc::new(plan_page(context, cut, (*from, *to), after.as_deref()));
+                let keys = plan.items.iter().map(|(section, key)| (*section, &key[..]));
+                let (table, shared) = (context.replica.table_mut(), Arc::clone(&plan));
+                *cold_page =
+                    context.fetching.read_if_cold(table, keys, move |it| read_page(it, &shared));
+                cold_page.is_none().then(|| read_page(context.replica.table(), &plan))?
             }
             (&Request::KeepFor { seconds }, Some(Stage::Confirmed(_))) => {
                 self.grace = Duration::from_secs(seconds.into()).clamp(SILENCE_MAX, GRACE_MAX);
@@ -293,15 +296,15 @@ fn plan_page(
     }
 }
 
-fn read_page(context: &Context, PagePlan { items, last }: PagePlan) -> BackupReply {
-    let read = |(section, key): (_, Bytes)| {
-        let (table, item) = (context.replica.table(), ItemKey::new(&key));
+fn read_page(table: &dyn Lookup, PagePlan { items, last }: &PagePlan) -> BackupReply {
+    let read = |&(section, ref key): &(_, Bytes)| {
+        let item = ItemKey::new(key);
         let record = item.within(section, |name| table.get(name));
         let record = record.map(|record| PageReader::at_cut(table, item).whole_record(record));
         let value = record.and_then(|record| Record::into_value(record).ok()?);
-        (key, value.expect("the plan has just found it"))
+        (key.clone(), value.expect("the plan has just found it"))
     };
-    BackupReply::Page { items: items.into_iter().map(read).collect(), last }
+    BackupReply::Page { items: items.iter().map(read).collect(), last: last.clone() }
 }
 
 fn reply(context: &mut Context, Requester { connection, id, .. }: Requester, reply: BackupReply) {

@@ -157,7 +157,11 @@ pub enum Notice {
         move_price: f32,
     },
     /// How many keys of each database the cell owns.
-    KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]> },
+    KeyCounts {
+        id: RequestId,
+        counts: Box<[KeyCount; DATABASES]>,
+        calm: Option<crate::keyspace::Calm>,
+    },
     /// The server's own state, and what holds it up.
     Status { id: RequestId, status: ServerStatus, waits: Vec<Wait> },
     /// What `huddle recover` needs to know of the server.

@@ -129,6 +129,18 @@ pub struct KeyCount {
     pub expiring: u64,
 }
 
+/// Said by a cell whose count is of just the keys that it would say exist, and to which no item is on its way. If it
+/// says the same again, it has taken in no item since, and given none away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calm {
+    /// How many moves to it have ever begun.
+    pub staged: u64,
+    /// How many items it has ever given away.
+    pub released: u64,
+    /// The cells that it may have given any to.
+    pub targets: Vec<crate::CellId>,
+}
+
 /// A place in the order of keys' hashes: the top 48 bits of one. It is the same on every gateway,
 /// and is exact even in a client that holds numbers as doubles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

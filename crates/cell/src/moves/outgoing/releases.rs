@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, probe};
-use huddle_state::{Command, NO_VERSION, State, Step};
+use huddle_state::{NO_VERSION, State, Step};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::policy::Reason;
