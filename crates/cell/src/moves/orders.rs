@@ -20,6 +20,7 @@ use super::Leader;
 use super::incoming::share_bytes;
 use super::outgoing::Route;
 use crate::log::context::Context;
+use crate::log::fetching::Awaited;
 use crate::log::proposal::Requester;
 
 /// How long an order waits for permits. Items whose move hasn't begun by then stay. Guessed: long
@@ -45,6 +46,8 @@ struct Order {
     requester: Requester,
     target: CellId,
     waiting: Vec<Bytes>,
+    /// That of its records. Until it has ended, any of the keys may be another cell's.
+    fetch: Option<Awaited>,
     until: Time,
     open_moves: u32,
     offered_bytes: u64,
@@ -61,10 +64,18 @@ impl Leader {
         target: CellId,
         keys: Vec<Bytes>,
     ) {
-        let (mut waiting, not_owned) = sort_out(context, keys);
         let stage = context.stage_of(target);
         let is_open = target != context.state.id && stage != Some(CellStage::Removed);
-        if !is_open || context.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
+        let may_move =
+            is_open && !context.map.settings.moves_paused && self.orders.queue.len() < ORDERS_MAX;
+        let are_valid = keys.iter().all(|key| key.len() <= QUALIFIED_KEY_BYTES_MAX);
+        let names = keys.iter().map(|key| &key[..]);
+        let fetch = (may_move && are_valid)
+            .then(|| context.fetching.fetch(context.replica.table(), names))
+            .flatten();
+        let (mut waiting, not_owned) =
+            if fetch.is_some() { (keys, Vec::new()) } else { sort_out(context, keys) };
+        if !may_move {
             waiting.clear();
         }
         if waiting.is_empty() {
@@ -78,6 +89,7 @@ impl Leader {
             requester,
             target,
             waiting,
+            fetch,
             until: now + map_wait + PERMIT_WAIT,
             open_moves: 0,
             offered_bytes: 0,
@@ -100,6 +112,7 @@ impl Leader {
         for position in 0..self.orders.queue.len() {
             let target = self.orders.queue[position].target;
             if context.stage_of(target) != Some(CellStage::Active)
+                || self.orders.queue[position].fetch.is_some()
                 || self.orders.backoff_until.contains_key(&target)
                 || self.orders.bytes_ahead_of(position) > share_bytes
             {
@@ -161,6 +174,10 @@ impl Orders {
 
     pub fn answer(&mut self, now: Time, context: &mut Context) {
         self.queue.retain_mut(|order| {
+            if order.fetch.take_if(|it| it.has_ended() || now >= order.until).is_some() {
+                (order.waiting, order.not_owned) =
+                    sort_out(context, std::mem::take(&mut order.waiting));
+            }
             if now >= order.until {
                 order.waiting.clear();
             }

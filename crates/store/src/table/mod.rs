@@ -83,6 +83,8 @@ use crate::{
 
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
 const REPACK_WAIT: Duration = Duration::from_secs(1);
+/// Derived in journal/cold-cells.md: a full cell is then packed within an hour.
+const COLD_PAUSE_SHORTENING: u32 = 4;
 /// Guessed: a starved processor takes so many steps in a second, and a failing disk doesn't.
 const STEPS_PER_STRIDE: u64 = 4096;
 
@@ -119,7 +121,8 @@ enum Repacking {
     Running {
         since: Instant,
     },
-    /// For as long as the last one took, so that they take half of the writer's time at most.
+    /// For as long as the last one took, so that they take half of the writer's time at most. A cold table
+    /// pauses less, since its scattered reads cost far more than packing them.
     Paused {
         until: Instant,
     },
@@ -302,7 +305,8 @@ impl Table for FileTable {
                 Done::Repacked(view) => {
                     self.view = view;
                     if let Repacking::Running { since } = self.repacking {
-                        let until = Instant::now() + since.elapsed();
+                        let shortening = if self.is_cold() { COLD_PAUSE_SHORTENING } else { 1 };
+                        let until = Instant::now() + since.elapsed() / shortening;
                         self.repacking = Repacking::Paused { until };
                     }
                 }
