@@ -122,7 +122,8 @@ class Cell:
 
     def play(self, name: str, seconds: int, event: Callable[[], object] = int, spared: Server | None = None) -> bool:
         """Prints the figures, without those of the `spared` server, and says whether the target held."""
-        servers, rate, readings = [it for it in self.servers if it is not spared], self.options.rate, []
+        servers, readings = [it for it in self.servers if it is not spared], []
+        rate = self.options.learn_rate if name == "learning" else self.options.rate
 
         def on_line(line: str) -> None:
             if found := re.match(r"measuring +(\d+)", line):
@@ -174,6 +175,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory", type=float, default=0.5, help="a server's memory, as a share of its fresh table")
     parser.add_argument("--memory-group", type=Path, default=default_parent(), help="a control group to work under")
     parser.add_argument("--learn", type=int, default=3600, help="seconds of load before those that are judged")
+    parser.add_argument("--learn-rate", type=int, default=750, help="three servers share one disk here, so a third")
     parser.add_argument("--seconds", type=int, default=1200)
     parser.add_argument("--death-seconds", type=int, default=120)
     parser.add_argument("--rebuild-seconds", type=int, default=0, help="of load, while that replica is then rebuilt")

@@ -96,7 +96,7 @@ impl Cell {
             }
             (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now, from),
             (CellMessage::Packed { names, is_cold }, _) => {
-                self.packing.handle_advice(now, context, &names, is_cold);
+                self.packing.handle_advice(now, context, names, is_cold);
             }
             (CellMessage::Starved { share_per_mille }, _) => {
                 self.starvation.handle_starved(now, context, from, share_per_mille);

@@ -21,7 +21,7 @@ use super::{Applied, Applier, Outgoing, State};
 /// Derived: a part is at most about 1 MiB, as a write is.
 pub const PART_KEYS_MAX: usize = 2048;
 /// What a handover releases at once. Measured: see journal/cold-cells.md. Logs depend on both.
-pub const SHORT_PART_KEYS_MAX: usize = 512;
+pub const SHORT_PART_KEYS_MAX: usize = 768;
 
 type Part = Vec<(Bytes, Pointer)>;
 

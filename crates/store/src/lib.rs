@@ -238,7 +238,7 @@ pub trait Lookup {
 }
 
 /// Keys whose values should lie together.
-pub type Group = Vec<Box<[u8]>>;
+pub type Group = huddle_wire::keys::Keys;
 
 /// A table as it was at one instant, which any thread may read.
 pub type FrozenTable = Arc<dyn Lookup + Send + Sync>;

@@ -21,10 +21,10 @@ pub(crate) struct Packing {
 
 impl Packing {
     pub fn advance(&self, now: Time, context: &mut Context) {
-        while let Some(group) = context.replica.table_mut().poll_packing_advice() {
+        while let Some(names) = context.replica.table_mut().poll_packing_advice() {
             let is_cold = context.replica.table().is_cold();
             if is_cold || now < self.has_cold_peer_until {
-                let (me, names) = (context.config.me, Keys::from_iter(group));
+                let me = context.config.me;
                 for peer in context.replica.seats().servers.into_iter().filter(|&it| it != me) {
                     context.send(peer, CellMessage::Packed { names: names.clone(), is_cold });
                 }
@@ -32,10 +32,10 @@ impl Packing {
         }
     }
 
-    pub fn handle_advice(&mut self, now: Time, context: &mut Context, names: &Keys, is_cold: bool) {
+    pub fn handle_advice(&mut self, now: Time, context: &mut Context, names: Keys, is_cold: bool) {
         if is_cold {
             self.has_cold_peer_until = now + COLD_PEER_LASTS;
         }
-        context.replica.table_mut().take_packing_advice(names.iter().map(Box::from).collect());
+        context.replica.table_mut().take_packing_advice(names);
     }
 }

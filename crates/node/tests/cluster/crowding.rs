@@ -147,7 +147,7 @@ fn a_slot_of_many_keys_is_handed_over_in_short_parts() {
     order(&mut shop, Order::DrainCell(home)).unwrap();
     shop.run(seconds(60));
     assert_ne!(shop.map().home(KeyHash::of(&twin(0))), home);
-    assert_eq!(most_keys.get(), 512);
+    assert_eq!(most_keys.get(), 768);
     shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
     read_twins(&mut shop, 0..KEYS);
 }

@@ -4,7 +4,8 @@
 //! send its reads to cold, scattered values. So a table lists each group that it packs. Any advice may be lost, and a
 //! rebuilt peer has heard none, so the table also lists a few reads that found their values together: *reminders*.
 //!
-//! A table that is advised packs only the values that it finds scattered, and doesn't pass the advice on.
+//! A table that is advised packs only the values that it finds scattered, and doesn't pass the advice on. Its own groups
+//! come first, since they relieve its disk at once, so advice may wait until all of those are packed.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -13,8 +14,9 @@ use std::time::{Duration, Instant};
 
 use crate::Group;
 
-/// Guessed: about 10 MB, and a minute's packing. Further advice is dropped.
-const WAITING_KEYS_MAX: usize = 1 << 18;
+/// A queue may always hold this much. Guessed: many commits' advice.
+const QUEUE_BYTES_MIN: usize = 4 << 20;
+
 /// Reminders name as many bytes in this time as the table's packs have. Guessed.
 const REMINDING_ROUND: Duration = Duration::from_secs(3600);
 
@@ -31,6 +33,7 @@ pub(super) struct Advice {
 pub(super) struct Groups {
     waiting: Mutex<VecDeque<Group>>,
     keys: AtomicUsize,
+    bytes: AtomicUsize,
 }
 
 impl Default for Advice {
@@ -47,7 +50,7 @@ impl Advice {
         if now >= self.next_reminder.load(Ordering::Relaxed) {
             let wait = REMINDING_ROUND.mul_f64(share().min(1.0));
             self.next_reminder.store(now + wait.as_micros() as u64, Ordering::Relaxed);
-            self.for_peers.push(keys.iter().map(|&key| key.into()).collect());
+            self.for_peers.push(keys.iter().collect(), 0);
         }
     }
 }
@@ -58,10 +61,13 @@ impl Groups {
         self.keys.load(Ordering::Relaxed)
     }
 
-    pub fn push(&self, group: Group) {
+    /// Drops the group if they take `bytes_max` already.
+    pub fn push(&self, group: Group, bytes_max: usize) {
         let mut waiting = self.waiting.lock().expect("nothing panics under this lock");
-        if !group.is_empty() && self.keys() + group.len() <= WAITING_KEYS_MAX {
+        if !group.is_empty() && self.bytes.load(Ordering::Relaxed) < bytes_max.max(QUEUE_BYTES_MIN)
+        {
             self.keys.fetch_add(group.len(), Ordering::Relaxed);
+            self.bytes.fetch_add(memory_bytes(&group), Ordering::Relaxed);
             waiting.push_back(group);
         }
     }
@@ -70,6 +76,13 @@ impl Groups {
     pub fn pop(&self) -> Option<Group> {
         let waiting = (self.keys() > 0).then(|| self.waiting.lock())?;
         let mut waiting = waiting.expect("nothing panics under this lock");
-        waiting.pop_front().inspect(|it| _ = self.keys.fetch_sub(it.len(), Ordering::Relaxed))
+        let group = waiting.pop_front()?;
+        self.keys.fetch_sub(group.len(), Ordering::Relaxed);
+        self.bytes.fetch_sub(memory_bytes(&group), Ordering::Relaxed);
+        Some(group)
     }
+}
+
+fn memory_bytes(group: &Group) -> usize {
+    size_of::<Group>() + group.joined().len() + size_of::<u32>() * group.len()
 }

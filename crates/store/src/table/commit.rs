@@ -39,6 +39,8 @@ const SHARED_FRAME_BYTES_MAX: usize = PACK_BYTES_MAX / 4;
 /// A commit cleans packs of this many bytes, and four for each byte of holes that it has made.
 /// Derived: about a quarter or more of a pack that is cleaned is holes, so cleaning keeps up.
 const CLEANING_BYTES_MIN: usize = 1 << 20;
+/// Packs of this many bytes are read at once, and then their leaves, so that a busy disk is seldom waited for. Guessed.
+const CLEANED_AT_ONCE_BYTES: usize = 4 << 20;
 
 /// The hash of each key that a commit has set, moved or deleted, with its frame if that is in a pack.
 pub(super) type ChangedKeys = Vec<(u64, Option<PackedValue>)>;
@@ -143,7 +145,7 @@ impl<'f> Commit<'f> {
 
     fn fetch_leaves<'k>(
         &self,
-        keys: impl Iterator<Item = &'k [u8]> + Clone,
+        keys: impl ExactSizeIterator<Item = &'k [u8]> + Clone,
     ) -> Result<(), DiskError> {
         self.before.map_or(Ok(()), |before| read_leaves_ahead(before, keys))
     }
@@ -350,40 +352,43 @@ impl<'f> Commit<'f> {
         let mut budget_bytes = CLEANING_BYTES_MIN + 4 * self.hole_bytes;
         loop {
             self.delete_empty_packs()?;
-            match self.contents.packs.next_to_clean() {
-                Some(pack) if budget_bytes > 0 => {
-                    budget_bytes = budget_bytes.saturating_sub(self.empty_pack(pack)?);
-                }
-                _ => return Ok(()),
+            let packs = self.contents.packs.next_to_clean(budget_bytes.min(CLEANED_AT_ONCE_BYTES));
+            if packs.is_empty() {
+                return Ok(());
             }
+            budget_bytes = budget_bytes.saturating_sub(self.empty_packs(&packs)?);
         }
     }
 
-    /// Moves a pack's live values to the one being filled, in their order. Returns its length.
-    fn empty_pack(&mut self, pack: u64) -> Result<usize, DiskError> {
-        let stored = self.stored_pack(pack)?;
-        read_ahead(stored.as_ptr(), stored.len());
-        // Each value that is kept is checked, so the pack's own checksum needn't be.
-        let frames = stored[..stored.len().saturating_sub(TRAILER_BYTES)].to_vec();
-        let (mut keys, mut offset) = (Vec::new(), 0);
-        for frame in Frame::parse_all(&frames) {
-            let frame = frame?;
-            keys.push((Space::split(frame.name)?.1, offset));
-            offset += frame.length();
-        }
-        self.fetch_leaves(keys.iter().map(|(key, _)| *key))?;
-        for (key, offset) in keys {
-            if let Some(Entry::Locator(locator)) = self.entry(key, xxh3_64(key))?
-                && (locator.pack, usize::from(locator.offset)) == (pack, offset)
-            {
-                let (value, checksum) =
-                    (locator.check_frame(key, &frames[offset..])?, locator.checksum);
-                self.drop_frame(key, pack, value.len())?;
-                self.add_to_pack(key, value, checksum)?;
+    /// Moves their live values to the pack being filled, in their order. Returns their length.
+    fn empty_packs(&mut self, packs: &[u64]) -> Result<usize, DiskError> {
+        let stored =
+            packs.iter().map(|&pack| self.stored_pack(pack)).collect::<Result<Vec<_>, _>>()?;
+        stored.iter().for_each(|stored| read_ahead(stored.as_ptr(), stored.len()));
+        // Each value that is kept is checked, so a pack's own checksum needn't be.
+        let copy = |stored: &[u8]| stored[..stored.len().saturating_sub(TRAILER_BYTES)].to_vec();
+        let (copies, mut found) = (Vec::from_iter(stored.into_iter().map(copy)), Vec::new());
+        for (&pack, frames) in packs.iter().zip(&copies) {
+            let mut offset = 0;
+            for frame in Frame::parse_all(frames) {
+                let frame = frame?;
+                found.push((Space::split(frame.name)?.1, (pack, offset), &frames[offset..]));
+                offset += frame.length();
             }
         }
-        require(self.contents.packs.is_empty(pack), "a pack has lost a locator")?;
-        Ok(frames.len())
+        self.fetch_leaves(found.iter().map(|(key, ..)| *key))?;
+        for (key, place, bytes) in found {
+            if let Some(Entry::Locator(locator)) = self.entry(key, xxh3_64(key))?
+                && (locator.pack, usize::from(locator.offset)) == place
+            {
+                let value = locator.check_frame(key, bytes)?;
+                self.drop_frame(key, locator.pack, value.len())?;
+                self.add_to_pack(key, value, locator.checksum)?;
+            }
+        }
+        let are_empty = packs.iter().all(|&pack| self.contents.packs.is_empty(pack));
+        require(are_empty, "a pack has lost a locator")?;
+        Ok(copies.iter().map(Vec::len).sum())
     }
 
     fn entry(&self, key: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {

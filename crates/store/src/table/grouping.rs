@@ -133,7 +133,7 @@ impl Sets {
         group.reads += 1;
         let mut bytes = 0;
         for value in scattered.iter().filter(|value| self.grouped.insert(value.key_hash)) {
-            group.keys.push(value.key.into());
+            group.keys.push(value.key);
             bytes += value.value_bytes.max(SCATTERED_BYTES_MIN);
         }
         // An empty group counts too, so that their number is bounded.

@@ -85,6 +85,8 @@ use crate::{
 const REPACK_WAIT: Duration = Duration::from_secs(1);
 /// Derived in journal/cold-cells.md: a full cell is then packed within an hour.
 const COLD_PAUSE_SHORTENING: u32 = 4;
+/// Derived: the advice that waits can then name two thirds of a table of 2 KB values.
+const FILE_BYTES_PER_ADVICE_BYTE: usize = 64;
 /// Guessed: a starved processor takes so many steps in a second, and a failing disk doesn't.
 const STEPS_PER_STRIDE: u64 = 4096;
 
@@ -349,9 +351,10 @@ impl Table for FileTable {
         self.shared.advice.for_peers.pop()
     }
 
-    fn take_packing_advice(&mut self, mut group: Group) {
-        group.retain(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
-        self.shared.advice.heard.push(group);
+    fn take_packing_advice(&mut self, group: Group) {
+        let keys = group.iter().filter(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
+        let file_bytes = self.view.pages.meta.last_page as usize * self.view.pages.meta.page_bytes;
+        self.shared.advice.heard.push(keys.collect(), file_bytes / FILE_BYTES_PER_ADVICE_BYTE);
     }
 
     fn file_offset(&self, key: &[u8]) -> Option<u64> {

@@ -82,11 +82,20 @@ impl Packs {
         Some(pack)
     }
 
-    /// The emptiest pack, if there are too many holes.
-    pub fn next_to_clean(&self) -> Option<u64> {
+    /// The emptiest packs, for as long as there would be too many holes, until they take `bytes_min`.
+    pub fn next_to_clean(&self, bytes_min: usize) -> Vec<u64> {
         let allowed_bytes = HOLES_BYTES_MIN.max(self.live_bytes * HOLES_PERCENT_MAX / 100);
-        let emptiest = self.sparse.first().map(|&(_, pack)| pack);
-        emptiest.filter(|_| self.disk_bytes > self.live_bytes + allowed_bytes)
+        let mut excess_bytes = self.disk_bytes.saturating_sub(self.live_bytes + allowed_bytes);
+        let mut bytes = 0;
+        let is_needed = |pack: &u64| {
+            let Usage { live_bytes, disk_bytes } = self.usage[pack];
+            let is_needed = excess_bytes > 0 && bytes < bytes_min;
+            excess_bytes =
+                excess_bytes.saturating_sub(disk_bytes.saturating_sub(live_bytes).into());
+            bytes += disk_bytes as usize;
+            is_needed
+        };
+        self.sparse.iter().map(|&(_, pack)| pack).take_while(is_needed).collect()
     }
 
     pub fn is_empty(&self, pack: u64) -> bool {

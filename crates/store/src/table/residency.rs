@@ -27,10 +27,10 @@ const SAMPLE_INTERVAL_KEYS: u64 = 32;
 /// small part of a lease.
 const WARM_KEYS_MIN: u64 = 1 << 16;
 const WARM_SAMPLE_INTERVAL_MILLIS: u64 = 20;
-/// Guessed: the values of one pack make a sample of two.
-const WRITER_SAMPLE_INTERVAL_KEYS: usize = 16;
+/// The writer checks about so many of the keys that it needs. Derived: with a tenth cold, 97% of samples have one.
+const WRITER_SAMPLE_KEYS: usize = 32;
 /// How many keys the writer fetches at once. Guessed: they fill a disk's queue, and stay in a small cache.
-pub(super) const KEYS_PER_FETCH: usize = 256;
+pub(super) const KEYS_PER_FETCH: usize = 1024;
 /// Guessed: a cold table's misses may be many seconds apart, while each group is read at one replica.
 const COLD_AFTER_A_MISS: Duration = Duration::from_secs(30);
 /// Values this close are asked for in one piece. Guessed: a disk reads this in the time of a seek.
@@ -121,7 +121,7 @@ pub(super) fn fetch_if_cold(
     keys: &[&[u8]],
     bytes_max: usize,
 ) -> Result<(), DiskError> {
-    let sample = keys.iter().copied().step_by(WRITER_SAMPLE_INTERVAL_KEYS);
+    let sample = keys.iter().copied().step_by(1 + keys.len() / WRITER_SAMPLE_KEYS);
     if uncached(view, sample, bytes_max)?.is_empty() {
         Ok(())
     } else {
@@ -132,12 +132,15 @@ pub(super) fn fetch_if_cold(
 /// Has the disk begin to read the leaves where these keys belong, unless a sample of them is cached.
 pub(super) fn read_leaves_ahead<'k>(
     view: &View,
-    keys: impl Iterator<Item = &'k [u8]> + Clone,
+    keys: impl ExactSizeIterator<Item = &'k [u8]> + Clone,
 ) -> Result<(), DiskError> {
     let leaf = |key| leaf_of(&view.pages, &view.root, key);
     let is_cold = |leaf: Span| view.pages.cached_pages(leaf).contains(&false);
-    if keys.clone().step_by(WRITER_SAMPLE_INTERVAL_KEYS).any(|key| leaf(key).is_ok_and(is_cold)) {
-        keys.map(leaf).try_for_each(|leaf| leaf.map(|leaf| view.pages.read_ahead(leaf)))?;
+    let mut sample = keys.clone().step_by(1 + keys.len() / WRITER_SAMPLE_KEYS);
+    if sample.any(|key| leaf(key).is_ok_and(is_cold)) {
+        let mut leaves = keys.map(leaf).collect::<Result<Vec<_>, _>>()?;
+        leaves.dedup();
+        leaves.into_iter().for_each(|leaf| view.pages.read_ahead(leaf));
     }
     Ok(())
 }

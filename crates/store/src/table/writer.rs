@@ -27,8 +27,8 @@ use crate::{DiskError, Group, HEADS_ONLY, Ticket};
 pub(super) const REPACKED_BYTES_MIN: usize = 1 << 20;
 /// A commit that only packs groups takes as many as it can in about this time, so that they share its fixed costs.
 /// Measured, as is the next: see journal/cold-cells.md.
-const REPACK_TIME: Duration = Duration::from_millis(200);
-const REPACKED_BYTES_MAX: usize = 8 << 20;
+const REPACK_TIME: Duration = Duration::from_millis(500);
+const REPACKED_BYTES_MAX: usize = 16 << 20;
 
 pub(super) enum Job {
     /// The layers since the last checkpoint, oldest first.
@@ -147,28 +147,28 @@ impl Writer {
         Ok(())
     }
 
-    /// Peers' advice comes first, so a table that can't keep up gives them none.
+    /// Its own, and then those that peers have advised.
     fn take_groups(
         &self,
         layers: &[Arc<Layer>],
         mut bytes_max: usize,
     ) -> Result<Vec<Group>, DiskError> {
-        let (shared, view, mut groups) = (&self.shared, &self.file.view(), Vec::new());
+        let (shared, view) = (&self.shared, &self.file.view());
+        let mut groups = shared.grouping.take(bytes_max);
+        for learned in &groups {
+            shared.advice.for_peers.push(learned.clone(), 0);
+            bytes_max = bytes_max.saturating_sub(learned.len() * SCATTERED_BYTES_MIN);
+        }
         let changes = |key: &[u8], key_hash| changed(layers, key, key_hash);
         let lender = Lender { shared, view, changes };
         while bytes_max > 0
             && let Some(advised) = shared.advice.heard.pop()
         {
-            let scattered =
-                lender.scattered_among(&Vec::from_iter(advised.iter().map(|it| &**it)))?;
+            let scattered = lender.scattered_among(&Vec::from_iter(advised.iter()))?;
             let bytes = scattered.iter().map(|it| it.value_bytes.max(SCATTERED_BYTES_MIN));
             // Even advice that is of no use counts, so that this ends.
             bytes_max = bytes_max.saturating_sub(bytes.sum::<usize>() + SCATTERED_BYTES_MIN);
-            groups.push(Vec::from_iter(scattered.iter().map(|it| it.key.into())));
-        }
-        for learned in shared.grouping.take(bytes_max) {
-            shared.advice.for_peers.push(learned.clone());
-            groups.push(learned);
+            groups.push(scattered.iter().map(|it| it.key).collect());
         }
         groups.retain(|group| !group.is_empty());
         Ok(groups)
@@ -179,7 +179,7 @@ impl Writer {
         let (before, commits) = (self.file.view(), self.next_commits());
         self.file.commit(commits, |commit| {
             let mut packed = SeededSet::default();
-            let grouped: Vec<&[u8]> = groups.iter().flatten().map(|key| &**key).collect();
+            let grouped: Vec<&[u8]> = groups.iter().flat_map(Group::iter).collect();
             fetch_if_cold(&before, &grouped, HEADS_ONLY)?;
             fetch_if_cold(&before, &grouped, usize::MAX)?;
             for key in grouped {

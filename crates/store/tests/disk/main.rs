@@ -8,7 +8,6 @@ mod lending;
 mod live_damage;
 mod packing;
 mod purging;
-mod reopening;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};

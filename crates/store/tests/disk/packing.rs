@@ -135,7 +135,7 @@ fn a_table_packs_what_its_peer_has_packed_once_and_passes_nothing_on() {
     let mut advice = read.table.poll_packing_advice().expect("it lists what it packs");
     assert_eq!(advice.len(), set.len());
     // No advice may do harm.
-    advice.extend([advice[0].clone(), [].into(), [9; 600].into(), [9].into()]);
+    [&advice[0].to_vec()[..], &[], &[9; 600], &[9]].into_iter().for_each(|key| advice.push(key));
 
     let pairs = all_pairs(&peer);
     let mut advise = || {
@@ -189,7 +189,7 @@ fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
             194 => checkpoint(&mut disk),
             195 => {
                 let advised = (item % 70..3000).step_by(70);
-                disk.table.take_packing_advice(advised.map(|it| it.to_be_bytes().into()).collect());
+                disk.table.take_packing_advice(advised.map(u32::to_be_bytes).collect());
             }
             196 if round % 8 == 0 => {
                 // The pass after the start then runs beside the next commits.

@@ -40,7 +40,7 @@ fn value(random: &mut SmallRng) -> Vec<u8> {
 
 fn pack_group(table: &mut dyn Table, group: usize) {
     let items = (group as u32..ITEMS).step_by(GROUPS);
-    table.take_packing_advice(items.map(|item| key(item).into()).collect());
+    table.take_packing_advice(items.map(key).collect());
     wait(table, |it| it.checkpoint());
 }
 
@@ -118,7 +118,7 @@ fn a_copy_is_exact_while_its_source_is_changed_repacked_and_cleaned() {
             table.delete(&key(random.random_range(0..3 * ITEMS)));
         }
         if random.random() {
-            let items = (0..100).map(|_| key(random.random_range(0..ITEMS)).into());
+            let items = (0..100).map(|_| key(random.random_range(0..ITEMS)));
             table.take_packing_advice(items.collect());
             wait(table, |it| it.checkpoint());
         }
