@@ -163,8 +163,10 @@ class Cell:
 
     def back_up(self) -> None:
         began, command = time.monotonic(), [self.options.program, "backup", "--gateway", self.cluster.addresses]
-        subprocess.run([*command, "--to", "-"], stdout=subprocess.DEVNULL, check=True)
-        print(f"backed up in {time.monotonic() - began:.1f} s", flush=True)
+        with subprocess.Popen([*command, "--to", "-"], stdout=subprocess.PIPE) as tool:
+            saved_bytes = int(subprocess.check_output(["wc", "-c"], stdin=tool.stdout))
+        took = time.monotonic() - began
+        print(f"backed up {saved_bytes / 1e9:.2f} GB in {took:.1f} s, with exit code {tool.returncode}", flush=True)
 
 
 def parse_options() -> argparse.Namespace:

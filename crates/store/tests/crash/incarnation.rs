@@ -78,6 +78,8 @@ pub enum Step {
     /// Changes this many of several hundred other keys, and checkpoints. A tree with most of those is
     /// large enough to defer a few dozen changes.
     ChangeWidely(usize),
+    /// Advises it to pack a third of the keys, changes a few, checkpoints, and reads all in one batch.
+    PackAndRead,
     /// Requires that some change has not reached the tree.
     ExpectDeferred,
     /// Abandons one replacement of the table, and finishes another.
@@ -146,6 +148,7 @@ impl Incarnation {
             self.table.iter().all(|(key, value)| disk.table.get(key).as_deref() == Some(value))
         );
         self.disk = Some(disk);
+        self.read_in_one_batch();
         // A replica tells its peers that it has whatever it recovered.
         self.acknowledge()
     }
@@ -178,6 +181,12 @@ impl Incarnation {
                 }
                 self.checkpoint(0, |_| Ok(()))
             }
+            Step::PackAndRead => {
+                let advised =
+                    self.table.keys().filter(|_| self.random.random_ratio(1, 3)).collect();
+                self.disk().table.take_packing_advice(advised);
+                self.checkpoint(10, |_| Ok(())).inspect(|()| self.read_in_one_batch())
+            }
             Step::ExpectDeferred => {
                 let table = &self.disk.as_ref().unwrap().table;
                 assert!(self.table.keys().any(|key| table.file_offset(key).is_none()));
@@ -197,6 +206,13 @@ impl Incarnation {
             }
         }?;
         self.acknowledge()
+    }
+
+    /// That goes by the places that the table keeps in memory.
+    fn read_in_one_batch(&mut self) {
+        let keys = Vec::from_iter(self.table.keys().map(|key| &key[..]));
+        let lent = self.disk.as_ref().unwrap().table.lend(&keys, usize::MAX);
+        assert!(lent.iter().map(Option::as_ref).eq(self.table.values().map(Some)));
     }
 
     fn write_entry(&mut self, index: u64, bytes: usize, clear: bool) -> Outcome {
