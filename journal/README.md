@@ -180,6 +180,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [storage-engines](storage-engines.md) | Which engines keep the log and the table, and how is damage to them found? |
 | [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
 | [full-servers](full-servers.md) | What limits writes to a large table, and what did each cure gain? |
+| [cold-cells](cold-cells.md) | How does a cell serve, restart and rebuild with more data than memory? |
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [a-writes-wake-ups](a-writes-wake-ups.md) | How cheap can a write be, and what does a node's turn cost? |
 | [one-sync](one-sync.md) | How is a damaged last record told from a torn one without a second sync? |

@@ -118,11 +118,13 @@ class Cell:
 
     def bench(self, *words: object, on_line: Callable[[str], None] | None = None) -> dict[str, Any]:
         common = "--gateway", self.cluster.addresses, "--direct", "--value-bytes", self.options.value_bytes
-        return lab.bench(self.options.program, Path(self.cluster.folder, "trace"), *common, *words, on_line=on_line)
+        trace = Path(self.cluster.folder, "trace")
+        return dict(lab.bench(self.options.program, trace, *common, *words, on_line=on_line))
 
     def play(self, name: str, seconds: int, event: Callable[[], object] = int, spared: Server | None = None) -> bool:
         """Prints the figures, without those of the `spared` server, and says whether the target held."""
-        servers, readings = [it for it in self.servers if it is not spared], []
+        servers = [it for it in self.servers if it is not spared]
+        readings: list[tuple[int, list[float]]] = []
         rate = self.options.learn_rate if name == "learning" else self.options.rate
 
         def on_line(line: str) -> None:
@@ -152,7 +154,7 @@ class Cell:
             f"writes' p99 {run['write_p99_ms']:.0f} ms; {errors} errors, {run['wrong_answers']} wrong",
             flush=True,
         )
-        return errors == 0 and run["p99_ms"] <= P99_MS_MAX
+        return bool(errors == 0 and run["p99_ms"] <= P99_MS_MAX)
 
     def comes_back(self, name: str, server: Server, limit: Callable[[int], None]) -> None:
         began = time.monotonic()

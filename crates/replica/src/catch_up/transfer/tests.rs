@@ -55,7 +55,8 @@ fn pairs(table: &dyn Table) -> Vec<(Vec<u8>, Vec<u8>)> {
 
 /// Copies a table in which each group is packed. Every page is read from a new view, after a call of `meanwhile`.
 fn copy(seed: u64, meanwhile: impl Fn(&mut dyn Table, &mut SmallRng), check: impl Fn(&dyn Table)) {
-    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir());
+    let folders = [(); 2].map(|()| scratch().unwrap());
     let [mut source, mut copy] = folders.each_ref().map(|folder| open(folder.path()));
     let (table, random) = (&mut *source.table, &mut SmallRng::seed_from_u64(seed));
     (0..ITEMS).for_each(|item| table.put(&key(item), value(random)));

@@ -1,0 +1,78 @@
+# Cold cells
+
+*How does a cell serve, restart and rebuild with more data than memory?*
+
+## The problem
+
+The target's cell has 15 million items of 2 KB. In 0.7, a cell of a sixth of that size with half of its table cached failed a quarter of its queries. A query made 49 disk reads, for five reasons.
+
+1. The learner forgot everything after 14,000 read groups. In a simulated hour it packed 1.4% of 150,000.
+2. All three replicas cached the same items.
+3. The location cache held 14% of the keys, and the others needed a leaf, which might be cold too.
+4. Each of those leaves and scattered values cost a call of `mincore`: 103 for a query.
+5. A start read every value, and a rebuild read them in the order of their hashes, and lost the packs.
+
+Other engines are no cure. With 500,000 items and little tuning, reading a key took 18 µs in RocksDB with blob files and 12 µs in fjall, against 0.9 µs here.
+
+## What was built
+
+| change | how | what it replaces |
+|---|---|---|
+| every packed value's place is in memory | 16 bytes a slot, in ordered linear probing at a load of 0.55 to 0.8: 20 to 30 bytes an item | 24 bytes a slot at under half load, for 1.8 million |
+| readers keep those places during a commit | the cache lists the keys that the last two commits changed | no place at all from a commit's end until its view was published |
+| the learner grows with the keys | one slot for each sampled key, overwritten in place: 2 to 4 bytes an item | two maps that were cleared when full |
+| a usual replica | an order of the seats by the group's lowest hash | load alone |
+| peers pack it too | advice for each group packed, and reminders at the rate of one table an hour | |
+| a cold table checks every read | for 30 s after a miss | for 65,536 keys, which is a third of a second |
+| a start skips the packs | leaves on up to eight threads; packs at 100 MB/s afterwards | one thread that read everything |
+| a rebuild sends packs as they are | then the keys, with locators | values in the order of their keys |
+
+### Choices
+
+**The usual replica is used only while a cell is cold.** A reply's load has a bit for that. A cached cell gains nothing from it, and would lose two things: routers could no longer spare its leader, and a group would get three signs and not nine. So cached clusters, and the fault simulation, behave as before. If the misses end, the bit clears, reads spread, and the next miss sets it again.
+
+**The standard hash table was not used for places.** Its load falls to 7/16 after each doubling, which is 39 bytes an item, and it can't prefetch. Each slot keeps 40 bits of the key's hash and 32 of the value's checksum, as many as a page's checksum has. The frame's whole checksum and its key are still compared.
+
+**Small values that aren't packed are not all indexed.** They move with each rewrite of their leaf. The branches are in memory, so such a value costs one page, with or without an index.
+
+**A rebuild is physical.** Sending values in the order of packs would have made the receiver insert 15 million keys in random order. An overwrite costs 41 µs, which is 20 s for each GB (*estimated*). So packs go first, holes and all, and the keys follow in order. Values that move to a later pack meanwhile go as values, and reminders pack them again.
+
+### A server with damage that it hasn't found
+
+It is in the same state as one whose disk goes bad a second after its start, which 0.7 had to survive too.
+
+| it may | because |
+|---|---|
+| vote | the log, the tree and the deferred entries are checked in full first |
+| answer | each value is compared with its locator |
+| give a rebuild | each pack is compared with its checksum before it is sent, and the receiver swaps only a whole table |
+| clean and free packs | each moved value is checked, as is the header of each pack that LMDB frees |
+| be the last copy | its disk is kept when the damage is found, and `salvage` still checks all, and refuses it as before |
+
+What is lost: for up to half an hour a cell may count on a disk that 0.7 would have refused, and `huddle recover` may choose it, which would need a second recovery. A server that restarts more often than that never checks its last packs. A copied pack is checked as a whole and not against each locator. So a lost write that left an earlier pack of the same number, place and length would be copied, and found only when it is read. Tables of up to 256 MiB are still checked whole at the start.
+
+### Slots, counts and backups
+
+A slot of over 2,048 keys now goes in parts of 768. Parts of 512 were tried first, but each takes 52 ms of virtual time, and a slot of 36,000 keys then passed a test's limit of 3 s. A scan now reads its next leaves ahead, so a cold slot isn't one wait for each leaf.
+
+`DBSIZE` promises to count each lasting key once, however items move, and a sum of the cells' counts doesn't (bug 93). It now asks every cell twice, and takes the sum if nothing was staged, released, due to expire or being flushed. Otherwise it scans, and keeps trying. **So it still scans a cluster whose items never stop moving.** Counting arrivals and departures instead would be off by one for a key that is made, moved and deleted between two cells' answers, and would lose a removed cell's counters.
+
+A backup's cold pages are now read on the thread that fetches them. They are still in the order of hashes, because cursors, shards and resuming all rest on that. So a cold backup is bound by the disk's random reads.
+
+## Measurements
+
+All are single runs of `scripts/target_cell.py`, with values of 2 KB and each server's memory limited by a control group to half of its fresh table. Every answer was checked, and none was wrong. Three servers shared one disk, which gives about 75,000 random reads a second. A query reads three quarters of a group of 133. The *crowded* machine gave the cluster four cores at a load average of 50 to 80, so only its counts mean anything.
+
+| program | machine | items | queries a second | after | disk reads; CPU, µs, for a query | p99, ms | faults a second on the nodes' threads |
+|---|---|---|---|---|---|---|---|
+| before | crowded | 1.5 million | 750 | 3 minutes | 45; 2,700 | 69 | 60 |
+| first try | crowded | 1.5 million | 750 | 5 minutes | 30; 2,600 | 115 | 35 |
+| second try | quiet | 2.5 million | 2,250 | 5 minutes | 31, at the disk's limit; 3,500 | **14% failed** | 3 |
+
+**Both tries were far worse than the trial that the design rested on,** which reached 0.45 reads in four minutes. That trial read whole groups, and its peers packed nothing, which is a third of the work. Offered more than its disk could read, the second try made no progress at all in five minutes. We found three causes by reading the code, and didn't measure them apart.
+
+- Cleaning read one pack, and then its leaves, before the next. Behind a full queue that is two long waits for 64 KiB. It now reads 4 MiB at once.
+- Peers' advice came before a table's own groups, so that a slow table would hold its peers back. But advice costs 100 cold reads for each group, and relieves nothing until a server dies. Own groups now come first, and the queue of advice grows with the table.
+- A repack was limited to 200 ms, which a slow disk turned into the smallest commits. It now has 500 ms and 16 MiB, and a cold table pauses for only a quarter of that time.
+
+Nearly all faults of a node's thread (273 of 277 sampled) came from looking up the keys of an ordered move, which are now fetched first. Moves that placement begins still look their keys up on that thread.
