@@ -2,9 +2,9 @@
 
 **The problem.** An idle server woke 35 times a second, and 399 of them took 1.8 cores. A busy server does the same work beside its queries. The aim was a quarter, with the same safety and the same times for noticing faults.
 
-**That is missed.** [The figures](a-writes-wake-ups.md#what-each-step-gains) are on another page. What is left is mostly the leaders' pings, and the last section says why they stay.
+**That is missed: it takes 74% of what it did.** [The figures](a-writes-wake-ups.md#what-each-step-gains) are on another page. What is left is mostly the leaders' pings, and the last section says why they stay.
 
-| messages a second that an idle server gets, in a large cluster | before | now |
+| messages a second that an idle server gets in a large cluster, by our count | before | now |
 |---|---|---|
 | pings and pongs | 13.3 | 13.3 |
 | clocks: questions, answers and votes | 12.5 | 5.5 |

@@ -61,3 +61,7 @@ The numbers of servers and gateways are the target's. The items are a hundredth 
     scripts/machines_time.py play-TIME.json.gz --start 45 --end 75
 
 The shares of the start and the load are over the whole stage and all servers' machines.
+
+## Since then
+
+[A write's wake-ups](../a-writes-wake-ups.md#what-is-left-beside-its-floor) splits a write's CPU on one machine, beside its floors. A busy cell's write has become 14% cheaper there, and an idle server 26%.
