@@ -142,10 +142,7 @@ impl Driver {
                     self.close_session(clock::now())
                 }
                 Poll::Ready(Some(call)) => self.taken.push(call),
-                Poll::Ready(None) => {
-                    self.close_session(clock::now());
-                    return Poll::Ready(());
-                }
+                Poll::Ready(None) => return Poll::Ready(()),
                 Poll::Pending => break,
             }
         }
@@ -266,6 +263,15 @@ impl Driver {
             if self.timer.as_mut().poll(context).is_ready() {
                 context.waker().wake_by_ref();
             }
+        }
+    }
+}
+
+/// A program that returns from `main` drops the task with its runtime, and gives it no last turn.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.close_session(clock::now());
         }
     }
 }

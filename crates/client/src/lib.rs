@@ -207,7 +207,7 @@ impl Client {
 
     /// Stops using copies, in this client and its siblings, and leaves the cells' rosters. Call it just before the program
     /// ends, since later calls are slower. Otherwise the next write to one of those keys waits a quarter of a second, and
-    /// the program counts as a silent gateway for ten seconds. Dropping the last handle does it too.
+    /// the program counts as a silent gateway for ten seconds. Dropping the last handle, or its runtime, does it too.
     pub async fn give_up_copies(&self) {
         let first = std::iter::successors(Some(&self.inner), |it| it.first.as_ref()).last();
         let (caller, said) = oneshot::channel();

@@ -177,6 +177,39 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
 }
 
 #[test]
+fn a_plan_names_a_killed_gateway_and_no_program_that_has_ended_by_itself() {
+    let mut cluster = TestCluster::start_with(9, |options, _| {
+        options.server_args.push("--replace-after=0".into());
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = crate::library::connect(&cluster, &runtime, Default::default());
+    let mut redis = cluster.redis();
+    wait_until("both are enrolled", || {
+        let pings = || Vec::from_iter(cluster.servers().iter().map(|it| it["pings"].clone()));
+        let before = pings();
+        let is_set = redis.set::<_, _, ()>("key", "value").is_ok();
+        runtime.block_on(client.set("key", "value")).is_ok() && is_set && pings() == before
+    });
+    let said = succeeds(cluster.command("admin confirm-off"));
+    assert_eq!(said.trim(), "no write waits for a gateway");
+    (6..9).for_each(|id| cluster.kill(Process::Server(id)));
+    drop(runtime);
+
+    let plan = |cluster: &TestCluster, silent: usize| {
+        eventually("the plan has so many silent gateways", || {
+            let plan: Value = serde_json::from_slice(&cluster.run_recover("--json").stdout).ok()?;
+            (plan["silent_gateways"].as_array()?.len() == silent).then_some(plan)
+        })
+    };
+    assert_eq!(plan(&cluster, 0)["needs_others_off"], false);
+    cluster.kill(Process::Gateway(0));
+    let apply = format!("--apply {}", plan(&cluster, 1)["hash"].as_str().unwrap());
+    assert!(succeeds(cluster.run_recover("")).contains("SILENT GATEWAY     process "));
+    fails_saying(cluster.run_recover(&apply), "add --others-are-off");
+    assert!(succeeds(cluster.run_recover(&format!("{apply} --others-are-off"))).contains("Done"));
+}
+
+#[test]
 fn only_the_plan_that_was_printed_is_applied_and_only_once_and_it_needs_no_gateway() {
     let mut cluster = TestCluster::start_with(9, |options, _| {
         options.server_args.push("--replace-after=0".into());
@@ -187,7 +220,10 @@ fn only_the_plan_that_was_printed_is_applied_and_only_once_and_it_needs_no_gatew
         });
         serde_json::from_slice(&output.stdout).unwrap()
     };
-    let apply = |plan: &Value| format!("--apply {}", plan["hash"].as_str().unwrap());
+    let apply = |plan: &Value| {
+        let word = if plan["silent_gateways"][0].is_null() { "" } else { "--others-are-off" };
+        format!("--apply {} {word}", plan["hash"].as_str().unwrap())
+    };
     let before = plan(&cluster);
     cluster.kill(Process::Gateway(0));
     (6..9).for_each(|id| cluster.kill(Process::Server(id)));
