@@ -230,7 +230,7 @@ const DISASTERS: [(&str, &[Act]); 22] = [
         Write, Stall(A | B | C), Wait(3000), Recover, Cut(A | B | C, REST), Wait(15_000), Heal, Wait(2000),
     ]),
     ("plot: a router is frozen with a cell that is given up", &[
-        Write, FreezeRouter(24_000), Freeze(A | B | C, 24_000), Wait(9000), Recover, Cut(A | B | C, REST),
+        Write, FreezeRouter(26_000), Freeze(A | B | C, 26_000), Wait(11_000), Recover, Cut(A | B | C, REST),
         Wait(10_000), Strand(A | B | C), Wait(6000), Heal, Wait(2000),
     ]),
     ("plot: a forgotten router wakes beside a cell that was given up", &[
