@@ -12,7 +12,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | to learn | read, in this order |
 |---|---|
 | how keys are gathered | [rent-or-buy](rent-or-buy.md), [remaining-gain](remaining-gain.md), [moving](moving.md), [bundle-policy](bundle-policy.md) |
-| why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md) |
+| why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md), [two-servers](two-servers.md) |
 | how a transaction spans cells | [commits](commits.md), [snapshots](snapshots.md) |
 | why a bad disk loses nothing | [coming-back](coming-back.md), [rolled-back-disks](rolled-back-disks.md), [generations](generations.md) |
 | where the CPU goes | [the-servers-share](the-servers-share.md), [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md) |
@@ -58,6 +58,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [copying-collections](copying-collections.md) | How do copies answer any command, and how are the reads of scripts gathered? |
 | [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
 | [fence-storms](fence-storms.md) | How does a large cluster end many sessions without collapsing? |
+| [two-servers](two-servers.md) | How can a read of a bundle wait for only two servers? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
 | [copies-lock](copies-lock.md) | How do a gateway's threads read the same copies without waiting for each other? |

@@ -122,7 +122,7 @@ skip](#skipping-releases). Above all, **give each gateway `--cluster-id`.**
 - Just after an election, a dead holder of cached copies can delay any write to that cell.
 - A failed read of over 7,000 keys may identify them only by ranges.
 - From eight cells on, a write to a key that a dead gateway or server had copied needs one cell of every
-  [panel](../docs/operating.md#panels). `admin panels off` removes that need.
+  [panel](sessions-and-fences.md). `admin panels off` removes that need.
 - A script that reads `TIME` counts as a write of its keys for `WATCH`.
 - A scan that fails may close the connection of a RESP2 client that has named no library.
 - After raising the capacity more than fivefold, you must restart the servers one at a time.

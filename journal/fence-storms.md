@@ -1,5 +1,7 @@
 # Fence storms
 
+Since 0.8, [a holder's peers](two-servers.md) do the work of the panels and heralds on this page.
+
 **How does a large cluster end many holders' sessions without collapsing?** Two cells save each fence for all owners, and a short silence is enough for only a few fences.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Sessions and fences
 
+Since 0.8, [a holder's peers](two-servers.md) do the work of the panels and heralds on this page.
+
 **How can a copy be used without a clock, and without asking its owner's leader?** The owner logs who may hold copies, and logs a *fence* before it
 writes past a silent holder. Any replica can then show that there is none, and so can a *panel* of four other cells.
 [The crate](../crates/copies/src/lib.rs) has the rules.

@@ -90,7 +90,7 @@ def answers_in(frame):
     _no_cutoffs = take_varint(file)
     _floor, _is_sealed = take_varint(file), take_varint(file)
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
-    _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
+    _fences_through, _time = take_varint(file), take_varint(file)
     _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(8))
     _relied = take_varint(file) and take_varint(file)
     _rank = take_varint(file)

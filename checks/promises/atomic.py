@@ -206,7 +206,6 @@ def atomic_backups(c: AtomicCluster) -> None:
 BORROWED = ["tangle", "tangled_orders", "reshape", "disks", "crashes", "cuts", "power", "surge"]
 ALL: dict[str, Callable[[AtomicCluster], None]] = {
     **{f"atomic_{name}": getattr(scenarios, name) for name in BORROWED},
-    # Eight cells make two panels.
-    **{f"{it.__name__}_panels": functools.partial(it, servers=24) for it in (atomic_copies, atomic_frozen)},
+    **{f"{it.__name__}_wide": functools.partial(it, servers=24) for it in (atomic_copies, atomic_frozen)},
     **{it.__name__: it for it in (atomic_copies, atomic_frozen, atomic_leaders, atomic_locks, atomic_backups)},
 }

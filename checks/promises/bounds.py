@@ -9,7 +9,7 @@ from typing import Any
 
 import load
 from atomic_load import Rests, family, set_all
-from bundles import PanelCluster, orderer
+from bundles import WideCluster, orderer
 from cluster import Cluster
 from harness.waiting import within
 from record import Connection, Recorder, failed, now
@@ -126,6 +126,6 @@ def dead_followers(c: Cluster) -> None:
 
 
 ALL: dict[str, tuple[type[Cluster], Callable[[Any], None]]] = {
-    "bundle_limits": (PanelCluster, bundle_limits),
+    "bundle_limits": (WideCluster, bundle_limits),
     **{it.__name__: (Cluster, it) for it in (placeholders, wide_snapshots, dead_followers)},
 }

@@ -108,13 +108,13 @@ class BundleCluster(Cluster):
         super().count_owners()
 
 
-class PanelCluster(BundleCluster):
-    """Eight cells make two panels, and only then do owners bundle whole sets by themselves."""
+class WideCluster(BundleCluster):
+    """Among eight cells, a set has many owners, and a holder's cell is few of them."""
 
     servers_min = 24
 
 
-class AtomicPanelCluster(PanelCluster, AtomicCluster):
+class AtomicWideCluster(WideCluster, AtomicCluster):
     def bundled_load(self) -> None:
         self.run(orderer, sets=[LOUD_LISTS[:8], LOUD_LISTS, ACCOUNTS], rest=0.2)
         for gateway in self.gateways[:2]:
@@ -122,7 +122,7 @@ class AtomicPanelCluster(PanelCluster, AtomicCluster):
             self.run_apart(atomic_load.appender, is_loud=True)
 
 
-class FanoutCluster(PanelCluster):
+class FanoutCluster(WideCluster):
     def fill(self, client: Recorder, keys: Sequence[bytes], size: int = 0) -> None:
         """Also keeps ordering a bundle of each set. A key's name has its set before the dot."""
         super().fill(client, keys, size)
@@ -183,10 +183,10 @@ def bundle_holders(c: Cluster) -> None:
 
 
 ALL: dict[str, tuple[type[Cluster], Callable[[Any], None]]] = {
-    **{f"bundled_{name}": (PanelCluster, getattr(scenarios, name)) for name in ("tangle", "crashes", "cuts")},
+    **{f"bundled_{name}": (WideCluster, getattr(scenarios, name)) for name in ("tangle", "crashes", "cuts")},
     **{f"bundled_{name}": (BundleCluster, getattr(scenarios, name)) for name in ("reshape", "power")},
-    **{f"atomic_bundled_{name}": (AtomicPanelCluster, getattr(scenarios, name)) for name in ("crashes", "cuts")},
+    **{f"atomic_bundled_{name}": (AtomicWideCluster, getattr(scenarios, name)) for name in ("crashes", "cuts")},
     "bundled_fanout": (FanoutCluster, drills.fanout),
-    "bundle_holders": (PanelCluster, bundle_holders),
+    "bundle_holders": (WideCluster, bundle_holders),
     "missing_keys": (Cluster, missing_keys),
 }

@@ -53,11 +53,6 @@ enum Order {
         #[arg(value_parser = huddle_base::bytes_from::<u64, 1>)]
         bytes: u64,
     },
-    /// Turn panels on or off. Bundles need them; without them, no write depends on another cell
-    Panels {
-        #[arg(value_parser = ["on", "off"])]
-        state: String,
-    },
     /// After clocks were set back, stop refusing what could contradict earlier answers. While
     /// under half of the servers are heard, this lets any fast clocks delete keys early
     AcceptClocks,
@@ -110,7 +105,6 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
         Order::EvidenceBytes { bytes } => ("EVIDENCE-BYTES", Some(bytes.to_string()), "done"),
-        Order::Panels { state } => ("PANELS", Some(state), "done"),
         Order::AcceptClocks => ("ACCEPT-CLOCKS", None, UNDER_WAY),
         Order::ConfirmOff => {
             println!("{}", target.connect()?.call(&["HUDDLE.ADMIN", "CONFIRM-OFF"])?);

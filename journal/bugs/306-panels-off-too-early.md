@@ -13,3 +13,5 @@ The order can't end an outage that has begun. A silent holder may only be cut of
 **Test.** In the node's `sessions::`: `once_panels_are_off_no_write_needs_them_even_for_a_holder_that_died_before` and `panels_are_not_called_off_while_a_dead_holder_cannot_be_fenced`.
 
 **Cost.** The order may take 8 s, and is `PENDING` while any cell is down.
+
+Its cases went with [panels](../two-servers.md), in 0.8.

@@ -1,6 +1,6 @@
 # 335. A dead panel and one silent holder stop writes in sound cells
 
-**Open.** A model reviewing 0.6's manual found it among the stated limits.
+**Fixed,** by [deleting panels](../two-servers.md). The argument below still holds, so some silence must block a write: now that of a holder, its peer and a gateway together. A model reviewing 0.6's manual found it among the stated limits.
 
 **How it shows.** If all four cells of a panel and one holder of copies are down, writes to the copied keys fail in cells that are sound. After an election there, all of that cell's writes do.
 
@@ -23,4 +23,4 @@ We weighed these cures by argument, and built none.
 
 It takes at least eight dead servers, in four particular cells. The manual had listed this among the costs of failures, and now calls it a bug.
 
-**Test.** `a_dead_panel_and_a_silent_holder_stop_no_write_to_a_sound_cell`, which is expected to fail.
+**Tests.** `dead_cells_and_a_silent_holder_stop_no_write_to_a_sound_cell`, and `a_holder_that_dies_with_a_peer_delays_a_write_by_under_half_a_second`.

@@ -1,6 +1,6 @@
 # 420. A write waits about a second if over 16 holders of copies fall silent together
 
-**Partly fixed.** [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
+**Fixed.** [A holder's peers](../two-servers.md) now tell the dead from the busy, which closed the rest. What follows is 0.7's part. [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
 
 **How it shows.** 32 holders of a key's copies die at once. The next write of that key waits about a second, once.
 
@@ -14,7 +14,7 @@ fence is in every panel and in its own log. The new process greets in its own se
 
 **Why no storm returns.** A busy server's port neither refuses calls nor changes its process. Gateways do hang up on a leader that is silent, but from eight cells on at most 64 of them hold copies.
 
-**Still open.** Holders that are paused or cut off, or whose machines are lost, give no sign. After 0.5 s a leader can't tell hundreds of those from hundreds that are late because the cluster is busy,
+**Left open in 0.7.** Holders that are paused or cut off, or whose machines are lost, give no sign. After 0.5 s a leader can't tell hundreds of those from hundreds that are late because the cluster is busy,
 and fencing the late ones is what made 399 servers collapse. We weighed three more cures, and built none.
 
 | cure | why not |
@@ -24,6 +24,6 @@ and fencing the late ones is what made 399 servers collapse. We weighed three mo
 | Fence the owner's grants, so that one fence serves for all holders. | That is a new rule of safety, in every router and panel. |
 
 **Tests.** `many_killed_gateways_delay_a_write_no_longer_than_one` and the two after it, in `crates/node/tests/cluster/fence_storms.rs`, and `bundles/many_killed_holders_delay_a_write` in `checks/finds`.
-`many_dead_holders_delay_a_write_no_longer_than_one` is expected to fail.
+So are `many_dead_holders_delay_a_write_no_longer_than_one` and `nor_do_many_servers_whose_machines_are_lost`.
 
 **Cost.** A gateway that takes over 0.2 s to call again may lose its copies, as in 0.6.

@@ -339,7 +339,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [332](332-two-zones-are-called-sound.md) | The status says sound, though one zone's loss would stop a cell | fixed |
 | [333](333-simulate-copies-hashes.md) | `simulate` predicts a gain from copies of hashes, which no cluster copies | fixed |
 | [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | fixed in part; the rest is outside the promises |
-| [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | **open** |
+| [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | fixed |
 | [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
 | [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | **open** |
 | [338](338-second-follow-mirrors-a-restart.md) | A second `--follow` mirrors a Redis that restarts from an old file | fixed |
@@ -422,7 +422,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [417](417-stuck-recovery-is-called-sound.md) | The status calls a cluster sound while a mend keeps keys from being read | fixed |
 | [418](418-retired-server-blocks-a-lower-capacity.md) | A retired server keeps the capacity from being lowered | fixed |
 | [419](419-follow-forgets-a-flush.md) | `import --follow` hears of a flush, and deletes the keys all the same | fixed |
-| [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | **fixed in part** |
+| [420](420-many-silent-holders-delay-a-write.md) | A write waits about a second if over 16 holders of copies fall silent together | fixed |
 | [421](421-collection-passes-its-limit.md) | A collection of up to 16.75 MiB is accepted, where over 16 MiB should be refused | fixed |
 | [422](422-dropped-script-halves-transactions.md) | Another client's scripts make ioredis's transactions commit without their own | fixed |
 | [423](423-rename-aborts-a-small-transaction.md) | One `RENAME` aborts a transaction that only gives large keys an expiry | **fixed in part** |
@@ -510,3 +510,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [509](509-start-needs-proc-meminfo.md) | Servers and gateways panic at their start if a sandbox hides `/proc/meminfo` | fixed |
 | [511](511-salvaged-tail-outranks-a-whole-cell.md) | An item that a salvaged disk never committed replaces one in a whole cell | fixed |
 | [512](512-uncommitted-release-makes-two-owners.md) | A release that a salvaged disk never committed can replace an item in a whole cell | fixed |
+| [513](513-a-drain-ends-bundles.md) | One drain can end bundles for good, while the status says healthy | fixed |

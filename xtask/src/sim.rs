@@ -23,7 +23,7 @@ const MODES: [&str; 11] = [
     " --bundles",
     " --bundles --freezes",
     " --bundles --freezes --ambushes",
-    " --bundles --freezes --ambushes --panels",
+    " --bundles --freezes --ambushes --peers",
     " --bundles --reading-threads --siblings --freezes",
     " --siblings --freezes",
     " --stalls",
@@ -31,10 +31,11 @@ const MODES: [&str; 11] = [
     " --wide",
 ];
 /// Only histories of strings can be judged after a loss.
-const RECOVERY_MODES: [&str; 3] = [
+const RECOVERY_MODES: [&str; 4] = [
     "--wide --recoveries",
     "--wide --recoveries --freezes",
     "--wide --recoveries --freezes --bundles",
+    "--wide --recoveries --freezes --bundles --ambushes --peers",
 ];
 /// Races need their own keys, and cells whose servers stay.
 const RACES: [&str; 3] =

@@ -6,15 +6,14 @@
 use huddle_base::probe;
 use huddle_router::Reads;
 use huddle_wire::control::Notice;
-use huddle_wire::copies::{Ending, FenceMessage, GrantorSays, ToHolder};
+use huddle_wire::copies::{GrantorSays, Session};
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::panels::PANEL_CELLS;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::vouching::FenceMessage;
 use huddle_wire::{CellId, ServerId};
 use rand::Rng;
 
-use crate::faults::Fault;
 use crate::network::Process;
 use crate::scenario::{Scenario, pick};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
@@ -24,25 +23,18 @@ pub(crate) struct Ambushes {
     next_at: Micros,
     /// When no follower hears what has been applied.
     hush: std::ops::Range<Micros>,
-    /// Only this owner hears from a herald of this fence, which would soon be in every cell.
-    unheralded: Option<(CellId, Ending)>,
+    /// Only this owner hears of this session's end, which would soon be known in every cell.
+    untold: Option<(CellId, Session)>,
 }
 
 impl Ambushes {
-    /// Makes copies pay, and lets the cluster have panels if it is to.
-    pub fn plan(scenario: &mut Scenario, has_panels: bool, seed: u64) -> Self {
-        (scenario.keys, scenario.write_odds) = (if has_panels { 20 } else { 10 }, 0.1);
+    /// Makes copies pay.
+    pub fn plan(scenario: &mut Scenario) -> Self {
+        (scenario.keys, scenario.write_odds) = (10, 0.1);
         (scenario.operation_gap, scenario.fault_gap) = (5 * MILLISECOND, 3 * SECOND);
         scenario.fault_phase = scenario.fault_phase.min(12 * SECOND);
         scenario.settings.capacity_bytes = 1 << 20;
         scenario.routers.iter_mut().for_each(|router| router.reads = Reads::AnyReplica);
-        if has_panels {
-            // A cell that is added or drained then makes a panel, or retires one.
-            let cells = if scenario.reshapes { [7, 8, 12][seed as usize % 3] } else { 8 };
-            scenario.founders = 3 * cells;
-            // No earlier cluster is so large.
-            scenario.faults.retain(|&fault| fault != Fault::ForeignDisk);
-        }
         Self::default()
     }
 }
@@ -60,7 +52,7 @@ impl World {
         };
         let (now, leader) = (self.now, Process::Server(server));
         let (mut until, mut hush) = (now + self.random.random_range(SECOND / 2..2 * SECOND), 0..0);
-        let mut unheralded = None;
+        let mut untold = None;
         // A leader's first grants follow a session's entry.
         let grant_odds = if message.place.position <= 2 { 0.2 } else { 0.01 };
         match message.body {
@@ -86,9 +78,9 @@ impl World {
                 } else {
                     // Other cells then have no time to fence it.
                     until = now + 250 * MILLISECOND;
-                    unheralded = Some((message.cell, message.session.ending()));
+                    untold = Some((message.cell, message.session));
                     self.freeze(holder, until);
-                    self.hide_fence(holder, message, until + SECOND / 2);
+                    self.hide_fence(holder, message.cell, until + SECOND / 2);
                 }
                 if let Process::Router(router) = holder {
                     self.schedule(until, Event::ReadAll(router));
@@ -98,21 +90,16 @@ impl World {
         }
         self.note(format_args!("an ambush of {leader:?} and {holder:?}, until {until}"));
         self.tally.faults += 1;
-        self.ambushes = Some(Ambushes { next_at: until, hush, unheralded });
+        self.ambushes = Some(Ambushes { next_at: until, hush, untold });
     }
 
-    /// Cuts the holder from the owner, and perhaps from the cells that are first asked to save its fence.
-    fn hide_fence(&mut self, holder: Process, revocation: &ToHolder, until: Micros) {
-        let Some(map) = self.newest_map() else { return };
-        let first =
-            Some(revocation.session.fence().counter % PANEL_CELLS).filter(|_| self.random.random());
-        let has_fence =
-            |cell: CellId| cell == revocation.cell || Some(cell.0 % PANEL_CELLS) == first;
-        let servers =
-            map.live_cells().filter(|it| has_fence(it.0)).flat_map(|it| it.1.seats.servers);
-        self.network
-            .cuts
-            .extend(servers.map(|it| ((Process::Server(it.0 as usize), holder), until)));
+    /// Cuts the holder from the owner.
+    fn hide_fence(&mut self, holder: Process, owner: CellId, until: Micros) {
+        let Some(seats) = self.newest_map().and_then(|it| Some(it.cell(owner)?.seats)) else {
+            return;
+        };
+        let links = seats.servers.map(|it| (Process::Server(it.0 as usize), holder));
+        self.network.cuts.extend(links.map(|link| (link, until)));
     }
 
     fn follower_of(&mut self, cell: CellId, leader: usize) -> Option<Process> {
@@ -123,17 +110,24 @@ impl World {
 
     /// How much longer a message between servers takes. None if it is lost.
     pub fn waylay(&mut self, message: &PeerMessage) -> Option<Micros> {
-        let Some(Ambushes { hush, unheralded, .. }) = &self.ambushes else { return Some(0) };
-        let is_hushed = hush.contains(&self.now);
-        let news = |ending| MoveMessage::Fence(FenceMessage::Everywhere(ending));
+        let Some(Ambushes { hush, untold, next_at }) = &self.ambushes else { return Some(0) };
+        let (is_hushed, is_recent) = (hush.contains(&self.now), self.now < next_at + SECOND);
+        let news = MoveMessage::GivenUp;
         match message {
             PeerMessage::Cell { cell, message: CellMessage::Move { messages, .. } }
-                if unheralded
+                if untold
                     .is_some_and(|(owner, it)| owner != *cell && messages.contains(&news(it))) =>
             {
                 None
             }
-            PeerMessage::ToHolder(_) | PeerMessage::ToGrantor(_) if self.should_inject(0.2) => {
+            PeerMessage::Fence(FenceMessage::Report { owner, .. })
+                if is_recent && untold.is_some_and(|it| it.0 != *owner) =>
+            {
+                None
+            }
+            PeerMessage::ToHolder(_) | PeerMessage::ToGrantor(_) | PeerMessage::Fence(_)
+                if self.should_inject(0.2) =>
+            {
                 Some(self.random.random_range(0..200 * MILLISECOND))
             }
             PeerMessage::Cell {

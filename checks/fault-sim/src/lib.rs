@@ -33,6 +33,7 @@ mod freezes;
 mod hot_keys;
 mod network;
 mod operator;
+mod peer_ambushes;
 mod races;
 mod reading_threads;
 mod rollbacks;
@@ -144,8 +145,8 @@ pub struct Options {
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.
     pub ambushes: bool,
-    /// Whether such a run has enough cells for panels.
-    pub panels: bool,
+    /// Whether others are aimed at the peers of servers with copies. Only with `ambushes`.
+    pub peers: bool,
     /// Whether routers' connections stall, and operations follow unknown writes. Not beside `death`.
     pub stalls: bool,
     /// Whether one server dies for good.
@@ -169,7 +170,7 @@ pub struct Options {
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
     let mut world = world::World::new(seed, options);
-    if !options.wide && !options.panels {
+    if !options.wide {
         // No earlier cluster has only one cell.
         world.foreign_folders = foreign::folders(world.scenario.founders.max(6));
     }

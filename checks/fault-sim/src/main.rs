@@ -48,9 +48,9 @@ struct Args {
     /// Aim more freezes and cuts at holders of copies, and at those who grant them.
     #[arg(long, requires = "freezes")]
     ambushes: bool,
-    /// Have enough cells for panels.
+    /// Aim cuts, freezes and crashes at the peers of servers with copies.
     #[arg(long, requires = "ambushes")]
-    panels: bool,
+    peers: bool,
     /// Stall routers' connections, so that commits' requests come seconds late.
     #[arg(long, conflicts_with = "death")]
     stalls: bool,
@@ -111,7 +111,7 @@ fn main() -> ExitCode {
         hot_keys: args.hot_keys,
         freezes: args.freezes,
         ambushes: args.ambushes,
-        panels: args.panels,
+        peers: args.peers,
         stalls: args.stalls,
         death: args.death,
         wide: args.wide,

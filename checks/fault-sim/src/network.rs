@@ -88,7 +88,9 @@ impl World {
         if is_cut || to >= self.servers.len() || self.should_inject(self.scenario.loss_odds) {
             return;
         }
-        if !self.passes_filters(machine, from, to, &message) {
+        if !self.passes_filters(machine, from, to, &message)
+            || self.is_waylaid((machine, to), &message)
+        {
             return;
         }
         let Some(waylaid) = self.waylay(&message) else { return };

@@ -99,7 +99,7 @@ impl World {
         match self.random.random_range(0..if evicts { 4 } else { 5 }) {
             0 => Order::SetReadLimit(ReadLimit::ItemsPerSecond(huge)),
             1 => Order::SetMovePrice(MovePrice::Hundredths(self.random.random_range(50..100))),
-            2 => Order::UsePanels(!map.ordered.uses_panels),
+            2 => Order::SetEvidenceBytes(self.random.random_range(32 << 20..64 << 20)),
             3 => {
                 let events = Events { by_kind: !map.service.events.by_kind, ..map.service.events };
                 Order::Configure(vec![Change::Events(events)])

@@ -24,6 +24,7 @@ use crate::death::Death;
 use crate::flushes::{self, Flushes};
 use crate::foreign::ForeignServer;
 use crate::network::{Network, Process};
+use crate::peer_ambushes::PeerAmbushes;
 use crate::races::{self, Races};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
@@ -156,6 +157,7 @@ pub(crate) struct World {
     pub has_hot_keys: bool,
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
+    pub peer_ambushes: Option<PeerAmbushes>,
     pub stalls: Option<Stalls>,
     pub stamps: Stamps,
     pub death: Option<Death>,
@@ -184,8 +186,7 @@ impl World {
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
-        let ambushes =
-            options.ambushes.then(|| Ambushes::plan(&mut scenario, options.panels, seed));
+        let ambushes = options.ambushes.then(|| Ambushes::plan(&mut scenario));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         if workload == Workload::Collections {
@@ -245,6 +246,7 @@ impl World {
             has_hot_keys: options.hot_keys,
             has_siblings: options.siblings,
             ambushes,
+            peer_ambushes: options.peers.then(PeerAmbushes::default),
             stalls: options.stalls.then(Stalls::default),
             stamps: Stamps::new(seed),
             death,

@@ -47,12 +47,19 @@ fn nor_has_one_expired_or_a_part_of_a_transaction() {
 
 #[test]
 #[ignore = "long"]
-fn nor_is_one_old_when_panels_speak_for_the_owners() {
-    let probes = ["cell: a fence was saved for another cell", "router: a panel spoke for owners"];
-    for (workload, bundles) in
-        [(Workload::Strings, false), (Workload::Strings, true), (Workload::Transactions, true)]
+fn nor_is_one_old_when_a_holders_peers_are_ambushed() {
+    let probes = [
+        "cell: a holder's peers had fenced it",
+        "cell: a holder's process had ended",
+        "cell: a session was banned",
+        "bundles: a peer was silent to this server too",
+        "bundles: a silent peer was no longer named",
+        "bundles: a copy's owner hadn't logged the peer that vouched",
+    ];
+    for (workload, wide) in
+        [(Workload::Strings, false), (Workload::Strings, true), (Workload::Transactions, false)]
     {
-        check(20, Options { workload, bundles, panels: true, ..usual() }, &probes);
+        check(40, Options { workload, wide, recoveries: wide, peers: true, ..usual() }, &probes);
     }
 }
 
@@ -60,7 +67,6 @@ fn nor_is_one_old_when_panels_speak_for_the_owners() {
 #[cfg(debug_assertions)]
 #[ignore = "long"]
 fn a_planted_bug_in_any_rule_for_copies_is_caught() {
-    const SEEDS: u64 = 1000;
     for bug in [
         Bug::GrantBeforeRoster,
         Bug::TakeLateGrant,
@@ -74,13 +80,30 @@ fn a_planted_bug_in_any_rule_for_copies_is_caught() {
         Bug::TakeLatePush,
         Bug::TakePushOfEndedSession,
         Bug::TakePageForList,
-        Bug::FenceMissesPanel,
-        Bug::TrustPartOfPanel,
     ] {
-        let panels = matches!(bug, Bug::FenceMissesPanel | Bug::TrustPartOfPanel);
-        let options =
-            Options { bug: Some(bug), panels, bundles: !panels, stop_at_first: true, ..usual() };
-        let found = run_all(0..SEEDS, threads(), options).violations;
-        assert!(found.values().any(|it| it.promise == Promise::Latest), "{bug:?}: {found:?}");
+        assert_caught(Options { bug: Some(bug), ..usual() });
     }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "long"]
+fn so_is_one_in_any_rule_for_peers() {
+    for bug in [
+        Bug::IgnorePeersFence,
+        Bug::FenceMissesPeer,
+        Bug::CountUnnamedPeer,
+        Bug::CountPeerBeforeLogged,
+        Bug::BanWithoutRouters,
+        Bug::IgnoreBan,
+    ] {
+        assert_caught(Options { bug: Some(bug), peers: true, ..usual() });
+    }
+}
+
+#[cfg(debug_assertions)]
+fn assert_caught(options: Options) {
+    const SEEDS: u64 = 1000;
+    let found = run_all(0..SEEDS, threads(), Options { stop_at_first: true, ..options }).violations;
+    assert!(found.values().any(|it| it.promise == Promise::Latest), "{:?}: {found:?}", options.bug);
 }

@@ -423,7 +423,7 @@ fn every_planted_bug_is_caught() {
             | Bug::TakePastForLatest
             | Bug::JudgeByLaterStamp
             | Bug::TakeUnstampedForOld => continue,
-            // `ambushes.rs` catches these, and `sessions::` in the node's tests the last two.
+            // `ambushes.rs` catches these, and `sessions::` in the node's tests the last.
             Bug::GrantBeforeRoster
             | Bug::GrantWhileChanging
             | Bug::TakeLateGrant
@@ -432,16 +432,23 @@ fn every_planted_bug_is_caught() {
             | Bug::ListUndoesGrant
             | Bug::DismissWithoutFence
             | Bug::HideUnappliedFence
-            | Bug::FenceMissesPanel
-            | Bug::TrustPartOfPanel
-            | Bug::ExpireWithoutRevoking
-            | Bug::HideRetirement => continue,
-            // `ambushes.rs` catches these, and `sessions::` and `bundles::` in the node's tests the last three.
+            | Bug::ExpireWithoutRevoking => continue,
+            // `ambushes.rs` catches these, and `vouching::` in the node's tests the last five.
+            Bug::IgnorePeersFence
+            | Bug::FenceMissesPeer
+            | Bug::CountUnnamedPeer
+            | Bug::CountPeerBeforeLogged
+            | Bug::IgnoreBan
+            | Bug::TakeMisnamedGrant
+            | Bug::AnswerForOtherFolder
+            | Bug::IgnorePeersClock
+            | Bug::JoinLateCopy
+            | Bug::JoinLateOwnItem => continue,
+            // `ambushes.rs` catches these, and `sessions::` and `bundles::` in the node's tests the last two.
             Bug::ForgetPush
             | Bug::TakeLatePush
             | Bug::TakePushOfEndedSession
             | Bug::TakePageForList
-            | Bug::UseUnconfirmedBundle
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
             // `collections.rs` catches these.
@@ -519,7 +526,7 @@ fn every_planted_bug_is_caught() {
             | Bug::SurveyAppliedRoster
             | Bug::TrustSalvagedRoster
             | Bug::ForgetWithoutAddedCell => continue,
-            // No owner bans a holder yet.
+            // `vouching::` in the node's tests catches the first. Only the model of rosters shows the need for the second.
             Bug::BorrowWithoutEnrolling | Bug::BorrowFromSealedCell => continue,
             // Few runs have enough cells. `guard::` in the router's tests catches these.
             Bug::ServeWithoutHalf | Bug::CountEarlierRequest => continue,
@@ -561,7 +568,7 @@ fn every_planted_bug_is_caught() {
             siblings: false,
             reads_items: false,
             ambushes: false,
-            panels: false,
+            peers: false,
             stalls: matches!(
                 bug,
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """While cells 1 and 5 of eight are down, a write in a sound cell often waits over 0.5 s for one silent holder (P31).
 
-Those two are the standing heralds. Each panel still has three sound cells. A repeat goes to a pair that the time of
-day picks, which is the same pair one time in four. `--control` takes down cells 1 and 6 instead.
+In 0.7, those two cells spread all fences. `--control` takes down cells 1 and 6 instead.
 """
 
 import signal

@@ -17,11 +17,9 @@ MAXMEMORY, KEYS_LEFT_MAX = 1_340_000, 1400
 
 
 def check():
-    up = huddle_up(24, "--threads", 1, "--gateway-arg=--threads=1")
+    up = huddle_up(24, "--threads", 1, "--gateway-arg=--threads=1", *["--placement", "hash"] * CONTROL)
     until("the cluster serves", lambda: connect(6400)("DEL", *range(40)) == 0)
     client = connect(6400)
-    if CONTROL:
-        ok(client, "HUDDLE.ADMIN", "PANELS", "OFF")
     ok(client, "CONFIG", "SET", "cache-databases", 0, "maxmemory-policy", "allkeys-lru")
     for page in PAGES:
         ok(client, "MSET", *(word for key in page for word in (key, VALUE)))

@@ -14,7 +14,7 @@ from harness.client import GatewayError
 from record import Connection
 
 PROMISE = "an observer counts the same requests and servers waited for"
-CELLS = 9  # two panels, and a cell that is in neither
+CELLS = 9
 GATEWAYS = 10  # with more than eight, servers ask their peers, and gateways hear no witnesses
 QUERIES = 200
 WRITERS = 8

@@ -49,8 +49,8 @@ pub enum Bug {
     ReaderUsesEarlierCheck,
     /// A router uses its own copy before any cell has shown that its session has no fence.
     UseUnconfirmedCopy,
-    /// It so uses a bundle's.
-    UseUnconfirmedBundle,
+    /// A server lends copies of a session that its peer has fenced.
+    IgnorePeersFence,
     /// A leader grants copies to a session that isn't on the roster yet.
     GrantBeforeRoster,
     /// A leader grants a copy while a change to the item is on its way.
@@ -69,12 +69,24 @@ pub enum Bug {
     HideUnappliedFence,
     /// A leader deletes an expired item without revoking its copies.
     ExpireWithoutRevoking,
-    /// A leader counts a fence that other panels lack.
-    FenceMissesPanel,
-    /// A router takes one cell's answer for that of its whole panel.
-    TrustPartOfPanel,
-    /// A drained cell doesn't say that its panel is retired.
-    HideRetirement,
+    /// A leader takes one named peer's fence for both.
+    FenceMissesPeer,
+    /// A server lends on the word of a peer that it doesn't name.
+    CountUnnamedPeer,
+    /// It does so on the word of one that the owner hasn't logged yet.
+    CountPeerBeforeLogged,
+    /// It takes a grant that was made under an earlier naming.
+    TakeMisnamedGrant,
+    /// A server says that another machine's process has ended, because that had its id.
+    AnswerForOtherFolder,
+    /// A router takes copies of a banned session.
+    IgnoreBan,
+    /// A server takes no notice of the time of day in its peers' messages.
+    IgnorePeersClock,
+    /// It says that its copies held together, though one came after the check was sent.
+    JoinLateCopy,
+    /// It says so of its own items and the copies, though an item changed after that.
+    JoinLateOwnItem,
     /// Release ignores that an item was written after it was offered.
     ReleaseChangedItem,
     /// A source tells the target that a move is cancelled while its Release is in the log.

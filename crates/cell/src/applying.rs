@@ -45,6 +45,7 @@ impl Cell {
             match event {
                 Event::Send(to, mut message) => {
                     self.context.add_stamp_news(&mut message, &mut news);
+                    self.vouch(to, &mut message);
                     self.context.send(to, CellMessage::Replica(message));
                     // It shares that message's write.
                     if self.context.replica.leader() == Some(to) {

@@ -24,6 +24,10 @@ use crate::read::Question;
 impl Cell {
     /// Takes a message from another server.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: CellMessage) {
+        self.bundles.hear(from);
+        if let CellMessage::Replica(message) = &message {
+            self.take_voucher(now, message);
+        }
         let context = &mut self.context;
         match (message, &mut self.leader) {
             (CellMessage::Replica(mut message), _) => {
@@ -42,12 +46,9 @@ impl Cell {
                         (MoveMessage::Flush(id, message), _) => {
                             self.flushing.handle_message(now, context, cell, (id, message))
                         }
-                        (MoveMessage::Fence(message), _) => {
-                            let (grantor, fences) =
-                                (&mut self.copies.grantor, &context.state.roster.fences);
-                            grantor
-                                .iter_mut()
-                                .for_each(|it| it.handle_fence(now, (cell, message), fences));
+                        (MoveMessage::GivenUp(session), _) => {
+                            let grantor = self.copies.grantor.iter_mut();
+                            grantor.for_each(|it| it.handle_given_up(now, session));
                         }
                         (message, _) => leader.handle_move(now, context, cell, message),
                     }

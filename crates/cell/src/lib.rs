@@ -112,10 +112,12 @@ use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
+use huddle_wire::vouching::Process;
 use huddle_wire::{CellId, Map, RouterId, ServerId};
 
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
+use copies::vouching::Vouching;
 use health::losses::Losses;
 use health::reachability::Reachability;
 use health::starvation::Starvation;
@@ -144,6 +146,8 @@ pub struct CellConfig {
     pub me: ServerId,
     /// Random, and different each time: it names the holder of this server's bundles.
     pub seed: u64,
+    /// As in a [`Process`].
+    pub folder: u64,
     /// A leader that sends revocations more often than this sends them in batches.
     pub revocation_interval: Duration,
     /// How this server keeps copies of other cells' items.
@@ -160,6 +164,7 @@ pub struct Cell {
     copies: Copies,
     routers: routers::Routers,
     bundles: Bundles,
+    vouching: Vouching,
     borrowers: Borrowers,
     backlog: Backlog,
     feed: Feed,
@@ -192,6 +197,7 @@ pub struct Cell {
 impl Cell {
     /// Starts from whatever the replica's table holds.
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
+        let me = Process { server: config.me, folder: config.folder, id: RouterId(config.seed) };
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
             signs: OwnSigns::default(),
@@ -201,7 +207,8 @@ impl Cell {
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             copies: Copies::new(config.revocation_interval),
-            bundles: Bundles::new(RouterId(config.seed), config.bundles),
+            bundles: Bundles::new(me, config.bundles),
+            vouching: Vouching::default(),
             routers: Default::default(),
             borrowers: Borrowers::default(),
             backlog: Backlog::default(),
@@ -279,8 +286,11 @@ impl Cell {
         if self.leader.is_some() {
             self.flushing.advance(now, &mut self.context, &mut self.copies);
         }
-        self.advance_routers(now);
         self.copies.advance(now, &mut self.context, clock.latest());
+        // The first call asks for bans, and the second takes those that have been confirmed.
+        self.pursue_bans();
+        self.advance_routers(now);
+        self.pursue_bans();
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
@@ -362,19 +372,15 @@ impl Cell {
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
         let leader = self.leader.as_mut()?;
-        let (mut report, map) = (leader.take_report()?, &self.context.map);
+        let mut report = leader.take_report()?;
         let unsent = leader.permits_of_unsent_copies(self.copies.waiting_pushes());
         report.paid_for_copies = match report.drained {
             // Once the cell is removed, every permit that it hasn't reported counts as unused.
             true => self.context.state.paid_for_copies,
             false => report.paid_for_copies.saturating_sub(unsent),
         };
-        let has_panels = map.ordered.uses_panels
-            || self.context.state.roster.members().any(|member| member.session.panels > 0)
-            || self.copies.grantor.as_ref().is_none_or(|grantor| grantor.has_panels());
-        let free_of_panels_at = (!has_panels).then_some(map.version);
         let routers = self.routers.report(&self.context);
-        Some(Report { last_event: self.announcing.last, routers, free_of_panels_at, ..report })
+        Some(Report { last_event: self.announcing.last, routers, ..report })
     }
 
     /// When [`Cell::advance`] is next due.
@@ -443,6 +449,7 @@ impl Cell {
             committing: self.committing.as_mut(),
             traffic: &mut self.traffic,
             bundles: &mut self.bundles,
+            vouching: &self.vouching,
             borrowers: &mut self.borrowers,
         }
     }

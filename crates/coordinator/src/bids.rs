@@ -109,7 +109,6 @@ impl Bids {
             returned_permits: permits.returned_total(),
             move_price: self.accounting.move_price(settings),
             copy_price: huddle_wire::bundles::COPY_PRICE,
-            has_panels: map.panels_for_session() > 0,
             settings,
         };
         let allocation = self.market.round(now, supply, &bids);

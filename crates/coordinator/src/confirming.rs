@@ -51,7 +51,6 @@ impl Observations<'_> {
             Order::SetMovePrice(price) => settings.move_price == price,
             Order::SetEvidenceBytes(bytes) => settings.evidence_bytes == bytes,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
-            Order::UsePanels(uses) => committed.ordered.uses_panels == uses,
             _ => true,
         };
         let is_lowering = matches!(order, Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
@@ -87,9 +86,6 @@ impl Observations<'_> {
         match order {
             // A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
             Order::PauseMoves(true) => !self.has_permits_out || is_known_to_all(),
-            Order::UsePanels(false) => self.reports(map).is_ok_and(|reports| {
-                reports.iter().all(|it| it.free_of_panels_at >= Some(stamp.version))
-            }),
             Order::Configure(changes) => changes.iter().all(|change| match change {
                 Change::User { .. } => true,
                 // Even a cell that is salvaged from any one disk must not evict keys that are no longer a cache's.

@@ -70,7 +70,6 @@ impl<'a> Observations<'a> {
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cells(draft, 1)?,
             Order::AddCells(count) => self.add_cells(draft, count.into())?,
-            Order::UsePanels(uses) => draft.to_mut().map_mut().ordered.uses_panels = uses,
             Order::AcceptClocks => draft.to_mut().map_mut().ordered.clocks_accepted += 1,
             Order::Configure(ref changes) => {
                 let service =

@@ -25,8 +25,6 @@ use crate::orders::{Observations, Refusal};
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long an order waits for its seat to move. Derived: well within what its client waits.
 const SUCCESSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long `panels off` waits. Derived: a dead holder is fenced, and that is reported, within about 5 s.
-const PANELS_TIMEOUT: Duration = Duration::from_secs(8);
 /// The most orders that may wait. Guessed.
 const WAITING_MAX: usize = 64;
 
@@ -143,7 +141,6 @@ impl PendingOrders {
         self.confirming.retain(|pending| {
             let PendingOrder { order, stamp, .. } = pending;
             let timeout = match order {
-                Order::UsePanels(false) => PANELS_TIMEOUT,
                 Order::Replace(_) => SUCCESSION_TIMEOUT,
                 _ => ORDER_TIMEOUT,
             };

@@ -23,7 +23,6 @@ enum Subject {
     MovePrice,
     Evidence,
     Pause,
-    Panels,
     Clocks,
     CellsAndSeats,
     Victims,
@@ -48,7 +47,6 @@ fn subjects(order: &Order) -> Vec<Subject> {
         Order::SetMovePrice(_) => Subject::MovePrice,
         Order::SetEvidenceBytes(_) => Subject::Evidence,
         Order::PauseMoves(_) => Subject::Pause,
-        Order::UsePanels(_) => Subject::Panels,
         Order::AcceptClocks => Subject::Clocks,
         Order::AddCell
         | Order::AddCells(_)

@@ -4,8 +4,8 @@
 //! brings the rest. So any read, by any of a gateway's threads, speaks for every holder.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, OnceLock};
 
 use huddle_base::{Time, UnixMillis};
@@ -63,14 +63,11 @@ pub struct KnownFences {
     numbers: OnceLock<Box<[AtomicU32]>>,
     /// Indexed by cell.
     cells: Lock<Vec<Mutex<Told>>>,
-    /// Until some cell is retired, asking about that takes no lock. Each query asks a dozen times.
-    is_any_retired: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Told {
     through: u64,
-    is_retired: bool,
     wall_time: UnixMillis,
     /// When the last of the answered requests was sent.
     asked: Time,
@@ -83,9 +80,6 @@ impl KnownFences {
             let all = self.numbers.get_or_init(|| (0..FENCE_COUNTERS).map(|_| 0.into()).collect());
             all[usize::from(fence.counter) % FENCE_COUNTERS].fetch_max(fence.number, SeqCst);
         }
-        if news.is_retired {
-            self.is_any_retired.store(true, SeqCst);
-        }
         let position = usize::from(cell.0);
         if self.cells.read().len() <= position {
             let mut cells = self.cells.write();
@@ -96,7 +90,6 @@ impl KnownFences {
         let mut told = cells[position].lock().expect(POISONED);
         *told = Told {
             through: told.through.max(news.through),
-            is_retired: told.is_retired || news.is_retired,
             // A clock may be set back, but not by a reply that is merely late.
             wall_time: match asked > told.asked {
                 true => news.wall_time,
@@ -117,11 +110,6 @@ impl KnownFences {
     /// The entry of the cell's log up to which its fences are known.
     pub fn through(&self, cell: CellId) -> u64 {
         self.told(cell).through
-    }
-
-    /// Whether the cell has said that its panel no longer counts.
-    pub fn is_retired(&self, cell: CellId) -> bool {
-        self.is_any_retired.load(SeqCst) && self.told(cell).is_retired
     }
 
     /// The cell's time of day, as it last said.

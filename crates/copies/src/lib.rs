@@ -16,13 +16,17 @@
 //! 2. A change enters the log only once each session that may hold the item has dropped it, closed, or been
 //!    fenced. Until the change has been applied, the item isn't granted.
 //! 3. A new leader counts every session as holding every item, until that session has sent its list.
-//! 4. A fence counts once the owner has applied it, and so has one cell of each of the session's *panels*
-//!    (`huddle_wire::panels`).
-//! 5. A router uses a copy only once its owner, or one whole panel, has answered a read that was sent after
-//!    the query began, and has shown no fence for the session ([`KnownFences`]).
+//! 4. A router uses its own copy only once the owner has answered a read that was sent after the query began, and has
+//!    shown no fence for the session ([`KnownFences`]).
+//! 5. A server ([`Bundles`]) *names* the processes of the peers that it hears, and each owner logs that with the session.
+//!    It lends a copy only after a check, which began after the read came. The peer that answers must show no fence, and
+//!    be in every naming from the last that the owner is known to have logged.
+//! 6. An owner logs the fence of a server's session only once each named peer has fenced it in its memory, or has ended.
+//!    Or else the holder's own process has ended, or every router has confirmed a *ban* of the session.
+//! 7. A server answers for the earlier processes of its data folder, whose lock it holds.
 //!
 //! Take a write that anybody saw before a query began. Either the holder had dropped the old copy, or its
-//! session was fenced first. That fence is in the owner and in every panel, so the query meets it.
+//! session was fenced first. Whoever the query then hears of that copy knows so.
 //!
 //! # An example
 //!
@@ -34,8 +38,8 @@
 //! | 4 | The gateway wakes, and a query finds `x`. A's answer to a ping shows the fence, so the query asks A for `x`. |
 //! | 5 | The gateway opens session 2, and asks for its copies again by their versions. Only `x` is sent. |
 //!
-//! A server's [`Bundles`] are copies for all routers, which leaders send it unasked.
-//! `journal/sessions-and-fences.md` and `journal/holding-bundles.md` have the reasons.
+//! A server's copies are for all routers, and leaders send them unasked. In step 3, A would first ask that server's peers.
+//! `journal/sessions-and-fences.md`, `journal/holding-bundles.md` and `journal/two-servers.md` have the reasons.
 
 mod bundles;
 mod fences;

@@ -132,6 +132,8 @@ pub trait Storage {
     fn load_new_seats(&self) -> BTreeMap<Group, u64>;
     /// Saves those, and returns once they are synced.
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>);
+    /// The folder's random id. One that has none takes `fresh`, and returns once that is synced.
+    fn folder_id(&mut self, fresh: u64) -> u64;
     /// How many microseconds its time of day has leapt ahead, while its cell is in doubt over that.
     fn load_disputed_lead(&self) -> Option<i64>;
     /// Saves that, and returns once it is synced.

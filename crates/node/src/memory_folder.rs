@@ -34,6 +34,8 @@ pub struct Folder {
     pub disks: BTreeMap<Group, MemoryDisk>,
     /// The seats that it has gained during an upgrade.
     pub new_seats: BTreeMap<Group, u64>,
+    /// Its random id, once it has had a seat.
+    pub id: Option<u64>,
     /// How far its time of day has leapt, while that is disputed.
     pub disputed_lead_micros: Option<i64>,
     /// How far cells had got, and in which generation.
@@ -173,6 +175,10 @@ impl Storage for SharedFolder {
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
         self.change().new_seats = seats.clone();
+    }
+
+    fn folder_id(&mut self, fresh: u64) -> u64 {
+        *self.folder.borrow_mut().id.get_or_insert(fresh)
     }
 
     fn load_disputed_lead(&self) -> Option<i64> {

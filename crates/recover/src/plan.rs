@@ -189,13 +189,7 @@ fn hash(
     let verdicts = Vec::from_iter(cells.iter().map(|it| (it.cell, it.verdict.word(), source(it))));
     let seats = Vec::from_iter(groups.values().map(|it| (it.servers, it.absent)));
     let keep = BTreeSet::from_iter(keep);
-    let decided = (
-        map.generation(),
-        (&map.settings, map.ordered.uses_panels, &map.service),
-        processes,
-        verdicts,
-        seats,
-        keep,
-    );
+    let decided =
+        (map.generation(), (&map.settings, &map.service), processes, verdicts, seats, keep);
     PlanHash(xxh3_64(&postcard::to_stdvec(&decided).expect("plain data always encodes")))
 }

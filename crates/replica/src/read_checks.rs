@@ -210,6 +210,10 @@ impl ReadChecks {
         if check <= answered { self.horizon.min(applied) } else { self.horizon }
     }
 
+    pub fn last_numbers(&self) -> (u64, u64) {
+        (self.passed.0, self.confirmed.0)
+    }
+
     pub fn last_horizon(&self) -> u64 {
         self.horizon
     }

@@ -94,7 +94,7 @@ pub(crate) struct Errands {
 impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
         let mut copies = Copies::new(id, options.copies);
-        copies.follow_map(Time::ZERO, &map);
+        copies.follow_map(&map);
         let sign_bytes = options.sign_bytes(map.live_cells().count(), map.settings.capacity_bytes);
         Self {
             id,

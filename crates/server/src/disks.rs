@@ -256,6 +256,10 @@ impl Storage for Disks {
         self.folder.sync_new_seats(seats).unwrap_or_else(|error| stop(error));
     }
 
+    fn folder_id(&mut self, fresh: u64) -> u64 {
+        self.folder.id(fresh).unwrap_or_else(|error| stop(error))
+    }
+
     fn load_disputed_lead(&self) -> Option<i64> {
         self.folder.load_disputed_lead()
     }

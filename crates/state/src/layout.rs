@@ -77,6 +77,8 @@ pub enum Section {
     Fences = 49,
     /// The permits that copies have taken.
     PaidForCopies = 50,
+    /// The peers that the servers on the roster have named.
+    Namings = 55,
     /// The flushes that are under way, and the latest that have ended.
     Flushes = 56,
     /// The cells that decide the former, and the latest that were given up.

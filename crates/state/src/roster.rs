@@ -9,12 +9,15 @@ use huddle_copies::{Fences, Member, RosterChange};
 use huddle_store::Table;
 use huddle_wire::RouterId;
 use huddle_wire::copies::Fence;
+use huddle_wire::vouching::Naming;
 
 use super::layout::{self, Section};
 
 #[derive(Debug)]
 pub struct Roster {
     members: BTreeMap<RouterId, Member>,
+    /// Those of the servers among them.
+    namings: BTreeMap<RouterId, Naming>,
     pub fences: Arc<Fences>,
 }
 
@@ -24,11 +27,15 @@ impl Roster {
         for (counter, (number, index)) in layout::load_all(table, Section::Fences) {
             fences.add(index, Fence { counter, number });
         }
-        Self { members: layout::load_all(table, Section::Roster), fences: Arc::new(fences) }
+        Self {
+            members: layout::load_all(table, Section::Roster),
+            namings: layout::load_all(table, Section::Namings),
+            fences: Arc::new(fences),
+        }
     }
 
-    pub fn members(&self) -> impl Iterator<Item = Member> {
-        self.members.values().copied()
+    pub fn members(&self) -> impl Iterator<Item = (Member, Option<Naming>)> {
+        self.members.iter().map(|(holder, &member)| (member, self.namings.get(holder).copied()))
     }
 
     pub(super) fn apply(&mut self, table: &mut dyn Table, index: u64, change: RosterChange) {
@@ -37,8 +44,12 @@ impl Roster {
         {
             layout::save(table, Section::Fences, fence.counter, &(fence.number, index));
         }
+        if let RosterChange::Name(member, naming) = change {
+            self.namings.insert(member.session.holder, naming);
+            layout::save(table, Section::Namings, member.session.holder, &naming);
+        }
         match change {
-            RosterChange::Join(member) => {
+            RosterChange::Join(member) | RosterChange::Name(member, _) => {
                 self.members.insert(member.session.holder, member);
                 layout::save(table, Section::Roster, member.session.holder, &member);
             }
@@ -47,6 +58,9 @@ impl Roster {
             {
                 self.members.remove(&session.holder);
                 layout::remove(table, Section::Roster, session.holder);
+                if self.namings.remove(&session.holder).is_some() {
+                    layout::remove(table, Section::Namings, session.holder);
+                }
             }
             _ => {}
         }

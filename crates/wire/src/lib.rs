@@ -25,7 +25,7 @@ pub mod version;
 mod write;
 
 pub use control::{channels, coordination, enrolment, founding, seeding, waits};
-pub use copies::bundles;
+pub use copies::{bundles, vouching};
 pub use ids::*;
 pub use keys::{dump, framed, item, keyspace, redis_cluster};
 pub use map::earlier_map::EarlierMap;

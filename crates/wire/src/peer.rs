@@ -20,6 +20,7 @@ use crate::moves::MoveMessage;
 use crate::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use crate::signs::SignMessage;
 use crate::stamps::{AskStamps, Issued};
+use crate::vouching::FenceMessage;
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
@@ -54,6 +55,8 @@ pub enum PeerMessage {
     ToGrantor(ToGrantor),
     /// To one.
     ToHolder(ToHolder),
+    /// About the end of its session.
+    Fence(FenceMessage),
     /// Between a relay and a cell.
     Feed(FeedMessage),
     /// A greeting that asks which map the receiver has.
@@ -168,6 +171,7 @@ impl PeerMessage {
             Self::Cell { message: CellMessage::Replica(_), .. }
             | Self::CoordinatorReplica(_)
             | Self::Heartbeat(_)
+            | Self::Fence(_)
             | Self::AskTimeOfDay { .. }
             | Self::TimeOfDay(_)
             | Self::ClockVote(_)

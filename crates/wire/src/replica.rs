@@ -251,8 +251,8 @@ pub enum Body {
     /// From a replica that has readers. `check` numbers its questions.
     AskLogEnd { check: u64 },
     /// The answer: no quorum has counted on the sender's seat for an entry after `last`. A leader also
-    /// says what it has `applied`.
-    LogEnd { check: u64, last: Position, applied: Option<u64> },
+    /// says what it has `applied`. A cell adds the `voucher`, for the asker's copies.
+    LogEnd { check: u64, last: Position, applied: Option<u64>, voucher: Option<Voucher> },
     /// From a replica that is rejoining, and has claimed a new life. A welcome answers it.
     Claim(Box<Lineage>),
     /// With a pong, from a follower that is behind: the last entry that it has applied. None once it
@@ -413,4 +413,13 @@ impl Packed {
             Self::Locator { key, locator } => key.len() + locator.len(),
         }
     }
+}
+
+/// What a peer adds to its answer to a check, for the asker's copies. That has its time of day too, as all its messages do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    /// The id of its process.
+    pub process: crate::RouterId,
+    /// It has fenced the asking server's sessions up to this number.
+    pub fenced: u32,
 }

@@ -95,16 +95,12 @@ fn read_reply() -> Reply {
         Answer::AskLeader,
         Answer::InDoubt,
     ];
-    let news = FenceNews {
-        fences: vec![FENCE],
-        through: 300,
-        is_retired: true,
-        wall_time: UnixMillis(-1),
-    };
+    let news = FenceNews { fences: vec![FENCE], through: 300, wall_time: UnixMillis(-1) };
     reply(ReplyBody::Read {
         word: Default::default(),
         lent: Some(Box::new(huddle_wire::bundles::Lent {
             session: Default::default(),
+            together: huddle_wire::bundles::Together::All,
             expires_at: UnixMillis::NEVER,
             copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9 } })],
         })),

@@ -25,7 +25,7 @@ fn filled_sets(redis: &mut redis::Connection) -> Vec<Vec<String>> {
 
 #[test]
 fn sets_that_are_read_together_gather() {
-    let cluster = TestCluster::start_without_copies(12);
+    let cluster = TestCluster::start_with_moves_alone(12);
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
     let sets = filled_sets(&mut redis);
     assert!(fetch(&mut redis, &sets[0]) >= 4, "hashing spreads a set over every cell");
@@ -170,7 +170,14 @@ fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
         let cells = status["cells"].as_array().unwrap().iter();
         cells.map(|cell| cell["items"].as_u64().unwrap()).max().unwrap()
     };
-    wait_until("a cell has gathered all that it may", || read() > 600);
+    let most_copies = || {
+        let status = cluster.status();
+        let servers = status["servers"].as_array().unwrap().iter();
+        servers.filter_map(|server| server["bundles"]["copies"].as_u64()).max().unwrap_or(0)
+    };
+    wait_until("a server has gathered over 600, by moves or copies", || {
+        read() + most_copies() > 600
+    });
     assert!((0..40).all(|_| read() <= 750));
 }
 

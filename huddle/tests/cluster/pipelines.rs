@@ -47,7 +47,7 @@ fn a_gateway_with_little_memory_makes_one_query_of_reads_that_follow_large_value
 
 #[test]
 fn pipelines_and_transactions_are_gathered_however_they_are_written() {
-    let cluster = TestCluster::start_without_copies(9);
+    let cluster = TestCluster::start_with_moves_alone(9);
     for way in ["whole", "multi", "separately"] {
         let (mut talk, keys) = (Talk::open(cluster.address()), keys(way, 50));
         talk.0.get_ref().set_nodelay(true).unwrap();

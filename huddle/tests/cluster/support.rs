@@ -63,6 +63,14 @@ impl TestCluster {
         Self::start_with(servers, |options, _| options.copies = Some(0))
     }
 
+    /// Its servers have no room for bundles either, so that only moves can gather a set.
+    pub fn start_with_moves_alone(servers: u32) -> Self {
+        Self::start_with(servers, |options, _| {
+            options.copies = Some(0);
+            options.server_args.push("--bundle-memory=0".into());
+        })
+    }
+
     /// `adjust` is given the options and a scratch folder.
     pub fn start_with(servers: u32, adjust: impl FnOnce(&mut Options, &Path)) -> Self {
         Self::start_adjusted(servers, adjust, |_| {})

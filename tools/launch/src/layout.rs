@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 use crate::Options;
 use crate::ports::{Ports, loopback};
 
-/// With fewer servers there are no panels, and bundles stay small.
-const BUNDLING_SERVERS_MIN: usize = 24;
 /// The memory for all servers' bundles, since they share one machine, and the least for each. Guessed.
 const BUNDLE_MEBIBYTES: usize = 4096;
 const SERVER_BUNDLE_MEBIBYTES_MIN: usize = 32;
@@ -227,9 +225,7 @@ impl Layout {
         ] {
             command.extend([option.to_owned(), value]);
         }
-        if self.servers.len() >= BUNDLING_SERVERS_MIN
-            && !options.server_args.iter().any(|word| word.starts_with("--bundle-memory"))
-        {
+        if !options.server_args.iter().any(|word| word.starts_with("--bundle-memory")) {
             let share = (BUNDLE_MEBIBYTES / self.servers.len()).max(SERVER_BUNDLE_MEBIBYTES_MIN);
             command.extend(["--bundle-memory".into(), format!("{share}MiB")]);
         }

@@ -130,7 +130,6 @@ fn name(order: &Order) -> Option<&str> {
         Order::SetMovePrice(_) => "price",
         Order::SetEvidenceBytes(_) => "evidence",
         Order::PauseMoves(_) => "pause",
-        Order::UsePanels(_) => "panels",
         Order::Configure(changes) => match &changes[0] {
             Change::Policy(_) => "policy",
             Change::MemoryBytes(_) => "maxmemory",
@@ -160,7 +159,6 @@ fn is_in_force(order: &Order, map: &Map) -> bool {
         Order::SetMovePrice(price) => settings.move_price == *price,
         Order::SetEvidenceBytes(bytes) => settings.evidence_bytes == *bytes,
         Order::PauseMoves(paused) => settings.moves_paused == *paused,
-        Order::UsePanels(uses) => map.ordered.uses_panels == *uses,
         Order::Configure(changes) => match &changes[0] {
             Change::Policy(it) => it == policy,
             Change::MemoryBytes(it) => it == memory_bytes,

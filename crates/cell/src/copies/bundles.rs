@@ -5,9 +5,11 @@
 use huddle_base::Time;
 use huddle_copies::Address;
 use huddle_wire::ServerId;
-use huddle_wire::copies::{GrantorSays, HolderSays, ToGrantor, ToHolder};
+use huddle_wire::copies::{Fence, GrantorSays, HolderSays, Place, ToGrantor, ToHolder};
+use huddle_wire::enrolment::Ban;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::policy::ShelfReport;
+use huddle_wire::vouching::{FenceMessage, Process};
 
 use crate::Cell;
 
@@ -41,7 +43,52 @@ impl Cell {
         {
             return wishes.iter().for_each(|&wish| leader.ledger.wished(now, wish));
         }
+        let (context, ToGrantor { cell, session, .. }) = (&mut self.context, &message);
+        let ban = context.state.routers.ban_of(context.map.generation(), from);
+        // A ban covers the server's later processes too, until they have passed its number.
+        if let Some(number) = ban.and_then(|it| u32::try_from(it.0).ok())
+            && session.number <= number
+            && *cell == context.state.id
+        {
+            let body = GrantorSays::Ended(Fence { number, ..session.fence() });
+            let ended = ToHolder { cell: *cell, session: *session, place: Place::default(), body };
+            context.send_to_server(from, PeerMessage::ToHolder(ended));
+        }
         self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
+    }
+
+    /// Takes a message about the end of a session, which may be this server's, a peer's or another cell's server's.
+    pub fn handle_fence_message(&mut self, now: Time, from: ServerId, message: FenceMessage) {
+        let FenceMessage::Report { owner, holder, finding } = message else {
+            return self.bundles.handle_fence_message(now, from, message);
+        };
+        let replica = &self.context.replica;
+        match (&mut self.copies.grantor, replica.leader()) {
+            _ if owner != self.context.state.id => {}
+            (Some(grantor), _) => grantor.handle_finding(now, holder, finding),
+            (None, Some(leader))
+                if leader != self.context.config.me && !replica.seats().servers.contains(&from) =>
+            {
+                self.context.send_to_server(leader, PeerMessage::Fence(message))
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// A leader has routers refuse the sessions that no peers have fenced.
+    pub(crate) fn pursue_bans(&mut self) {
+        if let Some(grantor) = &mut self.copies.grantor {
+            grantor.pursue_bans(|holder, number| {
+                let ban = Ban { holder, through: number.into() };
+                self.routers.ban(ban);
+                self.routers.is_confirmed(ban, &self.context)
+            });
+        }
+    }
+
+    /// This run of the server in its seat.
+    pub fn process(&self) -> Process {
+        self.bundles.process()
     }
 
     /// Gives up this server's bundles for good, so that no write waits for them once it has stopped or left.
@@ -60,7 +107,11 @@ impl Cell {
     /// Call it after applying entries, so that copies give way in the same turn.
     pub(crate) fn advance_bundles(&mut self, now: Time) {
         self.make_room(now);
-        self.bundles.advance(now, &self.context.map);
+        let seats = (self.context.state.id, self.context.replica.seats().servers);
+        self.bundles.advance(now, &self.context.map, seats);
+        while let Some((to, message)) = self.bundles.poll_fence_message() {
+            self.context.send_to_server(to, PeerMessage::Fence(message));
+        }
         while let Some((to, message)) = self.bundles.poll_message(now, &self.context.map) {
             self.context.send_to_server(to, PeerMessage::ToGrantor(message));
         }

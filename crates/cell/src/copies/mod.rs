@@ -8,6 +8,7 @@
 
 mod batch;
 pub(crate) mod bundles;
+pub(crate) mod vouching;
 mod waiting_changes;
 
 use std::collections::BTreeMap;
@@ -66,7 +67,7 @@ impl Copies {
         let (cell, roster) = (context.state.id, &context.state.roster);
         let grantor = self.grantor.insert(Grantor::new(now, leadership, roster.members()));
         for (&connection, &session) in &self.callers {
-            let hello = ToGrantor { cell, session, body: HolderSays::Hello };
+            let hello = ToGrantor::new(cell, session, HolderSays::Hello);
             grantor.handle_message(now, Address::Router(connection), hello, &roster.fences);
         }
     }
@@ -110,7 +111,7 @@ impl Copies {
         }
         let Some(grantor) = &mut self.grantor else { return };
         grantor.revoke_expiring(now, wall_clock.at(now));
-        grantor.advance(now, &context.map, &context.state.roster.fences);
+        grantor.advance(now, &context.state.roster.fences);
         grantor.propose(|change| context.propose_untracked(&Command::Roster(change)).is_ok());
         self.send(context);
     }
@@ -180,12 +181,11 @@ impl Copies {
         while let Some(action) = self.grantor.as_mut().and_then(Grantor::poll_action) {
             match action {
                 Action::Tell(to, message) => tell(context, to, message),
-                Action::Send { to, misses, message } => {
-                    if misses > 0 {
-                        context.outbox.try_next_seat(&context.map, to, misses);
-                        context.outbox.add_detour(to);
+                Action::Ask(to, ask) => context.send_to_server(to, PeerMessage::Fence(ask)),
+                Action::TellAllCells(session) => {
+                    for (to, _) in context.map.live_cells().filter(|it| it.0 != context.state.id) {
+                        context.outbox.send(to, MoveMessage::GivenUp(session));
                     }
-                    context.outbox.send(to, MoveMessage::Fence(message));
                 }
             }
         }

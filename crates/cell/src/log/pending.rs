@@ -175,10 +175,6 @@ impl Pending {
         self.last_expiry_index.contains_key(&item)
     }
 
-    pub fn has_seal(&self) -> bool {
-        self.seal_index.is_some()
-    }
-
     /// The least capacity that another replica may have applied before this one.
     pub fn capacity_bytes(&self) -> u64 {
         self.capacity.map_or(u64::MAX, |(_, bytes)| bytes)

@@ -173,7 +173,6 @@ impl Leader {
             // The cell fills these in.
             routers: Default::default(),
             last_event: Default::default(),
-            free_of_panels_at: None,
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),

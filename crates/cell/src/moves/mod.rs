@@ -163,7 +163,7 @@ impl Leader {
             }
             MoveMessage::Staged { .. }
             | MoveMessage::Share(_)
-            | MoveMessage::Fence(_)
+            | MoveMessage::GivenUp(_)
             | MoveMessage::Flush(..) => {}
             MoveMessage::Settle { number, decision, used } => {
                 self.arrivals.settle(now, context, from, number, decision, used)

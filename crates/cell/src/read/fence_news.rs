@@ -8,7 +8,7 @@ use std::sync::Arc;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_copies::Fences;
-use huddle_state::{Phase, State};
+use huddle_state::State;
 use huddle_wire::copies::{Fence, FenceNews};
 
 use crate::log::pending::Pending;
@@ -17,28 +17,18 @@ use crate::log::pending::Pending;
 pub(super) struct LoggedFences {
     applied: Arc<Fences>,
     unapplied: Vec<Fence>,
-    is_retired: bool,
 }
 
 impl LoggedFences {
     pub fn of(state: &State, pending: &Pending) -> Self {
         let unapplied = pending.fences().filter(|_| !planted::is_on(Bug::HideUnappliedFence));
-        Self {
-            applied: Arc::clone(&state.roster.fences),
-            unapplied: unapplied.collect(),
-            is_retired: state.totals.phase == Phase::Sealed || pending.has_seal(),
-        }
+        Self { applied: Arc::clone(&state.roster.fences), unapplied: unapplied.collect() }
     }
 
     /// For a router that knows those up to the entry `after`.
     pub fn news(&self, after: u64, wall_time: UnixMillis) -> FenceNews {
         let mut fences = self.applied.after(after);
         fences.extend(&self.unapplied);
-        FenceNews {
-            fences,
-            through: self.applied.last_index(),
-            is_retired: self.is_retired && !planted::is_on(Bug::HideRetirement),
-            wall_time,
-        }
+        FenceNews { fences, through: self.applied.last_index(), wall_time }
     }
 }

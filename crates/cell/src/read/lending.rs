@@ -1,7 +1,7 @@
 //! Answering a read from this server's bundles, beside its cell's own items.
 //!
-//! A key that has a copy is *lent*, and the reply names the copy's session and origin. The router makes sure that
-//! the session had no fence, and that the answers held together. Any other key is the cell's to answer, so only an
+//! A key that has a copy is *lent*, if the read's check has spoken for that (`copies/vouching`). The reply names the
+//! copy's session and origin, and says which answers held together. Any other key is the cell's to answer, so only an
 //! owner or a home ever says "absent". A copy may be of any type, and answers by its owner's code.
 //!
 //! A write takes many times as long as a visit, so the first reads that miss a revoked copy go on to its owner.
@@ -17,8 +17,8 @@ use huddle_copies::{Copy, Held, Lock};
 use huddle_state::ItemKey;
 use huddle_wire::KeyHash;
 use huddle_wire::ask::Ask;
-use huddle_wire::bundles::Lent;
-use huddle_wire::data::{Answer, CopyOffer, Read};
+use huddle_wire::bundles::{Lent, Together};
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode};
 use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use huddle_wire::item::Kind;
 use huddle_wire::limits::REPLY_BYTES_MAX;
@@ -26,6 +26,7 @@ use huddle_wire::stamps::ReplyStamps;
 
 use super::answers::{ReadResults, is_within_limits, reply_bytes_max, value_bytes};
 use super::{Reading, past};
+use crate::copies::vouching::Vouched;
 use crate::log::proposal::Requester;
 use crate::stamps::Recent;
 
@@ -66,31 +67,29 @@ impl Borrowers {
 /// The keys that may be lent, each after its position.
 fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
     let may_lend = read.borrow.is_some()
+        && read.mode == ReadMode::Checked
         && read.wants_values
         && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.lock.is_none());
     read.keys.iter().take(if may_lend { usize::MAX } else { 0 }).enumerate()
-}
-
-/// Whether the read brings news that the bundles' session has ended.
-pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
-    let fence = read.borrow.as_ref().and_then(|it| it.fence);
-    fence.is_some_and(|fence| fence.covers(held.read().session().fence()))
 }
 
 /// Answers what it can from copies, and the rest by `look_up`.
 pub(super) fn look_up(
     now: Time,
     (held, recent): (&Lock<Held>, &Lock<Recent>),
-    read: &Read,
+    (read, vouched): (&Read, Option<Vouched>),
     look_up: impl FnOnce(&Read) -> ReadResults,
 ) -> ReadResults {
-    if borrowed(read).next().is_none() {
+    let Some(Vouched { named_since, mut instant }) =
+        vouched.filter(|_| borrowed(read).next().is_some())
+    else {
         return look_up(read);
-    }
+    };
     let (count, held) = (read.keys.len(), held.read());
     let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
     let (session, copies) = (held.session(), Vec::with_capacity(count));
-    let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
+    let mut lent =
+        Lent { session, together: Together::OwnItems, expires_at: UnixMillis::NEVER, copies };
     let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
     let (mut of_copies, mut work_bytes) = (ReplyStamps::default(), 0);
     let mut wanted = Vec::with_capacity(count);
@@ -105,7 +104,16 @@ pub(super) fn look_up(
         match copy {
             Some(_) if room_bytes == 0 => break,
             Some(copy) if !copy.can_answer(asks) => {}
+            Some(copy)
+                if held.logged_by(copy.origin.cell) < named_since
+                    && !planted::is_on(Bug::CountPeerBeforeLogged) =>
+            {
+                probe::hit("bundles: a copy's owner hadn't logged the peer that vouched")
+            }
             Some(copy) => {
+                instant.take_if(|it| {
+                    held.has_come_since(copy, it.taken) && !planted::is_on(Bug::JoinLateCopy)
+                });
                 let key = (position, ItemKey { hash: item, bytes: key });
                 let earlier = past::lend(&recent, read, key, copy, &mut of_copies);
                 let (answer, spent_bytes) = if let Some(answer) = earlier {
@@ -146,6 +154,13 @@ pub(super) fn look_up(
     let asked = if room_bytes == 0 { 1 } else { count };
     let rest = Vec::from_iter((0..asked).filter(|&at| matches!(answers[at], Answer::Again)));
     let mut results = look_up(&part_of(read, &rest, room_bytes));
+    let has_own_items =
+        |applied: u64| results.dates.age.changed <= applied || planted::is_on(Bug::JoinLateOwnItem);
+    lent.together = match instant {
+        Some(it) if it.applied.is_some_and(has_own_items) => Together::All,
+        Some(_) => Together::EachKind,
+        None => Together::OwnItems,
+    };
     results.due.iter_mut().for_each(|at| *at = rest[*at]);
     if let Some(stamps) = &mut results.stamps {
         stamps.past.iter_mut().for_each(|it| it.0 = rest[usize::from(it.0)] as u16);
@@ -230,9 +245,6 @@ impl Reading<'_> {
         requester: Requester,
         read: Read,
     ) -> Option<Read> {
-        if let Some(fence) = read.borrow.as_ref().and_then(|it| it.fence) {
-            self.bundles.handle_fence(now, fence);
-        }
         let waiting = &mut self.borrowers.0;
         let is_small = || {
             read.keys.len() <= WAITING_KEYS_MAX && read.asks.size_bytes() <= WAITING_ASK_BYTES_MAX

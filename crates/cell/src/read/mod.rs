@@ -52,6 +52,7 @@ pub use self::waiting_reads::WaitCounts;
 pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
 use crate::copies::Copies;
+use crate::copies::vouching::Vouching;
 use crate::locate::signs::GatheredSets;
 use crate::log::context::Context;
 use crate::log::pending::Pending;
@@ -91,6 +92,7 @@ pub(crate) struct Reading<'a> {
     pub leader: Option<&'a mut Leader>,
     pub traffic: &'a mut Traffic,
     pub bundles: &'a mut Bundles,
+    pub vouching: &'a Vouching,
     pub borrowers: &'a mut Borrowers,
 }
 
@@ -382,7 +384,15 @@ impl Reading<'_> {
             recent,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
-        lending::look_up(now, (self.bundles.held(), recent), read, own)
+        let mut vouched = self.vouching.vouched(replica).filter(|_| read.borrow.is_some());
+        // The read may have waited, and its own check then allowed for less than the latest.
+        if let Some(instant) = vouched.as_mut().and_then(|it| it.instant.as_mut())
+            && !replica.leads_with_latest_table()
+            && self.has_pending_key(read)
+        {
+            instant.applied = None;
+        }
+        lending::look_up(now, (self.bundles.held(), recent), (read, vouched), own)
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {

@@ -41,6 +41,7 @@ use super::lending;
 use super::locked::meets_lock;
 use super::read_time::ReadTime;
 use crate::Cell;
+use crate::copies::vouching::Vouched;
 use crate::log::pending::PendingItems;
 use crate::log::reliances::ReliedExpiries;
 use crate::moves::Leader;
@@ -74,6 +75,7 @@ pub struct Reader {
     locks: Arc<Locks>,
     /// These aren't frozen: a copy leaves them before its revocation is answered.
     copies: Arc<Lock<Held>>,
+    vouched: Option<Vouched>,
     advised: Arc<SeededSet<KeyHash>>,
     clock: CellClock,
     time: CellTime,
@@ -153,6 +155,7 @@ impl Cell {
             word: self.pending.word(replica),
             locks: state.shares.locks().clone(),
             copies: Arc::clone(self.bundles.held()),
+            vouched: self.vouching.vouched(replica),
             advised: self.traffic.advised.items.clone(),
             clock: self.context.clock,
             time: state.time.unwrap_or_default(),
@@ -244,7 +247,6 @@ impl Reader {
         self.authority.leads && has_lock
             || !pending.is_empty() && read.keys.iter().any(is_pending)
             || meets_lock(&self.locks, read)
-            || lending::ends_session(&self.copies, read)
     }
 
     fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
@@ -288,7 +290,7 @@ impl Reader {
             lent_items,
             may_await,
             stamps,
-        } = lending::look_up(now, (&self.copies, recent), read, own);
+        } = lending::look_up(now, (&self.copies, recent), (read, self.vouched), own);
         let is_overdue = dates.relied.is_some_and(|it| it < time.overdue_before(self.clock));
         if may_await
             || is_overdue

@@ -102,6 +102,6 @@ impl Reading<'_> {
         let Told::Record(seen) = told.first()? else { return None };
         // The table's own bytes would keep its old pages in use.
         let stored = Some(Bytes::copy_from_slice(seen.stored.as_ref()?));
-        Some(Granted { stored, age: dates.age, expires_at, changes: Vec::new() })
+        Some(Granted { stored, age: dates.age, expires_at, changes: Vec::new(), revision: 0 })
     }
 }

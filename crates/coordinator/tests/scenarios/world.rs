@@ -306,7 +306,6 @@ impl World {
                 tally: None,
                 last_event: Default::default(),
                 landings: Default::default(),
-                free_of_panels_at: Some(map.version),
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,

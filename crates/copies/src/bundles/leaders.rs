@@ -37,6 +37,12 @@ impl Leaders {
         search.leader.or(Some(map.cell(request.cell)?.seats.servers[search.seat]))
     }
 
+    /// Where to send what needs no answer. Failing a leader, it is the server in that seat, which is likely to share the
+    /// sender's zone, and so its fate.
+    pub fn guess(&self, map: &Map, cell: CellId, seat: usize) -> Option<ServerId> {
+        self.0.get(&cell).and_then(|it| it.leader).or(Some(map.cell(cell)?.seats.servers[seat]))
+    }
+
     /// `speaker` takes `leader` to lead. Returns a request that went to a mere guess, and should go there.
     pub fn heard(
         &mut self,

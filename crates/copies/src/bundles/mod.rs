@@ -2,11 +2,12 @@
 //!
 //! Leaders push those copies, and placement's [`Shelf`] says which stay, and which are sent the new value after a
 //! write. All else is a router's code (`holder`), so to a leader it is one more holder. The server's cell answers
-//! reads from [`Bundles::held`].
+//! reads from [`Bundles::held`], once one of its `peers` has vouched for them.
 //!
 //! Invariant: the copies take no more than the room that they were last given.
 
 mod leaders;
+mod peers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,10 +19,13 @@ use huddle_wire::bundles::BundleCounts;
 use huddle_wire::copies::{Fence, GrantorSays, HolderSays, ToGrantor, ToHolder};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::policy::{ShelfReport, Summary, Terms};
+use huddle_wire::replica::Voucher;
 use huddle_wire::signs::Sign;
-use huddle_wire::{KeyHash, Map, RouterId, ServerId};
+use huddle_wire::vouching::{FenceMessage, Finding, Process};
+use huddle_wire::{CellId, KeyHash, Map, ServerId};
 
 use self::leaders::Leaders;
+use self::peers::Peers;
 use crate::holder::{Copies, Held, Keeper, LIST_PAGE_COPIES_DEFAULT};
 use crate::sharing::Lock;
 
@@ -84,12 +88,13 @@ impl Default for BundleConfig {
     }
 }
 
-/// One server's copies. Hand it inputs, call [`Bundles::advance`], and drain [`Bundles::poll_message`] and
-/// [`Bundles::take_signs`].
+/// One server's copies. Hand it inputs, call [`Bundles::advance`], and drain [`Bundles::poll_message`],
+/// [`Bundles::poll_fence_message`] and [`Bundles::take_signs`].
 pub struct Bundles {
     copies: Copies<Shelved>,
     held: Arc<Lock<Held>>,
     leaders: Leaders,
+    peers: Peers,
     config: BundleConfig,
     map_version: u64,
     counts: BundleCounts,
@@ -138,13 +143,13 @@ impl Keeper for Shelved {
 }
 
 impl Bundles {
-    /// `holder` must be new each time. It has no room until it is given some.
-    pub fn new(holder: RouterId, config: BundleConfig) -> Self {
-        let mut copies = Copies::kept_by(holder, Shelved::default());
+    /// The id of `me` must be new each time. It has no room until it is given some.
+    pub fn new(me: Process, config: BundleConfig) -> Self {
+        let mut copies = Copies::kept_by(me.id, Shelved::default());
         copies.list_page_copies = config.list_page_copies;
         let held = copies.held();
         let (leaders, map_version, counts, outbox) = Default::default();
-        Self { copies, held, leaders, config, map_version, counts, outbox }
+        Self { copies, held, leaders, peers: Peers::new(me), config, map_version, counts, outbox }
     }
 
     /// What reads are answered from, on any thread.
@@ -200,9 +205,64 @@ impl Bundles {
         })
     }
 
-    /// Opens the next session, if the fence ends the present one.
-    pub fn handle_fence(&mut self, now: Time, fence: Fence) {
-        self.copies.handle_fence(now, fence);
+    /// Opens the next session, if the present one has no higher number than this.
+    fn end_sessions(&mut self, now: Time, number: u32) {
+        if number >= self.copies.session().number {
+            self.copies.handle_fence(now, Fence { number, ..self.copies.session().fence() });
+        }
+    }
+
+    /// The process that it belongs to.
+    pub fn process(&self) -> Process {
+        self.peers.me()
+    }
+
+    /// Any message has come from the server, which may be a peer.
+    #[inline]
+    pub fn hear(&mut self, server: ServerId) {
+        self.peers.hear(server);
+    }
+
+    /// What to add to the answer to that peer's check.
+    pub fn voucher(&self, peer: ServerId) -> Voucher {
+        Voucher { process: self.peers.me().id, fenced: self.peers.fenced(peer) }
+    }
+
+    /// Ends the sessions that a peer has fenced. Returns the revision since which that has been named, if it is.
+    pub fn take_voucher(&mut self, now: Time, voucher: Voucher) -> Option<u32> {
+        self.take_fenced(now, voucher.fenced);
+        self.peers.named_since(voucher.process)
+    }
+
+    fn take_fenced(&mut self, now: Time, number: u32) {
+        if !planted::is_on(Bug::IgnorePeersFence) {
+            self.end_sessions(now, number);
+        }
+    }
+
+    /// Takes a peer's greeting, or an owner's request to this process.
+    pub fn handle_fence_message(&mut self, now: Time, from: ServerId, message: FenceMessage) {
+        let me = self.peers.me();
+        match message {
+            FenceMessage::Present { process, holds, fenced, wants_answer } => {
+                self.take_fenced(now, fenced);
+                self.peers.handle_present(process, holds, wants_answer);
+            }
+            FenceMessage::Ask { owner, process, holder, through, is_sure }
+                if process == me && holder != me.server =>
+            {
+                let misdirected = self.leaders.heard(owner, from, Some(from));
+                self.outbox.extend(misdirected.map(|message| (None, message)));
+                let was_fenced = self.peers.fenced(holder) >= through;
+                // A new fence is reported to all owners.
+                if self.peers.handle_ask(now, holder, through, is_sure) && was_fenced {
+                    let finding = Finding::Fenced { by: me.id, through };
+                    let report = FenceMessage::Report { owner, holder, finding };
+                    self.peers.messages.push_back((from, report));
+                }
+            }
+            FenceMessage::Ask { .. } | FenceMessage::Report { .. } => {}
+        }
     }
 
     /// Takes a message from a replica of a cell.
@@ -210,7 +270,7 @@ impl Bundles {
         let (cell, session, mut leader) = (message.cell, self.copies.session(), Some(from));
         match &mut message.body {
             GrantorSays::Invite | GrantorSays::Push(..) if message.session != session => {
-                let accept = ToGrantor { cell, session, body: HolderSays::Accept };
+                let accept = ToGrantor::new(cell, session, HolderSays::Accept);
                 self.outbox.extend((!self.copies.is_closed).then_some((Some(from), accept)));
             }
             GrantorSays::Push(..) => self.counts.pushed += 1,
@@ -233,12 +293,27 @@ impl Bundles {
     /// Ends its session, because the server is about to stop or to leave its seat.
     pub fn close(&mut self, now: Time) {
         self.outbox.extend(self.copies.close(now).into_iter().map(|it| (None, it)));
+        self.peers.greet_all();
     }
 
-    /// Follows the map, and asks again for the copies of an earlier session.
-    pub fn advance(&mut self, now: Time, map: &Map) {
+    /// Follows the map and its peers, which have `seats` in `cell`. It asks again for the copies of an earlier session.
+    pub fn advance(&mut self, now: Time, map: &Map, (cell, seats): (CellId, [ServerId; 3])) {
+        self.peers.follow_seats(seats);
+        let is_round = self.peers.advance(now, self.copies.may_hold());
+        let revision = self.peers.naming().revision;
+        if is_round || revision != self.copies.revision() {
+            self.outbox.extend(self.copies.rename(revision).into_iter().map(|it| (None, it)));
+        }
+        for (holder, finding) in std::mem::take(&mut self.peers.findings) {
+            let seat = seats.iter().position(|&it| it == self.peers.me().server).unwrap_or(0);
+            for (owner, _) in map.live_cells().filter(|it| it.0 != cell) {
+                let report = FenceMessage::Report { owner, holder, finding };
+                let to = self.leaders.guess(map, owner, seat);
+                self.peers.messages.extend(to.map(|to| (to, report)));
+            }
+        }
         if std::mem::replace(&mut self.map_version, map.version) != map.version {
-            self.copies.follow_map(now, map);
+            self.copies.follow_map(map);
         }
         if self.copies.due() <= now {
             self.outbox.extend(self.copies.take_messages(now).into_iter().map(|it| (None, it)));
@@ -257,7 +332,7 @@ impl Bundles {
         for (cell, wishes) in by_owner {
             probe::hit("bundles: a holder wished for a twin");
             let (session, body) = (self.copies.session(), HolderSays::Wish(wishes));
-            self.outbox.push_back((None, ToGrantor { cell, session, body }));
+            self.outbox.push_back((None, ToGrantor::new(cell, session, body)));
         }
     }
 
@@ -266,9 +341,14 @@ impl Bundles {
         loop {
             let (to, message) = self.outbox.pop_front()?;
             if let Some(to) = to.or_else(|| self.leaders.ask(now, map, &message)) {
-                return Some((to, message));
+                return Some((to, ToGrantor { naming: Some(self.peers.naming()), ..message }));
             }
         }
+    }
+
+    /// The same, for fences.
+    pub fn poll_fence_message(&mut self) -> Option<(ServerId, FenceMessage)> {
+        self.peers.messages.pop_front()
     }
 
     /// What routers are to hear.
@@ -283,7 +363,11 @@ impl Bundles {
 
     /// When [`Self::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
-        if self.outbox.is_empty() { self.copies.due() } else { Time::ZERO }
+        if self.outbox.is_empty() {
+            self.copies.due().min(self.peers.poll_timeout())
+        } else {
+            Time::ZERO
+        }
     }
 
     /// Its size and totals.

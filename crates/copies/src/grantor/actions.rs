@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use huddle_wire::copies::{Fence, FenceMessage, GrantorSays, Place, Session, ToHolder};
+use huddle_wire::copies::{Fence, GrantorSays, Place, Session, ToHolder};
+use huddle_wire::vouching::{FenceMessage, Naming};
 use huddle_wire::{CellId, ConnectionId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ pub enum Address {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// The session.
+    #[serde(with = "stored")]
     pub session: Session,
     /// None for a router.
     pub server: Option<ServerId>,
@@ -29,21 +31,38 @@ pub struct Member {
 /// A log entry. This is a disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RosterChange {
-    /// Takes the place of any other session of that holder.
+    /// Takes the place of any other session of that holder. Only logs of formats 8 and 9 have a server's.
     Join(Member),
     /// The session holds nothing.
-    Leave(Session),
-    /// Fences the session, and takes it off the roster. All its panels have the fence.
-    Expel(Session),
-    /// Saves a fence for another cell.
+    Leave(#[serde(with = "stored")] Session),
+    /// Fences the session, and takes it off the roster.
+    Expel(#[serde(with = "stored")] Session),
+    /// Only logs of formats 8 and 9 hold this. It saves a fence for another cell.
     Fence(Fence),
+    /// A server's session joins, or has a later naming.
+    Name(Member, Naming),
+}
+
+/// A stored session has a third number, which only formats 8 and 9 used.
+mod stored {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Session;
+
+    pub fn serialize<S: Serializer>(session: &Session, to: S) -> Result<S::Ok, S::Error> {
+        (session, 0_u16).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Session, D::Error> {
+        <(Session, u16)>::deserialize(from).map(|it| it.0)
+    }
 }
 
 impl RosterChange {
     /// The fence that it sets.
     pub fn fence(self) -> Option<Fence> {
         match self {
-            Self::Join(_) | Self::Leave(_) => None,
+            Self::Join(_) | Self::Name(..) | Self::Leave(_) => None,
             Self::Expel(session) => Some(session.fence()),
             Self::Fence(fence) => Some(fence),
         }
@@ -55,15 +74,10 @@ impl RosterChange {
 pub enum Action {
     /// To a holder.
     Tell(Address, ToHolder),
-    /// To another cell's leader.
-    Send {
-        /// The cell.
-        to: CellId,
-        /// How often it has been sent in vain.
-        misses: u32,
-        /// The message.
-        message: FenceMessage,
-    },
+    /// To a holder's server, or to one of its peers.
+    Ask(ServerId, FenceMessage),
+    /// Other cells are to hear that this one has given up on a session, of which no peer will tell them.
+    TellAllCells(Session),
 }
 
 /// Numbers a leader's messages, and queues them.
@@ -72,21 +86,12 @@ pub(super) struct Outbox {
     pub cell: CellId,
     pub last: Place,
     pub actions: VecDeque<Action>,
-    /// A cell may be the owner, the herald and a panel's member at once.
-    pub to_itself: Vec<FenceMessage>,
 }
 
 impl Outbox {
     pub fn next_place(&mut self) -> Place {
         self.last.position += 1;
         self.last
-    }
-
-    pub fn send(&mut self, to: CellId, misses: u32, message: FenceMessage) {
-        match to == self.cell {
-            true => self.to_itself.push(message),
-            false => self.actions.push_back(Action::Send { to, misses, message }),
-        }
     }
 
     pub fn tell(&mut self, to: Option<Address>, session: Session, place: Place, body: GrantorSays) {

@@ -1,87 +1,108 @@
-//! Giving up on a silent holder, and saving other cells' fences.
+//! Giving up on a silent holder.
 //!
-//! Once its `patience` is over, the owner `reports` the session to a `herald`, which has the fence saved in every
-//! panel. The owner then logs it itself. No fence waits for any copy. Timers only decide when to begin.
+//! A router's session is ended by this cell's log alone, since a router asks the owners of its own copies. A server's is
+//! ended only once it can lend to nobody:
+//!
+//! - each peer that it has named has fenced it, or has ended; or
+//! - its own process has ended; or
+//! - every router has confirmed a ban of it.
+//!
+//! Timers only decide when to ask for those. No fence waits for any copy.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::copies::{Ending, Fence, FenceMessage, Silence};
-use huddle_wire::{CellId, Map, RouterId};
+use huddle_wire::copies::Session;
+use huddle_wire::vouching::{FenceMessage, Finding, Naming};
+use huddle_wire::{RouterId, ServerId};
 
+use super::actions::{Action, Outbox};
 use super::link::{Link, Question, Stage};
-use super::roster::SESSIONS_MAX;
+use super::patience::Silence;
 use super::{Grantor, TICK};
 use crate::Fences;
 
 /// A question is repeated ever more seldom, and in the end once in this many ticks. Guessed.
 const REPEAT_TICKS_MAX: u32 = 40;
+/// While a holder is late, its peers are asked about it once in this many ticks. Derived: longer than they take.
+const DOUBT_REPEAT_TICKS: u32 = 8;
+/// A session is banned if some peer hasn't fenced it after this many. Derived: the write must take under 0.5 s.
+const BAN_TICKS: u32 = 4;
 /// Each session is asked for its list this often, which also finds the dead. Guessed.
 const LIST_INTERVAL: Duration = Duration::from_secs(120);
 /// A long list is asked for less often, by this much for each copy. Derived: a leader with 400 such holders then
 /// takes in 4,000 entries a second at most.
 const LIST_INTERVAL_PER_COPY: Duration = Duration::from_millis(100);
-/// The same for a session that has panels while they are off. Guessed: its holder has the map by then.
-const UNWANTED_LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// Every link is looked at this often. Guessed.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A fence on its way into the log.
+/// How far the end of a server's session has got.
 #[derive(Debug, Default)]
-pub(super) struct Saving {
-    askers: BTreeSet<CellId>,
-    pub is_proposed: bool,
+pub(super) struct Fencing {
+    /// The ticks for which the holder has been late.
+    late_ticks: u32,
+    /// The ticks since this leader gave up on it, which it never takes back.
+    sure_ticks: Option<u32>,
+    /// Those of the named peers that no longer speak for it.
+    fenced_by: Vec<RouterId>,
+    /// Whether other cells have heard that it is being ended.
+    is_known: bool,
 }
 
-/// For each counter, the last ending that a herald has found in all its panels.
-#[derive(Debug, Default)]
-pub(super) struct Everywhere(BTreeMap<u16, Ending>);
-
-impl Everywhere {
-    fn has(&self, ending: Ending) -> bool {
-        self.0.get(&ending.fence.counter).is_some_and(|it| it.covers(ending))
+impl Fencing {
+    fn follow_others(&mut self) {
+        (self.sure_ticks, self.is_known) = (self.sure_ticks.or(Some(0)), true);
     }
+
+    fn is_complete(&self, naming: &Naming) -> bool {
+        let mut peers = naming.peers.iter().flatten();
+        self.fenced_by.contains(&naming.holder.id)
+            || peers.all(|peer| self.fenced_by.contains(&peer.id))
+            || !self.fenced_by.is_empty() && planted::is_on(Bug::FenceMissesPeer)
+    }
+
+    /// The holder's own server is asked too, since it may have restarted.
+    fn ask(&self, (session, naming): (Session, &Naming), outbox: &mut Outbox) {
+        let all = naming.peers.into_iter().flatten().chain([naming.holder]);
+        for process in all.filter(|it| !self.fenced_by.contains(&it.id)) {
+            let ask = FenceMessage::Ask {
+                owner: outbox.cell,
+                process,
+                holder: naming.holder.server,
+                through: session.number,
+                is_sure: self.sure_ticks.is_some(),
+            };
+            outbox.actions.push_back(Action::Ask(process.server, ask));
+        }
+    }
+}
+
+fn is_repeat_due(ticks: u32) -> bool {
+    matches!(ticks, 3 | 5 | 10 | 20) || ticks.is_multiple_of(REPEAT_TICKS_MAX)
 }
 
 impl Grantor {
-    /// Repeats what is unanswered, and gives up on silent sessions.
-    pub fn advance(&mut self, now: Time, map: &Map, fences: &Fences) {
-        if std::mem::replace(&mut self.uses_panels, map.ordered.uses_panels)
-            != map.ordered.uses_panels
-        {
-            self.review_soon(now);
+    /// Repeats what is unanswered, and gives up on silent sessions. `fences` are those that the cell has applied.
+    pub fn advance(&mut self, now: Time, fences: &Fences) {
+        if now < self.tick_at {
+            return;
         }
-        if now >= self.tick_at {
-            self.tick(now, map, fences);
-        }
-        self.herald.send(now, map, &mut self.outbox);
-        while !self.outbox.to_itself.is_empty() {
-            for message in std::mem::take(&mut self.outbox.to_itself) {
-                self.handle_fence(now, (self.outbox.cell, message), fences);
-            }
-            self.herald.send(now, map, &mut self.outbox);
-        }
-    }
-
-    fn tick(&mut self, now: Time, map: &Map, fences: &Fences) {
         if now >= self.review_at {
             self.review_at = now + REVIEW_INTERVAL;
             self.busy.extend(self.links.keys());
         }
         self.lateness.review(now, self.links.len());
-        let busy = std::mem::take(&mut self.busy).into_iter();
-        let reports = busy.filter_map(|holder| self.tick_link(now, holder, fences)).collect();
-        self.reports.renew(reports, map, &mut self.outbox);
-        self.herald.tick();
+        for holder in std::mem::take(&mut self.busy) {
+            self.tick_link(now, holder, fences);
+        }
         self.breadth.tick(now);
         self.repeat_invitations();
         if self.records.needs_sweep() {
             self.records.sweep_some();
         }
-        self.has_changes = !self.busy.is_empty() || !self.saving.is_empty();
+        self.has_changes = !self.busy.is_empty();
         let has_work = self.has_changes
-            || self.herald.is_busy()
             || self.breadth.is_busy()
             || !self.invitations.is_empty()
             || self.records.needs_sweep();
@@ -92,41 +113,61 @@ impl Grantor {
         };
     }
 
-    /// Returns what heralds are to hear of it.
-    fn tick_link(
-        &mut self,
-        now: Time,
-        holder: RouterId,
-        fences: &Fences,
-    ) -> Option<(Ending, Silence)> {
+    fn tick_link(&mut self, now: Time, holder: RouterId, fences: &Fences) {
         let link = self.links.get_mut(&holder).expect("only links are busy");
         link.repeat(&mut self.outbox, |question: &mut Question| {
             question.ticks += 1;
-            matches!(question.ticks, 3 | 5 | 10 | 20)
-                || question.ticks.is_multiple_of(REPEAT_TICKS_MAX)
+            is_repeat_due(question.ticks)
         });
-        let (ending, mut silence) = (link.session.ending(), None);
-        let is_logged = fences.covering(ending.fence).is_some();
-        let is_saved = self.everywhere.has(ending) || is_logged && ending.panels == 0;
-        if link.stage == Stage::Member && is_saved {
-            link.enter(Stage::Ending);
-        } else if link.stage == Stage::Member {
-            // The herald's last word has been lost, or is yet to come.
-            let is_overdue = is_logged && link.is_busy();
-            silence = (is_overdue.then_some(Silence::Long).or(link.silence()))
-                .or(self.lateness.is_barred(now, holder).then_some(Silence::Short))
-                .filter(|&it| self.patience.admit(now, ending.fence, it));
-        }
-        if silence.is_some() && ending.panels == 0 {
-            link.enter(Stage::Ending);
-        }
-        // A holder that follows the map answers from a later session. One that is dead is fenced while that can be done.
-        let is_unwanted = !self.uses_panels && ending.panels > 0;
-        if is_list_due(now, link, is_unwanted) {
+        if is_list_due(now, link) {
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
         }
-        self.busy.extend((is_unwanted || silence.is_some() || link.is_busy()).then_some(holder));
-        silence.map(|it| (ending, it))
+        let is_barred = self.lateness.is_barred(now, holder);
+        let silence = link.silence().max(is_barred.then_some(Silence::Short));
+        match link.naming {
+            _ if link.stage != Stage::Member => {}
+            None if fences.covering(link.session.fence()).is_some() => link.enter(Stage::Ending),
+            None if silence.is_some_and(|it| self.patience.routers.admit(now, holder, it)) => {
+                link.enter(Stage::Ending);
+                self.outbox.actions.push_back(Action::TellAllCells(link.session));
+            }
+            None => {}
+            Some(naming) => self.pursue_fence(now, (holder, naming), silence),
+        }
+        let link = &self.links[&holder];
+        let is_pursued = silence.is_some() || link.fencing.sure_ticks.is_some();
+        self.busy.extend((is_pursued || link.is_busy()).then_some(holder));
+    }
+
+    fn pursue_fence(
+        &mut self,
+        now: Time,
+        (holder, naming): (RouterId, Naming),
+        silence: Option<Silence>,
+    ) {
+        let link = self.links.get_mut(&holder).expect("only links are busy");
+        let fencing = &mut link.fencing;
+        fencing.sure_ticks = match fencing.sure_ticks {
+            Some(ticks) => Some(ticks.saturating_add(1)),
+            None => silence
+                .filter(|&it| self.patience.servers.admit_in_turn(now, naming.holder.server, it))
+                .map(|_| 0),
+        };
+        let is_due = match fencing.sure_ticks {
+            Some(_) if fencing.is_complete(&naming) => return link.enter(Stage::Ending),
+            Some(ticks) => is_repeat_due(ticks),
+            None => silence.is_some() && fencing.late_ticks.is_multiple_of(DOUBT_REPEAT_TICKS),
+        };
+        fencing.late_ticks = silence.map_or(0, |_| fencing.late_ticks.wrapping_add(1));
+        if is_due {
+            fencing.ask((link.session, &naming), &mut self.outbox);
+        }
+        if fencing.sure_ticks >= Some(BAN_TICKS) {
+            self.banning.insert(holder);
+            if !std::mem::replace(&mut fencing.is_known, true) {
+                self.outbox.actions.push_back(Action::TellAllCells(link.session));
+            }
+        }
     }
 
     pub(super) fn review_soon(&mut self, now: Time) {
@@ -134,61 +175,72 @@ impl Grantor {
         self.tick_soon(now);
     }
 
-    /// Takes a message from the leader of `cell`. `fences` are those that this cell has applied.
-    pub fn handle_fence(
-        &mut self,
-        now: Time,
-        (cell, message): (CellId, FenceMessage),
-        fences: &Fences,
-    ) {
-        match message {
-            FenceMessage::Save(fence) if fences.covering(fence).is_some() => {
-                return self.outbox.send(cell, 0, FenceMessage::Saved(fence));
-            }
-            FenceMessage::Save(_) if self.saving.len() >= SESSIONS_MAX => return,
-            FenceMessage::Save(fence) => {
-                _ = self.saving.entry(fence).or_default().askers.insert(cell)
-            }
-            FenceMessage::Saved(fence) => self.herald.note_saved(cell, fence),
-            FenceMessage::Spread(ending, _) if self.everywhere.has(ending) => {
-                return self.outbox.send(cell, 0, FenceMessage::Everywhere(ending));
-            }
-            FenceMessage::Spread(ending, silence) => {
-                if self.patience.admit(now, ending.fence, silence) {
-                    self.herald.begin(ending);
-                }
-            }
-            FenceMessage::Everywhere(ending) if self.everywhere.has(ending) => return,
-            FenceMessage::Everywhere(ending) => self.end_sessions(now, ending),
+    /// Takes what a server has said of the holders at `server`.
+    pub fn handle_finding(&mut self, now: Time, server: ServerId, finding: Finding) {
+        if finding != Finding::Missing {
+            self.patience.servers.count(now, server);
         }
-        self.has_changes = true;
+        for (&holder, link) in &mut self.links {
+            let Some(naming) = link.naming.filter(|it| it.holder.server == server) else {
+                continue;
+            };
+            let is_named = |id| id == holder || naming.peers.iter().flatten().any(|it| it.id == id);
+            match finding {
+                Finding::Missing => link.ask_for_list(now, &mut self.records, &mut self.outbox),
+                Finding::Fenced { by, through }
+                    if link.session.number <= through && is_named(by) =>
+                {
+                    let fencing = &mut link.fencing;
+                    fencing.fenced_by.retain(|&it| it != by && is_named(it));
+                    fencing.fenced_by.push(by);
+                    fencing.follow_others();
+                    if link.stage == Stage::Member && fencing.is_complete(&naming) {
+                        probe::hit(match by == holder {
+                            true => "cell: a holder's process had ended",
+                            false => "cell: a holder's peers had fenced it",
+                        });
+                        link.enter(Stage::Ending);
+                        self.has_changes = true;
+                    }
+                }
+                Finding::Fenced { .. } => continue,
+            }
+            self.busy.insert(holder);
+        }
         self.tick_soon(now);
     }
 
-    fn end_sessions(&mut self, now: Time, ending: Ending) {
-        self.everywhere.0.insert(ending.fence.counter, ending);
-        self.patience.count(now, ending.fence);
-        self.herald.end(ending);
-        for (&holder, link) in &mut self.links {
-            if link.stage == Stage::Member && ending.covers(link.session.ending()) {
-                link.enter(Stage::Ending);
-                self.busy.insert(holder);
+    /// Another cell has given up on a session. This one need not wait as long again.
+    pub fn handle_given_up(&mut self, now: Time, session: Session) {
+        let is_it = |link: &&mut Link| link.session == session && link.stage == Stage::Member;
+        if let Some(link) = self.links.get_mut(&session.holder).filter(is_it) {
+            match link.naming {
+                Some(_) => link.fencing.follow_others(),
+                None => link.enter(Stage::Ending),
             }
+            self.busy.insert(session.holder);
+            self.has_changes = true;
+            self.tick_soon(now);
         }
     }
 
-    pub(super) fn confirm_fence(&mut self, fence: Fence) {
-        for cell in self.saving.remove(&fence).into_iter().flat_map(|it| it.askers) {
-            probe::hit("cell: a fence was saved for another cell");
-            self.outbox.send(cell, 0, FenceMessage::Saved(fence));
+    /// Has `ban` ban each session that needs it, with its server and number. That says whether all routers have
+    /// confirmed so. Call it in each turn.
+    pub fn pursue_bans(&mut self, mut ban: impl FnMut(ServerId, u32) -> bool) {
+        for holder in &self.banning {
+            let link = self.links.get_mut(holder).expect("a ban ends with its link");
+            if let Some(naming) = link.naming.filter(|_| link.stage == Stage::Member)
+                && ban(naming.holder.server, link.session.number)
+            {
+                probe::hit("cell: a session was banned");
+                link.enter(Stage::Ending);
+                self.has_changes = true;
+            }
         }
     }
 }
 
-fn is_list_due(now: Time, link: &Link, is_unwanted: bool) -> bool {
-    let interval = |copies: usize| match is_unwanted {
-        true => UNWANTED_LIST_INTERVAL,
-        false => LIST_INTERVAL + LIST_INTERVAL_PER_COPY * copies as u32,
-    };
+fn is_list_due(now: Time, link: &Link) -> bool {
+    let interval = |copies: usize| LIST_INTERVAL + LIST_INTERVAL_PER_COPY * copies as u32;
     link.listed.is_some_and(|(copies, at)| now - at >= interval(copies))
 }

@@ -82,7 +82,7 @@ impl Grantor {
                 };
                 let changes = link.server().map(|_| changes_after(had)).unwrap_or_default();
                 let stored = copy.stored.filter(|_| version != Some(copy.age.changed));
-                Granted { stored, changes, ..copy }
+                Granted { stored, changes, revision: link.revision(), ..copy }
             });
             routers += usize::from(copy.is_some() && link.server().is_none());
             places -= usize::from(copy.is_some() && link.server().is_some());

@@ -7,10 +7,12 @@ use std::collections::VecDeque;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::copies::{GrantorSays, ListPage, Place, Session};
+use huddle_wire::vouching::Naming;
 use huddle_wire::{KeyHash, ServerId};
 
 use super::actions::{Address, Outbox};
 use super::counts::Counts;
+use super::fencing::Fencing;
 use super::records::{Records, Tag};
 
 /// A session is asked for its list once it seems to have this many more copies than twice its last list had,
@@ -19,11 +21,12 @@ const UNLISTED_COPIES_MAX: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
+    /// It, or its latest naming, is yet to be logged.
     Joining,
     Member,
     /// It holds nothing, and is granted nothing.
     Leaving,
-    /// Its panels have its fence, which this cell is to log.
+    /// Its fence is to be logged.
     Ending,
 }
 
@@ -34,6 +37,9 @@ pub(super) struct Link {
     pub address: Option<Address>,
     /// Whether its process has seemed to end since it last spoke. That may be wrong, so it only hastens a fence.
     pub seems_dead: bool,
+    /// The latest that has been heard, unless it is a router's. The log has it whenever the session is a member.
+    pub naming: Option<Naming>,
+    pub fencing: Fencing,
     pub stage: Stage,
     /// Whether the log has the entry that ends that stage.
     pub is_proposed: bool,
@@ -77,6 +83,8 @@ impl Link {
             session,
             address,
             seems_dead,
+            naming: None,
+            fencing: Fencing::default(),
             stage,
             is_proposed,
             tag,
@@ -88,6 +96,35 @@ impl Link {
 
     pub fn enter(&mut self, stage: Stage) {
         (self.stage, self.is_proposed) = (stage, false);
+    }
+
+    /// Says whether the naming is news. An end that has been decided rests on the last one.
+    pub fn rename(&mut self, naming: Naming) -> bool {
+        let is_news = self.stage != Stage::Ending
+            && self.naming.is_none_or(|it| it.revision < naming.revision);
+        if is_news {
+            self.naming = Some(naming);
+            if self.stage != Stage::Leaving {
+                self.enter(Stage::Joining);
+            }
+        }
+        is_news
+    }
+
+    pub fn revision(&self) -> u32 {
+        self.naming.map_or(0, |it| it.revision)
+    }
+
+    /// Tells a server which naming the log has.
+    pub fn confirm_naming(&self, outbox: &mut Outbox) {
+        if self.stage == Stage::Member && self.naming.is_some() {
+            outbox.tell(
+                self.address,
+                self.session,
+                outbox.last,
+                GrantorSays::Named(self.revision()),
+            );
+        }
     }
 
     pub fn server(&self) -> Option<ServerId> {

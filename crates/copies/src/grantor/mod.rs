@@ -12,13 +12,11 @@ mod breadth;
 mod counts;
 mod fencing;
 mod granting;
-mod herald;
 mod lateness;
 mod link;
 mod patience;
 mod pushes;
 mod records;
-mod reports;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -29,22 +27,20 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock, probe};
-use huddle_wire::copies::{Fence, GrantorSays, HolderSays, Place, ToGrantor};
+use huddle_wire::copies::{GrantorSays, HolderSays, Place, ToGrantor};
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
+use huddle_wire::vouching::Naming;
 use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
 
 use self::actions::Outbox;
 pub use self::actions::{Action, Address, Member, RosterChange};
 pub use self::breadth::Breadth;
 pub use self::counts::Counts;
-use self::fencing::{Everywhere, Saving};
-use self::herald::Herald;
 use self::lateness::Lateness;
 use self::link::Link;
 use self::patience::Patience;
 use self::pushes::Invitation;
 use self::records::Records;
-use self::reports::Reports;
 pub use self::wishes::Wish;
 use self::wishes::{Occasion, Wishes};
 use crate::Fences;
@@ -82,16 +78,11 @@ pub struct Grantor {
     /// How many unanswered revocations name each item.
     revoking: Counts,
     wishes: Wishes,
-    /// The fences that other cells have asked for.
-    saving: BTreeMap<Fence, Saving>,
+    /// The holders whose sessions are being banned.
+    banning: BTreeSet<RouterId>,
     patience: Patience,
-    reports: Reports,
-    herald: Herald,
-    everywhere: Everywhere,
     breadth: Breadth,
     lateness: Lateness,
-    /// The map's setting. While it is off, no session with panels joins, and those that remain are ended.
-    uses_panels: bool,
     /// Whether there may be something to propose.
     has_changes: bool,
     tick_at: Time,
@@ -105,11 +96,11 @@ impl Grantor {
     pub fn new(
         now: Time,
         (cell, term, history): (CellId, u64, u32),
-        roster: impl Iterator<Item = Member>,
+        roster: impl Iterator<Item = (Member, Option<Naming>)>,
     ) -> Self {
         let (links, busy, unlisted, servers, invitations, records) = Default::default();
-        let (revoking, wishes, saving, lateness, actions, to_itself) = Default::default();
-        let (patience, reports, herald, everywhere, breadth) = Default::default();
+        let (revoking, wishes, banning, lateness, actions) = Default::default();
+        let (patience, breadth) = Default::default();
         let mut grantor = Self {
             history,
             links,
@@ -121,18 +112,14 @@ impl Grantor {
             used: Vec::new(),
             revoking,
             wishes,
-            saving,
+            banning,
             patience,
-            reports,
-            herald,
-            everywhere,
             breadth,
             lateness,
-            uses_panels: true,
             has_changes: true,
             tick_at: now + TICK,
             review_at: now,
-            outbox: Outbox { cell, last: Place { term, position: 0 }, actions, to_itself },
+            outbox: Outbox { cell, last: Place { term, position: 0 }, actions },
         };
         roster.for_each(|member| grantor.inherit(now, member));
         grantor
@@ -146,7 +133,7 @@ impl Grantor {
         message: ToGrantor,
         fences: &Fences,
     ) {
-        let ToGrantor { session, body, .. } = message;
+        let ToGrantor { session, naming, body, .. } = message;
         if let (Address::Server(server), HolderSays::Hello) = (from, &body) {
             // That holds for all its processes but the speaker, which is acquitted below.
             self.handle_ended_process(server);
@@ -161,6 +148,7 @@ impl Grantor {
             return;
         };
         link.seems_dead = false;
+        self.has_changes |= naming.is_some_and(|it| link.rename(it));
         if link.address.replace(from) != Some(from) {
             link.repeat(&mut self.outbox, |_| true);
         }
@@ -193,6 +181,7 @@ impl Grantor {
             HolderSays::Accept => {
                 link.server().into_iter().for_each(|server| self.accept(now, server, session))
             }
+            HolderSays::Rename => link.confirm_naming(&mut self.outbox),
             HolderSays::Closed => self.close(now, session),
             // It is for the ledger.
             HolderSays::Wish(_) => {}
@@ -282,11 +271,6 @@ impl Grantor {
         std::mem::take(&mut self.used)
     }
 
-    /// Whether some session can be fenced only with the help of other cells.
-    pub fn has_panels(&self) -> bool {
-        self.links.values().any(|link| link.session.panels > 0)
-    }
-
     /// Whether an item is small enough to be copied, and has long enough to live.
     pub fn may_copy(value_bytes: usize, expires_at: UnixMillis, wall_time: UnixMillis) -> bool {
         value_bytes <= COPY_BYTES_MAX && expires_at >= wall_time.plus(EXPIRES_SOON_MILLIS)
@@ -322,7 +306,10 @@ impl Grantor {
     /// When it next has work.
     pub fn poll_timeout(&self, wall_clock: WallClock) -> Time {
         let expiry_at = wall_clock.when(self.first_expiry().plus(1 - EXPIRES_SOON_MILLIS));
-        let is_due = self.revoking.has_shrunk || !self.outbox.to_itself.is_empty();
-        if is_due { Time::ZERO } else { self.tick_at.min(expiry_at) }
+        if self.revoking.has_shrunk || self.has_changes {
+            Time::ZERO
+        } else {
+            self.tick_at.min(expiry_at)
+        }
     }
 }

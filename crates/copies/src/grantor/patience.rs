@@ -1,58 +1,94 @@
 //! How long a holder must be silent before it is fenced.
 //!
-//! A fence costs every owner two log entries, and the holder all its copies. That work makes other holders late, so
-//! fences for short silences would breed more. Only a few are therefore given so soon. Once many holders are silent,
-//! either the listener or the cluster is slow, and they will answer, or many have died, and a second tells.
-//! A holder that has hung up, or whose port is closed or has a new process, isn't merely slow, and gets no longer.
+//! A fence costs every owner two log entries, and a server all its copies. That work makes other servers late, so
+//! fences for short silences would breed more. So a server that is late is first left to its peers, which fence it only
+//! if they hear nothing from it either. That tells the dead from the busy, however many there are.
 //!
-//! An owner applies this to the sessions that it reports, and a herald to all owners' reports together.
+//! But the holder may be cut off from the owner alone. So the owner insists on a few fences soon, and on any after a
+//! second. It counts the fences that peers report to all cells, so the few are the whole cluster's.
+//!
+//! A router has no peers, and few copies. All that may have any are fenced soon.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::copies::{Fence, Silence};
+use huddle_wire::limits::COPYING_ROUTERS_MAX;
+use huddle_wire::{RouterId, ServerId};
 
 use super::link::Link;
 
+/// Derived: with the peers' own wait, a write takes about 0.25 s.
+const DOUBT_TICKS: u32 = 4;
 /// Derived: a commit across cells may wait twice, and must still take under half a second.
 const SHORT_TICKS: u32 = 8;
-/// Derived: with an election before it, a dead zone must stop writes for under 2 s.
+/// Derived: with an election before it, a cut must stop writes for under 2 s.
 const LONG_TICKS: u32 = 36;
-/// The same for a list, for which nobody waits. Guessed: a router finds a new leader sooner.
-const LIST_TICKS: u32 = 120;
+/// The same for a list, for which nobody waits. Guessed: a new leader has read all lists by the first, and a router has
+/// found it by the second.
+const LIST_DOUBT_TICKS: u32 = 12;
+const LIST_LONG_TICKS: u32 = 120;
 /// A short silence is enough until there have been so many fences lately. Guessed: the processes of one machine.
 const HASTY_FENCES_MAX: usize = 16;
 /// Guessed: far longer than a cluster needs to get over those.
 const MEMORY: Duration = Duration::from_secs(10);
 
-/// The latest fences that a leader has asked for or heard of, oldest first.
-#[derive(Debug, Default)]
-pub(super) struct Patience(VecDeque<(Time, Fence)>);
+/// How long a holder has owed an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Silence {
+    /// Its peers are asked whether they hear it.
+    Doubtful,
+    /// It may only be slow.
+    Short,
+    /// It is most likely gone.
+    Long,
+}
 
-impl Patience {
-    /// Whether the silence is enough for the fence, which is then counted.
-    pub fn admit(&mut self, now: Time, fence: Fence, silence: Silence) -> bool {
+/// The latest fences that a leader has asked for or heard of.
+#[derive(Debug, Default)]
+pub(super) struct Patience {
+    pub servers: Fenced<ServerId, HASTY_FENCES_MAX>,
+    pub routers: Fenced<RouterId, { COPYING_ROUTERS_MAX as usize }>,
+}
+
+/// Up to `MAX` holders, oldest first.
+#[derive(Debug)]
+pub(super) struct Fenced<Holder, const MAX: usize>(VecDeque<(Time, Holder)>);
+
+impl<Holder, const MAX: usize> Default for Fenced<Holder, MAX> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<Holder: PartialEq, const MAX: usize> Fenced<Holder, MAX> {
+    /// Whether the silence is enough to insist on a fence, which is then counted.
+    pub fn admit(&mut self, now: Time, holder: Holder, silence: Silence) -> bool {
         while self.0.pop_front_if(|(at, _)| now - *at >= MEMORY).is_some() {}
-        if silence == Silence::Short && self.0.len() >= HASTY_FENCES_MAX && !self.has(fence) {
-            probe::hit("cell: a holder was given longer, after many fences");
-            return false;
+        match silence {
+            Silence::Doubtful => return false,
+            Silence::Short if self.0.len() >= MAX => {
+                probe::hit("cell: a holder was given longer, after many fences");
+                return false;
+            }
+            Silence::Short | Silence::Long => self.count(now, holder),
         }
-        self.count(now, fence);
         true
     }
 
-    pub fn count(&mut self, now: Time, fence: Fence) {
-        if !self.has(fence) {
-            self.0.push_back((now, fence));
-        }
-        if self.0.len() > HASTY_FENCES_MAX {
-            self.0.pop_front();
-        }
+    /// The same, but only one in a tick is hasty, so that other owners' fences are heard of in between.
+    pub fn admit_in_turn(&mut self, now: Time, holder: Holder, silence: Silence) -> bool {
+        let has_had_turn = self.0.back().is_some_and(|it| it.0 == now);
+        (silence == Silence::Long || !has_had_turn) && self.admit(now, holder, silence)
     }
 
-    fn has(&self, fence: Fence) -> bool {
-        self.0.iter().any(|it| it.1 == fence)
+    pub fn count(&mut self, now: Time, holder: Holder) {
+        if !self.0.iter().any(|it| it.1 == holder) {
+            self.0.push_back((now, holder));
+        }
+        if self.0.len() > MAX {
+            self.0.pop_front();
+        }
     }
 }
 
@@ -61,8 +97,9 @@ impl Link {
     pub fn silence(&self) -> Option<Silence> {
         let list_ticks = self.listing.map_or(0, |it| it.question.ticks);
         match self.revocations.front().map_or(0, |it| it.0.ticks) {
-            _ if list_ticks >= LIST_TICKS => Some(Silence::Long),
-            ..SHORT_TICKS => None,
+            _ if list_ticks >= LIST_LONG_TICKS => Some(Silence::Long),
+            ..DOUBT_TICKS if list_ticks < LIST_DOUBT_TICKS => None,
+            ..SHORT_TICKS => Some(Silence::Doubtful),
             _ if self.seems_dead => Some(Silence::Long),
             ticks if ticks.max(list_ticks) < LONG_TICKS => Some(Silence::Short),
             _ => Some(Silence::Long),

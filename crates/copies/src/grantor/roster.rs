@@ -7,21 +7,28 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::RouterId;
 use huddle_wire::copies::{GrantorSays, Session};
+use huddle_wire::vouching::Naming;
 
 use super::Grantor;
 use super::actions::{Address, Member, RosterChange};
 use super::link::{Link, Stage};
 
 /// The most sessions on a roster. Guessed: more than any cluster has holders.
-pub(super) const SESSIONS_MAX: usize = 4096;
+const SESSIONS_MAX: usize = 4096;
 
 impl Grantor {
     /// An earlier leader may have granted anything to this session.
-    pub(super) fn inherit(&mut self, now: Time, Member { session, server, history }: Member) {
+    pub(super) fn inherit(&mut self, now: Time, (member, naming): (Member, Option<Naming>)) {
+        let Member { session, server, history } = member;
         let is_former = history != self.history;
-        let stage = if is_former { Stage::Leaving } else { Stage::Member };
+        let stage = match (server, naming) {
+            _ if is_former => Stage::Leaving,
+            // It ran an earlier release, and all of those processes have been stopped.
+            (Some(_), None) => Stage::Ending,
+            _ => Stage::Member,
+        };
         let mut link = self.empty_link(now, session, stage);
-        link.address = server.map(Address::Server);
+        (link.address, link.naming) = (server.map(Address::Server), naming);
         if !is_former && !planted::is_on(Bug::ForgetHolders) {
             link.listed = None;
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
@@ -41,13 +48,7 @@ impl Grantor {
     /// A session without a fence has spoken.
     pub(super) fn meet(&mut self, now: Time, session: Session, wants_copies: bool) {
         let holders = self.links.len();
-        let is_unwanted = !self.uses_panels && session.panels > 0;
-        let wants_copies = wants_copies && !is_unwanted;
         match self.links.get_mut(&session.holder) {
-            Some(link) if link.session.number < session.number && is_unwanted => {
-                let former = link.session;
-                return self.close(now, former);
-            }
             // The roster's entry must be replaced in any case.
             Some(link) if link.session.number < session.number => {
                 probe::hit("cell: a holder opened a later session");
@@ -100,7 +101,9 @@ impl Grantor {
             let (session, server) = (link.session, link.server());
             link.is_proposed = propose(match &link.stage {
                 Stage::Joining => {
-                    RosterChange::Join(Member { session, server, history: self.history })
+                    let member = Member { session, server, history: self.history };
+                    link.naming
+                        .map_or(RosterChange::Join(member), |it| RosterChange::Name(member, it))
                 }
                 Stage::Leaving => RosterChange::Leave(session),
                 Stage::Ending if planted::is_on(Bug::DismissWithoutFence) => {
@@ -111,9 +114,6 @@ impl Grantor {
                 Stage::Member => continue,
             });
         }
-        for (&fence, saving) in self.saving.iter_mut().filter(|it| !it.1.is_proposed) {
-            saving.is_proposed = propose(RosterChange::Fence(fence));
-        }
     }
 
     /// The cell has applied an entry.
@@ -123,8 +123,9 @@ impl Grantor {
             self.review_soon(now);
         }
         let session = match change {
-            RosterChange::Fence(fence) => return self.confirm_fence(fence),
+            RosterChange::Fence(_) => return,
             RosterChange::Join(Member { session, .. })
+            | RosterChange::Name(Member { session, .. }, _)
             | RosterChange::Leave(session)
             | RosterChange::Expel(session) => session,
         };
@@ -133,7 +134,13 @@ impl Grantor {
             return;
         };
         match (change, &link.stage) {
-            (RosterChange::Join(_), Stage::Joining) => link.enter(Stage::Member),
+            (RosterChange::Join(_), Stage::Joining) if link.naming.is_none() => {
+                link.enter(Stage::Member)
+            }
+            (RosterChange::Name(_, naming), Stage::Joining) if link.naming == Some(naming) => {
+                link.enter(Stage::Member);
+                link.confirm_naming(&mut self.outbox);
+            }
             (RosterChange::Leave(_), Stage::Leaving) => self.remove(now, session.holder),
             (RosterChange::Expel(_), _) => {
                 probe::hit("cell: a session was fenced");
@@ -150,6 +157,7 @@ impl Grantor {
         link.tags().for_each(|tag| self.records.retire(tag));
         self.busy.remove(&holder);
         self.unlisted.remove(&holder);
+        self.banning.remove(&holder);
         self.servers.retain(|_, it| *it != holder);
         for (question, items) in link.revocations {
             probe::hit("cell: a revocation ended with its session");

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use huddle_wire::copies::{Session, ToHolder, Wanted};
 use huddle_wire::snapshot::Age;
-use huddle_wire::{Homes, Map, Promised, Seats, Settings};
 
 use super::*;
 
@@ -12,7 +11,6 @@ const SERVERS: u32 = 400;
 struct Owner {
     now: Time,
     grantor: Grantor,
-    map: Map,
     revocations: usize,
 }
 
@@ -20,7 +18,7 @@ impl Owner {
     /// Every server holds each of the keys.
     fn new(keys: &[&'static str]) -> Self {
         let grantor = Grantor::new(Time::ZERO, (CellId(0), 1, 0), [].into_iter());
-        let mut owner = Self { now: Time::ZERO, grantor, map: map(), revocations: 0 };
+        let mut owner = Self { now: Time::ZERO, grantor, revocations: 0 };
         for key in keys {
             (0..SERVERS).for_each(|server| owner.hear(server, fill(key)));
             owner.settle(key);
@@ -29,9 +27,9 @@ impl Owner {
     }
 
     fn hear(&mut self, server: u32, body: HolderSays) {
-        let session = Session { holder: RouterId(server.into()), number: 1, panels: 0 };
+        let session = Session { holder: RouterId(server.into()), number: 1 };
         let (from, cell) = (Address::Server(ServerId(server)), CellId(0));
-        let message = ToGrantor { cell, session, body };
+        let message = ToGrantor::new(cell, session, body);
         self.grantor.handle_message(self.now, from, message, &Fences::default());
     }
 
@@ -52,7 +50,7 @@ impl Owner {
             }
         }
         let (now, mut changes) = (self.now, Vec::new());
-        self.grantor.advance(now, &self.map, &Fences::default());
+        self.grantor.advance(now, &Fences::default());
         self.grantor.propose(|change| {
             changes.push(change);
             true
@@ -67,6 +65,7 @@ impl Owner {
                     age: Age::default(),
                     expires_at: UnixMillis::NEVER,
                     changes: Vec::new(),
+                    revision: 0,
                 }),
                 |_| Vec::new(),
             );
@@ -75,27 +74,6 @@ impl Owner {
 
     fn holders(&self, key: &str) -> usize {
         self.grantor.holders(KeyHash::of(key.as_bytes())).count()
-    }
-}
-
-fn map() -> Map {
-    Map {
-        version: 1,
-        format_version: huddle_wire::version::WIRE_VERSION,
-        servers: Vec::new(),
-        cells: Vec::new(),
-        coordinator: Seats::new(1, [0, 1, 2].map(ServerId)),
-        homes: Homes::even(1),
-        settings: Settings::default(),
-        capacity_serial: 0,
-        promised: Promised::at_founding(&Settings::default(), 0),
-        losses: Default::default(),
-        is_budget_ordered: false,
-        ancestry: Default::default(),
-        seating: Default::default(),
-        places_by_tag: true,
-        ordered: Default::default(),
-        service: Default::default(),
     }
 }
 
@@ -120,31 +98,4 @@ fn one_that_is_written_less_often_keeps_all_its_holders() {
     let mut owner = Owner::new(&["warm"]);
     (0..50).for_each(|_| owner.write("warm", Duration::from_millis(125)));
     assert_eq!(owner.holders("warm"), SERVERS as usize);
-}
-
-#[test]
-fn each_repeat_of_a_report_reaches_two_heralds_that_have_not_been_tried() {
-    use huddle_wire::copies::{Ending, Fence, Place, Silence};
-    use huddle_wire::{CellEntry, CellStage};
-
-    let entry =
-        CellEntry { seats: map().coordinator, stage: CellStage::Active, founding_slots: None };
-    let map = Map { cells: vec![entry; 8], ..map() };
-    let (cell, last) = (CellId(8), Place { term: 1, position: 0 });
-    let mut outbox =
-        actions::Outbox { cell, last, actions: Default::default(), to_itself: Vec::new() };
-    let report = (Ending { fence: Fence { counter: 0, number: 1 }, panels: 1 }, Silence::Long);
-    let (mut reports, mut counts) = (reports::Reports::default(), Vec::new());
-    let mut tried = std::collections::BTreeSet::new();
-    for _ in 0..=reports::REPEAT_TICKS_MAX {
-        reports.renew([report].into(), &map, &mut outbox);
-        if !outbox.actions.is_empty() {
-            for action in outbox.actions.drain(..) {
-                let Action::Send { to, .. } = action else { panic!("{action:?}") };
-                tried.insert(to);
-            }
-            counts.push(tried.len());
-        }
-    }
-    assert_eq!(counts, [2, 4, 6, 8]);
 }

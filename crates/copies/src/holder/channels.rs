@@ -54,6 +54,12 @@ impl<K: Keeper> Copies<K> {
     /// Takes a cell's message, and returns the answers to its sender.
     pub fn handle_message(&mut self, now: Time, message: ToHolder) -> Vec<ToGrantor> {
         let ToHolder { cell, session, place, body } = message;
+        let revision = match &body {
+            GrantorSays::Grant(_, Some(copy)) | GrantorSays::Push(_, copy, _) => copy.revision,
+            _ => self.revision,
+        };
+        // The owner may fence by an earlier naming, whatever it has logged in an earlier time on its roster.
+        let is_misnamed = revision != self.revision && !planted::is_on(Bug::TakeMisnamedGrant);
         let answers = match body {
             // That process may only be frozen, so nothing is said in its name. A greeting shows the leader who is here now.
             _ if session.holder != self.session.holder => {
@@ -63,7 +69,7 @@ impl<K: Keeper> Copies<K> {
             }
             _ if self.is_closed => {
                 let is_asked = matches!(body, GrantorSays::Revoke(_) | GrantorSays::List(_));
-                let closed = ToGrantor { cell, session, body: HolderSays::Closed };
+                let closed = ToGrantor::new(cell, session, HolderSays::Closed);
                 return Vec::from_iter(is_asked.then_some(closed));
             }
             GrantorSays::Ended(fence) => {
@@ -82,8 +88,22 @@ impl<K: Keeper> Copies<K> {
                 self.note_answered(cell, place);
                 vec![HolderSays::Listed(place, self.list(cell, from))]
             }
+            GrantorSays::Named(revision) if session == self.session => {
+                self.note_logged(cell, revision);
+                Vec::new()
+            }
+            GrantorSays::Grant(key, _) | GrantorSays::Push(key, ..)
+                if session == self.session && is_misnamed =>
+            {
+                probe::hit("holder: a grant was for an earlier naming");
+                self.ask_again(now, cell, &key);
+                vec![HolderSays::Rename]
+            }
             GrantorSays::Grant(key, copy) if session == self.session => {
                 let is_in_time = self.is_in_time(cell, place) || planted::is_on(Bug::TakeLateGrant);
+                if copy.is_some() && is_in_time {
+                    self.note_logged(cell, revision);
+                }
                 self.take_grant(now, (cell, &key), copy.filter(|_| is_in_time), None);
                 Vec::new()
             }
@@ -91,6 +111,7 @@ impl<K: Keeper> Copies<K> {
                 if session == self.session || planted::is_on(Bug::TakePushOfEndedSession) =>
             {
                 if self.is_in_time(cell, place) || planted::is_on(Bug::TakeLatePush) {
+                    self.note_logged(cell, revision);
                     self.take_grant(now, (cell, &key), Some(copy), Some(terms));
                 }
                 Vec::new()
@@ -98,9 +119,45 @@ impl<K: Keeper> Copies<K> {
             GrantorSays::Grant(..)
             | GrantorSays::Push(..)
             | GrantorSays::Invite
+            | GrantorSays::Named(_)
             | GrantorSays::NotLeader(_) => Vec::new(),
         };
-        answers.into_iter().map(|body| ToGrantor { cell, session: self.session, body }).collect()
+        answers.into_iter().map(|body| ToGrantor::new(cell, self.session, body)).collect()
+    }
+
+    fn note_logged(&mut self, cell: CellId, revision: u32) {
+        if self.held.read().logged_by(cell) < revision {
+            self.held.write().note_logged(cell, revision);
+        }
+    }
+
+    /// A copy that was asked for has come in vain.
+    fn ask_again(&mut self, now: Time, cell: CellId, key: &[u8]) {
+        let item = KeyHash::of(key);
+        if self.channels.get(&cell).is_some_and(|it| it.refilling.contains_key(&item)) {
+            self.fill(now, cell, item, key);
+        }
+    }
+
+    /// What to tell the owners that may not have logged this revision of its naming. Unless that is new, it leaves out
+    /// those of which it has no copies.
+    pub(crate) fn rename(&mut self, revision: u32) -> Vec<ToGrantor> {
+        let is_new = std::mem::replace(&mut self.revision, revision) != revision;
+        let held = self.held.read();
+        let is_behind = |(cell, channel): &(&CellId, &Channel)| {
+            held.logged_by(**cell) < revision && (is_new || !channel.items.is_empty())
+        };
+        let behind = self.channels.iter().filter(is_behind).filter(|_| !self.is_closed);
+        behind.map(|(&cell, _)| ToGrantor::new(cell, self.session, HolderSays::Rename)).collect()
+    }
+
+    pub(crate) fn revision(&self) -> u32 {
+        self.revision
+    }
+
+    /// Whether it may be on some roster.
+    pub(crate) fn may_hold(&self) -> bool {
+        !self.channels.is_empty() && !self.is_closed
     }
 
     fn note_answered(&mut self, cell: CellId, place: Place) {
@@ -131,7 +188,7 @@ impl<K: Keeper> Copies<K> {
 
     /// What to say to a new leader of `cell`, or on a new connection, if it may be on that cell's roster.
     pub fn hello(&self, cell: CellId) -> Option<ToGrantor> {
-        let hello = ToGrantor { cell, session: self.session, body: HolderSays::Hello };
+        let hello = ToGrantor::new(cell, self.session, HolderSays::Hello);
         (self.channels.contains_key(&cell) && !self.is_closed).then_some(hello)
     }
 
@@ -145,7 +202,7 @@ impl<K: Keeper> Copies<K> {
             self.open_session(now, Session { number: session.number.saturating_add(1), ..session });
         }
         self.enabled = false;
-        let closed = |&cell| ToGrantor { cell, session, body: HolderSays::Closed };
+        let closed = |&cell| ToGrantor::new(cell, session, HolderSays::Closed);
         self.channels.keys().map(closed).collect()
     }
 
@@ -161,8 +218,8 @@ impl<K: Keeper> Copies<K> {
         }
     }
 
-    /// Follows the map's panels, and drops the copies of cells and histories that have ended.
-    pub fn follow_map(&mut self, now: Time, map: &Map) {
+    /// Drops the copies of cells and histories that have ended.
+    pub fn follow_map(&mut self, map: &Map) {
         self.uses.follow_map(map);
         let has_ended = |(&cell, channel): (&CellId, &Channel)| {
             let is_removed = map.cell(cell).is_some_and(|it| it.stage == CellStage::Removed);
@@ -170,11 +227,6 @@ impl<K: Keeper> Copies<K> {
         };
         let ended = Vec::from_iter(self.channels.iter().filter_map(has_ended));
         ended.into_iter().for_each(|cell| self.flush(cell));
-        let panels = map.panels_for_session();
-        if panels != self.session.panels {
-            let number = self.session.number.saturating_add(1);
-            self.open_session(now, Session { number, panels, ..self.session });
-        }
     }
 
     fn open_session(&mut self, now: Time, session: Session) {
@@ -215,7 +267,7 @@ impl<K: Keeper> Copies<K> {
                 wanted if wanted.is_empty() => continue,
                 wanted => HolderSays::Fill(wanted),
             };
-            messages.push(ToGrantor { cell, session: self.session, body });
+            messages.push(ToGrantor::new(cell, self.session, body));
         }
         messages.extend(self.take_use_reports(now));
         self.due = due.min(self.uses.due());

@@ -121,7 +121,7 @@ impl<K: Keeper> Copies<K> {
             // Slices would keep the whole frame alive.
             let mut stored = Bytes::from([key, &stored].concat());
             let (key, session) = (stored.split_to(key.len()), self.session.number);
-            Some(Copy { key, session, stored, origin: Origin { cell, age }, expires_at })
+            Some(Copy { key, session, place: 0, stored, origin: Origin { cell, age }, expires_at })
         });
         match copy {
             Some(copy) => self.keep(now, hash, copy, terms),

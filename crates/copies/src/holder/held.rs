@@ -11,12 +11,12 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, Time, UnixMillis, prefetch};
 use huddle_commands::{self as commands, HEAD_BYTES_MIN, NO_PAGES};
-use huddle_wire::KeyHash;
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::{Seen, Version};
 use huddle_wire::copies::Session;
 use huddle_wire::data::Answer;
 use huddle_wire::snapshot::Origin;
+use huddle_wire::{CellId, KeyHash};
 
 /// A table that grows is moved whole, so there are several. Derived: with four million copies, one takes 5 ms.
 const SHARDS: usize = 64;
@@ -26,6 +26,8 @@ pub struct Copy {
     pub(super) key: Bytes,
     /// The number of the session that it was granted to.
     pub(super) session: u32,
+    /// How many the holder had taken before it. It wraps.
+    pub(super) place: u32,
     /// The item, as its cell stores it. It has no pages.
     pub stored: Bytes,
     /// Its owner, and how new it is.
@@ -76,6 +78,9 @@ pub struct Held {
     /// Those of earlier sessions are kept only to be asked for by their versions.
     copies: [SeededMap<KeyHash, Copy>; SHARDS],
     pub(super) awaited: Awaited,
+    taken: u32,
+    /// For each cell, the revision of the holder's naming that its log is known to have.
+    logged: Vec<u32>,
 }
 
 /// Until when a fill is awaited, by a part of the item's hash. A collision costs a look, or a visit.
@@ -110,11 +115,35 @@ impl Held {
     pub(super) fn new(session: Session) -> Self {
         let empty = SeededMap::<KeyHash, Copy>::default();
         let copies = std::array::from_fn(|_| SeededMap::with_hasher(empty.hasher().clone()));
-        Self { session, copies, awaited: Awaited::default() }
+        Self { session, copies, awaited: Awaited::default(), taken: 0, logged: Vec::new() }
     }
 
     pub(super) fn insert(&mut self, hash: KeyHash, copy: Copy) {
-        self.copies[hash.0 as usize % SHARDS].insert(hash, copy);
+        self.copies[hash.0 as usize % SHARDS].insert(hash, Copy { place: self.taken, ..copy });
+        self.taken = self.taken.wrapping_add(1);
+    }
+
+    /// How many copies it has ever taken. It wraps.
+    pub fn taken(&self) -> u32 {
+        self.taken
+    }
+
+    /// Whether the copy has come since it had `taken` so many.
+    #[inline]
+    pub fn has_come_since(&self, copy: &Copy, taken: u32) -> bool {
+        copy.place.wrapping_sub(taken) < self.taken.wrapping_sub(taken)
+    }
+
+    /// The revision of the holder's naming that the cell's log is known to have.
+    #[inline]
+    pub fn logged_by(&self, cell: CellId) -> u32 {
+        self.logged.get(usize::from(cell.0)).copied().unwrap_or(0)
+    }
+
+    pub(super) fn note_logged(&mut self, cell: CellId, revision: u32) {
+        let at = usize::from(cell.0);
+        self.logged.resize(self.logged.len().max(at + 1), 0);
+        self.logged[at] = self.logged[at].max(revision);
     }
 
     pub(super) fn remove(&mut self, hash: KeyHash) -> Option<Copy> {

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //!
-//! - Each copy that a query can find was granted to the present session.
+//! - Each copy that a query can find was granted to the present session, under the naming that it then had.
 //! - A copy has left `held` before its revocation is answered.
 //!
 //! Which items are worth copying is decided by its [`Keeper`]. `channels` speaks with the
@@ -65,6 +65,8 @@ pub struct Copies<K = CopyChooser> {
     /// Whether it asks for no more, because the cluster is starved or has many routers.
     pub is_suspended: bool,
     session: Session,
+    /// That of a server's present naming.
+    revision: u32,
     /// Whether it has closed its last session.
     pub(crate) is_closed: bool,
     pub(crate) keeper: K,
@@ -83,11 +85,12 @@ pub struct Copies<K = CopyChooser> {
 
 impl<K: Keeper> Copies<K> {
     pub(crate) fn kept_by(holder: RouterId, keeper: K) -> Self {
-        let session = Session { holder, number: 1, panels: 0 };
+        let session = Session { holder, number: 1 };
         Self {
             enabled: false,
             is_suspended: false,
             session,
+            revision: 0,
             is_closed: false,
             keeper,
             held: Arc::new(Lock::new(Held::new(session))),

@@ -29,6 +29,7 @@ fn grant(copies: &mut Copies, version: u64, has_value: bool) {
         age: Age { changed: version },
         expires_at: UnixMillis::NEVER,
         changes: Vec::new(),
+        revision: 0,
     };
     copies.fill(NOW, CELL, KeyHash::of(&KEY), &KEY);
     copies.take_messages(NOW);

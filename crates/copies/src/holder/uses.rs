@@ -66,7 +66,7 @@ impl<K: Keeper> Copies<K> {
         }
         let report = |(cell, mut items): (_, Vec<_>)| {
             items.sort_unstable();
-            ToGrantor { cell, session: self.session, body: HolderSays::Used(items) }
+            ToGrantor::new(cell, self.session, HolderSays::Used(items))
         };
         by_cell.into_iter().map(report).collect()
     }

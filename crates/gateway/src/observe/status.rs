@@ -38,8 +38,6 @@ pub struct Status {
     #[serde(default)]
     pub held_back: Vec<HeldBack>,
     pub moves_paused: bool,
-    /// How many panels speak for the owners of copies. With none, the owners are asked.
-    pub panels: usize,
     /// The price in force, in visits. None if it is measured and the coordinator is out of reach.
     pub move_price: Option<f32>,
     pub move_price_setting: String,
@@ -199,7 +197,6 @@ impl Status {
             move_budget_setting: settings.move_budget.to_string(),
             held_back: held_back(&cluster, counters),
             moves_paused: settings.moves_paused,
-            panels: map.panels_in_service(map.panels_for_session()).count(),
             move_price: settings.move_price.visits().or(accounts.map(|it| it.move_price)),
             move_price_setting: settings.move_price.to_string(),
             scarcity_price: accounts.map(|accounts| accounts.scarcity_price),

@@ -60,9 +60,6 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             let price = String::from_utf8_lossy(price).parse();
             Order::SetMovePrice(price.map_err(|problem| format!("ERR {problem}"))?)
         }
-        [verb, word] if is(verb, "panels") && (is(word, "on") || is(word, "off")) => {
-            Order::UsePanels(is(word, "on"))
-        }
         [verb] if is(verb, "accept-clocks") => Order::AcceptClocks,
         [verb] if is(verb, "confirm-off") => return confirm_off(client).await,
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
@@ -87,7 +84,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 EVIDENCE-BYTES bytes, \
-                READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
+                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
                 CANCEL-DRAIN cell, ACCEPT-CLOCKS, CONFIRM-OFF or REPLACE server [NOW]"
                     .into(),
             );

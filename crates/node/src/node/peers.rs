@@ -14,6 +14,7 @@ use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, Forwarded, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::vouching::{FenceMessage, Finding};
 use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId};
 
 impl Node {
@@ -225,6 +226,19 @@ impl Node {
                     seat.cell.handle_holder(now, from, message);
                 }
             }
+            PeerMessage::Fence(FenceMessage::Ask { owner, process, holder, through, .. })
+                if self.replicas.has_ended(process) =>
+            {
+                let finding = Finding::Fenced { by: process.id, through };
+                self.send(
+                    from,
+                    PeerMessage::Fence(FenceMessage::Report { owner, holder, finding }),
+                );
+            }
+            PeerMessage::Fence(message) => self
+                .cell_mut()
+                .into_iter()
+                .for_each(|it| it.handle_fence_message(now, from, message)),
             PeerMessage::AskStamps(request) => {
                 let issued = self.counter.issue(request, self.stopping.is_some());
                 self.send(from, PeerMessage::Issued(issued));
@@ -270,6 +284,7 @@ impl Node {
             time: Some(time), idle_through, ..
         }) = message
             && self.cell().is_some_and(|it| it.id() == cell)
+            && !planted::is_on(Bug::IgnorePeersClock)
         {
             self.time_of_day.note_peers_time(now, time);
             self.tell_time_of_day();

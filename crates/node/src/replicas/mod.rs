@@ -27,11 +27,13 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::seeding::Seed;
 use huddle_wire::version::FormatVersion;
+use huddle_wire::vouching::Process;
 use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub(crate) use self::halting::change_generation;
+use crate::joining::duplicates::address_hash;
 use crate::membership::Membership;
 use crate::{Config, Storage};
 
@@ -77,6 +79,8 @@ pub(crate) struct Replicas {
     /// The rosters of those that are current.
     surveyed_rosters: BTreeMap<CellId, Named>,
     config: Config,
+    /// None until it has been needed.
+    folder_id: Option<u64>,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
     /// The seats that it gained below format 7, with their generations, until it has caught up.
@@ -111,6 +115,7 @@ impl Replicas {
             storage,
             unsupported_version: None,
             config,
+            folder_id: None,
             had_map: false,
             disks,
             sealed: None,
@@ -171,12 +176,14 @@ impl Replicas {
             seat.cell.set_map(map.clone());
         } else {
             let replica = self.open_seat(now, id, map.cells[usize::from(id.0)].seats);
+            let (seed, folder) = (self.random.random(), self.folder_mark());
             let (me, Config { revocation_interval, bundles, .. }) =
                 (self.config.server.id, &self.config);
             let config = CellConfig {
                 id,
                 me,
-                seed: self.random.random(),
+                seed,
+                folder,
                 revocation_interval: *revocation_interval,
                 bundles: *bundles,
                 history_bytes: self.config.history_bytes,
@@ -185,6 +192,18 @@ impl Replicas {
             self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });
             self.follow_start(now, map);
         }
+    }
+
+    /// The address counts too, so that a copy of the folder on another machine doesn't pass for it.
+    fn folder_mark(&mut self) -> u64 {
+        let id = self.folder_id.get_or_insert_with(|| self.storage.folder_id(self.config.seed));
+        *id ^ address_hash(&self.config.server)
+    }
+
+    /// Whether a process that had begun before this call is known to have ended. This one holds its folder's lock.
+    pub fn has_ended(&mut self, process: Process) -> bool {
+        self.seat.as_ref().is_none_or(|seat| seat.cell.process() != process)
+            && (process.folder == self.folder_mark() || planted::is_on(Bug::AnswerForOtherFolder))
     }
 
     /// Runs the replica of a seat that this server has just lost, for as long as it has the disk.

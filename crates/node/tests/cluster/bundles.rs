@@ -25,11 +25,12 @@ use crate::sessions::time_to_write;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
 pub const SET: Range<u32> = 0..40;
-/// Too few cells for panels, and enough for two.
 const SMALL: u32 = 15;
 pub const LARGE: u32 = 24;
 /// Longer than a dead holder delays a write.
 const FENCING: Duration = Duration::from_millis(500);
+/// The present router then enrols anew, and borrows from no owner that is down by then.
+pub const EARLIER_ROUTERS_FORGOTTEN: Duration = Duration::from_secs(8);
 const MOMENT: Duration = Duration::from_millis(50);
 
 /// Its router keeps no copies of its own.
@@ -230,7 +231,7 @@ fn a_fenced_holder_keeps_its_bytes_and_is_sent_only_what_has_changed() {
         let before = counts(&shop, holder);
         deafen(&mut shop, holder);
         assert!(time_to_write(&mut shop, 0..1) < FENCING);
-        // Routers tell it of the fence, and its first requests go unanswered.
+        // Its peers tell it of the fence, and its first requests go unanswered.
         (0..300).for_each(|_| _ = shop.read(SET));
         shop.loses = Box::new(|_| false);
         read_until_bundled(&mut shop);
@@ -259,8 +260,8 @@ fn a_router_and_a_holder_that_are_both_cut_from_the_owner_pass_no_old_value() {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 #[should_panic(expected = "a copy was old")]
-fn a_router_that_takes_the_holders_word_is_caught() {
-    planted::plant(Some(Bug::UseUnconfirmedBundle));
+fn a_holder_that_ignores_its_peers_fence_is_caught() {
+    planted::plant(Some(Bug::IgnorePeersFence));
     a_router_and_a_holder_that_are_both_cut_from_the_owner_pass_no_old_value();
 }
 
@@ -283,6 +284,7 @@ fn a_bundle_outlasts_elections_and_the_next_leader_revokes_its_copies() {
 #[test]
 fn a_copy_is_not_used_past_its_expiry_though_its_owner_is_down() {
     let mut shop = open(LARGE, hashed());
+    shop.run(EARLIER_ROUTERS_FORGOTTEN);
     let expire = Operation::Expire {
         deadline: Deadline::AfterMillis(600_000),
         only_if: ExpireIf::default(),
@@ -406,8 +408,7 @@ fn a_late_message_for_a_servers_former_cell_does_not_relabel_what_its_present_ce
         false
     });
     for cell in [present, former] {
-        let message =
-            PeerMessage::ToGrantor(ToGrantor { cell, session: session(7, 1), body: fill(0..1) });
+        let message = PeerMessage::ToGrantor(ToGrantor::new(cell, session(7, 1), fill(0..1)));
         shop.deliver(Packet::Peer { from: ServerId(0), to: leader, message });
     }
     shop.run(FENCING);

@@ -1,18 +1,23 @@
-//! What fences cost a large cluster, in counts. The test plays the holders by hand.
+//! What fences cost a large cluster, in counts. The test plays the routers among the holders by hand.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use huddle_commands::changes::{Change, Written};
-use huddle_wire::copies::Session;
+use huddle_wire::bundles::BundleCounts;
+use huddle_wire::control::Control;
+use huddle_wire::copies::GrantorSays;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::{CellId, ServerId};
+use huddle_wire::vouching::FenceMessage;
+use huddle_wire::{CellId, RequestId, ServerId};
 
-use crate::bundles::bundle;
+use crate::bundles::{bundle, counts};
 use crate::harness::{Cluster, Packet};
-use crate::holders::{confirm_revocations, fenced, fill, is_grant, revoked, say, session};
+use crate::holders::{fenced, fill, is_grant, say, session};
 use crate::seconds;
 use crate::sessions::{time_to_write, watch};
 use crate::shop::{Shop, key};
@@ -26,9 +31,8 @@ fn large_shop() -> Shop {
 /// Each of the holders gets a copy of one item of the cell.
 fn grant(shop: &mut Shop, cell: u16, holders: Range<u64>) {
     let (leader, item) = (shop.leader_of(CellId(cell)).unwrap(), shop.native_of(CellId(cell)));
-    let panels = shop.map().panels_for_session();
     for holder in holders.clone() {
-        say(shop, leader, Session { panels, ..session(holder, 1) }, fill(item..item + 1));
+        say(shop, leader, session(holder, 1), fill(item..item + 1));
     }
     shop.wait_until("all are granted", |cluster| {
         cluster.notices.iter().filter(|it| is_grant(it)).count() == holders.clone().count()
@@ -49,7 +53,7 @@ fn write_to(shop: &mut Shop, cell: u16) -> huddle_router::Ticket {
 }
 
 /// The ends of a frame that speaks of fences.
-pub fn fence_frame(packet: &Packet) -> Option<(ServerId, ServerId)> {
+fn fence_frame(packet: &Packet) -> Option<(ServerId, ServerId)> {
     let Packet::Peer { from, to, message: PeerMessage::Cell { message, .. } } = packet else {
         return None;
     };
@@ -57,26 +61,42 @@ pub fn fence_frame(packet: &Packet) -> Option<(ServerId, ServerId)> {
     else {
         return None;
     };
-    messages.iter().any(|it| matches!(it, MoveMessage::Fence(_))).then_some((*from, *to))
+    messages.iter().any(|it| matches!(it, MoveMessage::GivenUp(_))).then_some((*from, *to))
 }
 
 #[test]
 fn leaders_that_each_hear_a_few_holders_late_do_not_fence_them_all_between_them() {
-    const EACH: u64 = 6;
-    let mut shop = large_shop();
+    const EACH: u32 = 6;
+    let (mut shop, servers) = (large_shop(), 3 * u32::from(CELLS));
     for cell in 0..CELLS {
-        let first = 1000 + EACH * u64::from(cell);
-        grant(&mut shop, cell, first..first + EACH);
+        let item = shop.native_of(CellId(cell));
+        for holder in (0..EACH).map(|it| (3 * u32::from(cell) + 3 + it) % servers) {
+            let (leader, keys) = (shop.leader_of(CellId(cell)).unwrap(), vec![key(item)]);
+            shop.tell(leader, Control::Copy { id: RequestId(1), holder: ServerId(holder), keys });
+        }
     }
+    shop.run(seconds(3));
+    let total = |shop: &Shop, of: fn(BundleCounts) -> u64| {
+        (0..servers).map(|it| of(counts(shop, it))).sum::<u64>()
+    };
+    assert_eq!(total(&shop, |it| it.copies), u64::from(EACH * u32::from(CELLS)));
+    let late = Rc::new(RefCell::new(Vec::new()));
+    let held = Rc::clone(&late);
+    shop.loses = Box::new(move |packet| {
+        let is_late = matches!(packet, Packet::Peer { message: PeerMessage::ToGrantor(_), .. });
+        held.borrow_mut().extend(is_late.then(|| packet.clone()));
+        is_late
+    });
     let writes = Vec::from_iter((0..CELLS).map(|cell| write_to(&mut shop, cell)));
     shop.run(Duration::from_millis(700));
-    confirm_revocations(&mut shop);
+    shop.loses = Box::new(|_| false);
+    shop.network.extend(late.take());
     for write in writes {
         assert!(matches!(shop.end_write(write)[..], [Written::Applied { .. }]));
     }
     shop.run(seconds(2));
-    let count = fenced(&shop).len();
-    assert!(count <= 32, "{count} of {} holders were fenced", EACH * u64::from(CELLS));
+    let count = total(&shop, |it| it.fences);
+    assert!(count <= 32, "{count} of {servers} holders were fenced");
 }
 
 #[test]
@@ -84,7 +104,7 @@ fn the_death_of_many_holders_costs_each_cell_a_few_frames_and_links() {
     let mut shop = with_dead_holders(32);
     let (item, frames) = (shop.native_of(CellId(5)), watch(&mut shop, fence_frame));
     let waited = time_to_write(&mut shop, item..item + 1);
-    assert!(waited < Duration::from_millis(1200), "{waited:?}");
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
     let other = shop.native_of(CellId(9));
     assert!(time_to_write(&mut shop, other..other + 1) < Duration::from_millis(50));
     shop.run(seconds(2));
@@ -137,26 +157,42 @@ fn nor_do_many_servers_that_have_been_started_again() {
     assert!(waited < Duration::from_millis(500), "{waited:?}");
 }
 
-// Expected to fail: these holders are paused, or their machines are lost.
 #[test]
-#[should_panic(expected = "bug 420")]
+fn nor_do_many_servers_whose_machines_are_lost() {
+    let waited = wait_beside_killed_servers(|_, _, _| {});
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
+}
+
+#[test]
 fn many_dead_holders_delay_a_write_no_longer_than_one() {
     let mut shop = with_dead_holders(32);
     let item = shop.native_of(CellId(5));
     let waited = time_to_write(&mut shop, item..item + 1);
-    assert!(waited < Duration::from_millis(500), "bug 420: {waited:?}");
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
+}
+
+/// A write waits for good, since a holder has died with its cell and a router.
+fn with_blocked_write() -> Shop {
+    let mut shop = large_shop();
+    let item = shop.native_of(CellId(5));
+    assert_eq!(bundle(&mut shop, item..item + 1, 24), 1);
+    (24..36).for_each(|server| shop.kill(server));
+    shop.freeze_router();
+    write_to(&mut shop, 5);
+    shop
 }
 
 #[test]
-fn a_dead_panel_is_not_asked_again_and_again_by_every_cell() {
-    let mut shop = with_dead_holders(32);
-    (24..36).for_each(|server| shop.kill(server));
-    write_to(&mut shop, 5);
+fn a_dead_holders_dead_peers_are_not_asked_again_and_again() {
+    let mut shop = with_blocked_write();
     shop.run(seconds(5));
-    let frames = watch(&mut shop, fence_frame);
+    let asks = watch(&mut shop, |packet| {
+        matches!(packet, Packet::Peer { message: PeerMessage::Fence(FenceMessage::Ask { .. }), .. })
+            .then_some(())
+    });
     shop.run(seconds(4));
-    let each_second = frames.take().len() / 4;
-    assert!(each_second <= 40 * usize::from(CELLS), "{each_second} frames a second");
+    let each_second = asks.take().len() / 4;
+    assert!(each_second <= 4, "{each_second} messages a second");
 }
 
 #[test]
@@ -173,10 +209,14 @@ fn a_holder_is_fenced_whichever_third_of_the_cells_is_down() {
 
 #[test]
 fn a_leader_that_hears_nobody_repeats_each_revocation_only_a_few_times() {
-    let mut shop = with_dead_holders(1);
-    (24..36).for_each(|server| shop.kill(server));
-    write_to(&mut shop, 5);
+    let mut shop = with_blocked_write();
+    let sent = watch(&mut shop, |packet| match packet {
+        Packet::Peer { message: PeerMessage::ToHolder(it), .. } => {
+            matches!(it.body, GrantorSays::Revoke(_)).then_some(())
+        }
+        _ => None,
+    });
     shop.run(seconds(5));
-    let count = shop.notices.iter().filter_map(revoked).count();
-    assert!(count <= 10, "it was sent {count} times");
+    let count = sent.take().len();
+    assert!((2..=10).contains(&count), "it was sent {count} times");
 }

@@ -10,7 +10,7 @@ use huddle_wire::{KeyHash, RouterId};
 use crate::shop::{Shop, key};
 
 pub fn session(holder: u64, number: u32) -> Session {
-    Session { holder: RouterId(holder), number, panels: 0 }
+    Session { holder: RouterId(holder), number }
 }
 
 pub fn fill(items: Range<u32>) -> HolderSays {
@@ -23,7 +23,7 @@ pub fn fill(items: Range<u32>) -> HolderSays {
 pub fn control(shop: &mut Shop, server: u32, session: Session, body: HolderSays) -> Control {
     let node = shop.node(server);
     let (cell, history) = (node.cell().unwrap().id(), node.map().unwrap().history());
-    Control::Copies { history, message: ToGrantor { cell, session, body } }
+    Control::Copies { history, message: ToGrantor::new(cell, session, body) }
 }
 
 pub fn say(shop: &mut Shop, server: u32, session: Session, body: HolderSays) {

@@ -236,7 +236,7 @@ fn every_order_is_answered_while_the_coordinators_seats_move() {
         assert!(shop.now.micros < 120_000_000, "the seats don't move");
         if let Some(leader) = shop.coordinator_leader() {
             given += 1;
-            let order = Order::UsePanels(true);
+            let order = Order::PauseMoves(false);
             shop.give(leader, RequestId(given), order);
         }
         shop.step();

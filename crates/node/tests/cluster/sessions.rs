@@ -1,4 +1,4 @@
-//! A real router's copies, through freezes, elections and the loss of panels. The shop checks every answer.
+//! A real router's copies, through freezes and elections. The shop checks every answer.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -11,21 +11,16 @@ use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::{Found, Port, Want};
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
-use huddle_wire::peer::PeerMessage;
 use huddle_wire::usage::CpuTime;
-use huddle_wire::{CellId, CellStage, KeyHash, RequestId, ServerId};
+use huddle_wire::{CellId, ServerId};
 
-use crate::fence_storms::fence_frame;
 use crate::harness::{FrozenRouter, Packet};
+use crate::seconds;
 use crate::shop::{Shop, key};
-use crate::write_offs::confine_router;
-use crate::{seconds, tool};
 
 const SET: Range<u32> = 0..40;
-/// Too few cells for panels, and enough for two.
 const SMALL: u32 = 9;
 const LARGE: u32 = 24;
 const MOMENT: Duration = Duration::from_millis(50);
@@ -207,122 +202,12 @@ fn cells_asked_for_the_set(shop: &mut Shop) -> BTreeSet<CellId> {
 }
 
 #[test]
-fn one_panel_speaks_for_all_owners_unless_panels_are_off() {
-    let mut shop = holding(LARGE);
-    assert_eq!(cells_asked_for_the_set(&mut shop).len(), 4);
-    shop.order(Order::UsePanels(false)).unwrap();
-    shop.write(SET);
-    shop.run(seconds(2));
-    read_until_copied(&mut shop);
-    assert_eq!(cells_asked_for_the_set(&mut shop).len(), 8);
-}
-
-#[test]
-fn another_panel_speaks_for_a_cell_that_is_down() {
-    let mut shop = holding(LARGE);
-    let cell = u32::from(cells_asked_for_the_set(&mut shop).last().unwrap().0);
-    (3 * cell..3 * cell + 3).for_each(|server| shop.kill(server));
-    (0..1000).for_each(|_| assert_eq!(shop.read(SET), 0));
+fn each_owner_speaks_for_its_copies() {
+    assert_eq!(cells_asked_for_the_set(&mut holding(LARGE)).len(), 8);
 }
 
 fn set_new(shop: &mut Shop, item: u32) -> bool {
     matches!(shop.try_change(vec![Change::set(key(item), "new")])[..], [Written::Applied { .. }])
-}
-
-#[test]
-fn once_panels_are_off_no_write_needs_them_even_for_a_holder_that_died_before() {
-    let mut shop = holding(LARGE);
-    let item = shop.native_of(CellId(0));
-    shop.freeze_router();
-    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Done));
-    (12..LARGE).for_each(|server| shop.kill(server));
-    assert!(set_new(&mut shop, item));
-}
-
-#[test]
-fn panels_are_not_called_off_while_a_dead_holder_cannot_be_fenced() {
-    let mut shop = holding(LARGE);
-    shop.freeze_router();
-    (12..LARGE).for_each(|server| shop.kill(server));
-    shop.run(seconds(4));
-    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Pending));
-    (12..LARGE).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
-    assert_eq!(crate::recovery::order(&mut shop, Order::UsePanels(false)), Ok(Effect::Done));
-}
-
-#[test]
-fn while_a_whole_panel_is_down_only_a_silent_holders_items_cannot_be_written() {
-    for uses_panels in [true, false] {
-        let mut shop = busy(LARGE);
-        shop.order(Order::UsePanels(uses_panels)).unwrap();
-        shop.write(SET);
-        shop.run(seconds(2));
-        read_until_copied(&mut shop);
-        let (item, map) = (shop.native_of(CellId(0)), shop.map());
-        let uncopied = (SET.end..).find(|&it| map.home(KeyHash::of(&key(it))).0 == 0).unwrap();
-        (12..LARGE).for_each(|server| shop.kill(server));
-        shop.freeze_router();
-        assert_eq!(set_new(&mut shop, item), !uses_panels);
-        assert!(set_new(&mut shop, uncopied));
-        (21..LARGE).for_each(|server| shop.start(server));
-        assert!(set_new(&mut shop, item));
-    }
-}
-
-#[test]
-fn a_recovery_that_gives_up_a_whole_panel_needs_the_operators_word_and_frees_those_items() {
-    let mut shop = holding(36);
-    let item = shop.native_of(CellId(0));
-    (24..36).for_each(|server| shop.kill(server));
-    let router = shop.freeze_router();
-    assert!(!set_new(&mut shop, item));
-    shop.run(seconds(4));
-    assert!(tool::recover(&mut shop, &[], &[8, 9, 10, 11]).needs_others_off);
-    tool::wait_until_mended(&mut shop);
-    shop.write(item..item + 1);
-    thaw_unwarned(&mut shop, router);
-    assert!(shop.query(SET, Want::Values).found.iter().all(|it| *it == Found::Unreachable));
-}
-
-#[test]
-fn a_panel_whose_cell_was_drained_speaks_for_nobody() {
-    // The router keeps to one of the two panels.
-    for (drained, owner) in [(3, 4), (7, 0)].map(|it| (CellId(it.0), CellId(it.1))) {
-        let mut shop = busy(LARGE);
-        let map = shop.map();
-        let set = Vec::from_iter(SET.map(key).filter(|it| map.home(KeyHash::of(it)) != drained));
-        assert!((0..300).any(|_| shop.query_keys(set.clone(), Want::Values).fanout == 0));
-        let router = shop.freeze_router();
-        shop.loses = Box::new(move |packet| {
-            // Heralds would tell the panel's other cells of the fence, though no rule needs that.
-            fence_frame(packet).is_some_and(|(_, to)| to.0 / 12 == u32::from(drained.0 / 4))
-                || matches!(packet, Packet::Peer { to, message: PeerMessage::Map(map), .. }
-                if to.0 / 3 == drained.0.into() && map.cell(drained).unwrap().stage == CellStage::Removed)
-        });
-        let host = shop.coordinator_leader().unwrap();
-        shop.give(host, RequestId(1), Order::DrainCell(drained));
-        shop.wait_until("it is gone", |it| {
-            it.map().cell(drained).unwrap().stage == CellStage::Removed
-        });
-        shop.run(seconds(2));
-        let item = shop.native_of(owner);
-        assert!(set_new(&mut shop, item));
-        thaw_unwarned(&mut shop, router);
-        let first = u32::from(drained.0 / 4) * 12;
-        confine_router(&mut shop, first..first + 12);
-        let position = set.iter().position(|it| *it == key(item)).unwrap();
-        let found = shop.query_keys(set, Want::Values).found;
-        assert_eq!(found[position], Found::Unreachable, "a copy was old");
-    }
-}
-
-#[test]
-#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
-#[should_panic(expected = "a copy was old")]
-fn a_router_that_believes_such_a_panel_is_caught() {
-    planted::plant(Some(Bug::HideRetirement));
-    a_panel_whose_cell_was_drained_speaks_for_nobody();
 }
 
 #[test]
@@ -353,10 +238,8 @@ fn a_leader_that_deletes_it_without_revoking_is_caught() {
     an_item_that_expired_during_a_freeze_stays_gone_when_the_clocks_are_set_back();
 }
 
-// Expected to fail: bug 335.
 #[test]
-#[should_panic(expected = "a sound cell's key can't be written")]
-fn a_dead_panel_and_a_silent_holder_stop_no_write_to_a_sound_cell() {
+fn dead_cells_and_a_silent_holder_stop_no_write_to_a_sound_cell() {
     let mut shop = holding(LARGE);
     let item = shop.native_of(CellId(0));
     (12..LARGE).for_each(|server| shop.kill(server));

@@ -32,7 +32,7 @@ fn every_setting() -> Vec<Order> {
     let others = [
         user(None, Some("on")),
         user(Some("on"), None),
-        Order::UsePanels(false),
+        Order::SetEvidenceBytes(32 << 20),
         Order::SetMoveBudget(1 << 20),
         Order::SetCapacity(8 << 30),
         Order::PauseMoves(true),

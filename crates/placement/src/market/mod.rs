@@ -40,9 +40,6 @@ pub struct Supply<'a> {
     pub move_price: f32,
     /// The share of a permit that one copy on a server takes.
     pub copy_price: f32,
-    /// Whether a holder's copies can be used without a word from their owners. If not, a bundle would
-    /// save few messages, so only items that many sets share are copied.
-    pub has_panels: bool,
     /// The budget and the read limit.
     pub settings: &'a Settings,
 }
@@ -134,7 +131,6 @@ impl Market {
             / bids.len().max(1) as f32;
         let bundles = BundlePrices {
             copy_price: supply.copy_price,
-            copies_sets: supply.has_panels,
             forecast: self.copies.forecast(),
             seats: self.seats.prices(supply.settings.read_limit, utilization, &cells),
         };

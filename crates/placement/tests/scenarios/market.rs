@@ -20,7 +20,6 @@ fn supply(free_permits: u64, settings: &Settings) -> Supply<'_> {
         returned_permits: 0,
         move_price: MOVE_PRICE_DEFAULT_VISITS,
         copy_price: huddle_wire::bundles::COPY_PRICE,
-        has_panels: true,
         settings,
     }
 }

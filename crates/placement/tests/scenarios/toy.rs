@@ -160,7 +160,6 @@ impl Toy {
         let bids: Vec<_> = (0..).map(CellId).zip(&demands).map(bid).collect();
         let supply = Supply {
             copy_price: huddle_wire::bundles::COPY_PRICE,
-            has_panels: true,
             free_permits: 60_000,
             returned_permits: self.returned_permits,
             move_price: self.move_price,

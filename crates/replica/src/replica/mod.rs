@@ -271,7 +271,7 @@ impl Replica {
             Body::Applied(position, _) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
-            Body::LogEnd { check, last, applied } => {
+            Body::LogEnd { check, last, applied, .. } => {
                 self.handle_log_end((peer, term), ReadCheck(check), last, applied)
             }
         }

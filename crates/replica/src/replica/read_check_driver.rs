@@ -31,6 +31,11 @@ impl Replica {
         self.has_passed(check).then(|| self.read_checks.horizon(check))
     }
 
+    /// The numbers of the last check that has passed, and of the last that has confirmed its lead.
+    pub fn last_checks(&self) -> (u64, u64) {
+        self.read_checks.last_numbers()
+    }
+
     /// Begins a check that asks the leader too, whose word gives the nearest horizon.
     pub fn request_leaders_word(&mut self) -> ReadCheck {
         self.read_checks.request_of_leader()
@@ -108,7 +113,7 @@ impl Replica {
             self.check_messages += 1;
             let (last, applied) =
                 (self.acknowledged(), self.leads().then(|| self.told_in_effect()));
-            self.send(peer, Body::LogEnd { check, last, applied });
+            self.send(peer, Body::LogEnd { check, last, applied, voucher: None });
         }
     }
 

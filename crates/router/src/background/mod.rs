@@ -17,6 +17,7 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::control::Control;
 use huddle_wire::copies::ToGrantor;
+use huddle_wire::limits::COPYING_ROUTERS_MAX;
 use huddle_wire::signs::SignRequest;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
@@ -39,9 +40,6 @@ const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// In a crowd, a router that has lost its relay looks for another this long, before it turns to every
 /// leader. Guessed: news that it misses costs a redirect.
 const RELAY_PATIENCE: Duration = Duration::from_secs(5);
-/// Where bundles hold whole sets, more routers than this take no copies of their own. Guessed, between measurements at 12
-/// and at 396, whose revocations filled a leader: `journal/mirrors.md`.
-const COPYING_ROUTERS_MAX: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -127,7 +125,7 @@ impl Background {
         }
         let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
-        let has_bundles = cluster.map().panels_for_session() > 0
+        let has_bundles = cluster.map().live_cells().nth(1).is_some()
             && cluster.map().settings.placement == Placement::Adaptive;
         let is_one_of_many = common.cluster_routers.load(Relaxed) > COPYING_ROUTERS_MAX;
         copies.is_suspended = cluster.is_starved(now) || is_one_of_many && has_bundles;
@@ -221,7 +219,7 @@ impl Background {
                 }
             }
         }
-        shared.common.copies().follow_map(now, &map);
+        shared.common.copies().follow_map(&map);
         shared.common.latest.write().map = map;
         shared.catch_up();
         self.follow_map(now, shared);

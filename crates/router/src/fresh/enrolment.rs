@@ -37,7 +37,6 @@ struct Owner {
 
 /// The server that has lent copies, and the floor of its reply.
 #[derive(Clone, Copy, Debug)]
-#[allow(dead_code, reason = "no owner bans a holder yet")]
 pub(crate) struct Lender {
     pub cell: CellId,
     pub server: ServerId,
@@ -62,24 +61,21 @@ impl Enrolment {
             && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing))
     }
 
-    /// Whether a copy of one of `owner`'s items may be used, which was lent in the session with that number.
-    #[allow(dead_code, reason = "no owner bans a holder yet")]
-    pub fn may_borrow(&self, owner: CellId, lender: Lender, session: u64) -> bool {
+    /// Says of each owner whether its copies may be used, which were lent in the session with that number.
+    pub fn may_borrow(&self, lender: Lender, session: u64) -> impl Fn(CellId) -> bool {
         let owners = self.owners.read();
-        let Some(Owner { standing, bans }) = owners.get(&owner) else {
-            return planted::is_on(Bug::BorrowWithoutEnrolling);
-        };
-        (lender.cell.0 < standing.cells || planted::is_on(Bug::StandForAddedCell))
-            && (lender.floor.epoch <= standing.epoch || planted::is_on(Bug::StandBelowFloor))
-            && (!lender.floor.is_sealed || planted::is_on(Bug::BorrowFromSealedCell))
-            && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing))
-            && bans.get(&lender.server).is_none_or(|&through| through < session)
-    }
-
-    /// Whether it is worth asking for copies of that cell's items.
-    #[allow(dead_code, reason = "no owner bans a holder yet")]
-    pub fn is_enrolled_in(&self, cell: CellId) -> bool {
-        !self.has_withdrawn() && self.owners.read().contains_key(&cell)
+        let may_use_any = (!lender.floor.is_sealed || planted::is_on(Bug::BorrowFromSealedCell))
+            && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing));
+        move |owner| {
+            let Some(Owner { standing, bans }) = owners.get(&owner) else {
+                return planted::is_on(Bug::BorrowWithoutEnrolling);
+            };
+            may_use_any
+                && (lender.cell.0 < standing.cells || planted::is_on(Bug::StandForAddedCell))
+                && (lender.floor.epoch <= standing.epoch || planted::is_on(Bug::StandBelowFloor))
+                && (bans.get(&lender.server).is_none_or(|&through| through < session)
+                    || planted::is_on(Bug::IgnoreBan))
+        }
     }
 
     /// Says whether it is the highest so far.

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use huddle_base::{Time, backoff};
 use huddle_wire::ServerId;
-use huddle_wire::copies::Session;
 use huddle_wire::policy::SeatId;
 use rustc_hash::FxHashMap;
 
@@ -20,7 +19,7 @@ use crate::health::server::{Link, Server};
 
 /// A query waits this long for a first connection to open. Guessed: asking the owners would open many.
 const OPENING_WAIT: Duration = Duration::from_millis(30);
-/// A holder that has refused a read, or has been fenced, is left alone for this long. Guessed.
+/// A holder that has refused a read is left alone for this long. Guessed.
 const REST: Duration = Duration::from_millis(100);
 /// The wait between trials doubles from that to this. Guessed.
 const TRIAL_WAIT_MAX: Duration = Duration::from_secs(4);
@@ -43,8 +42,6 @@ pub(crate) struct Holders {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Holder {
-    /// The one in which it last lent anything.
-    session: Option<Session>,
     is_slow: bool,
     trials: u32,
     rests_until: Time,
@@ -126,19 +123,6 @@ impl Holders {
         self.by_id.entry(id).or_default().overloaded_until = now + BUSY_FOR;
     }
 
-    pub fn session(&self, id: ServerId) -> Option<Session> {
-        self.by_id.get(&id)?.session
-    }
-
-    pub fn note_session(&mut self, id: ServerId, session: Session) {
-        self.by_id.entry(id).or_default().session = Some(session);
-    }
-
-    /// It has nothing to lend until it has opened another session, and asked the owners again.
-    pub fn note_fenced(&mut self, now: Time, id: ServerId) {
-        self.by_id.entry(id).or_default().rests_until = now + REST;
-    }
-
     pub fn begin_trial(&mut self, now: Time, id: ServerId) {
         let holder = self.by_id.entry(id).or_default();
         holder.trials = holder.trials.saturating_add(1);
@@ -155,7 +139,7 @@ impl Holders {
         if latency >= SLOW_MIN && server.slowness.gets_only_probes() {
             self.note_late(id);
         } else if let Some(holder) = self.by_id.get_mut(&id).filter(|it| it.is_slow) {
-            *holder = Holder { session: holder.session, ..Holder::default() };
+            *holder = Holder::default();
         }
     }
 }

@@ -255,7 +255,8 @@ impl Search {
         }
         let ticket = self.ticket;
         let mut sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
-        if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, .. }) = &mut body
+        if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, borrow: None, .. }) =
+            &mut body
             && !self.needs_checks
             && shared.guard.prefers_witness(now, cell, &shared.cluster)
         {

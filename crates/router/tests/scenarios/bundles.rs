@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_router::{Found, Options, Reads, Want};
+use huddle_wire::bundles::Together;
 use huddle_wire::control::Notice;
 use huddle_wire::data::RequestBody;
 use huddle_wire::signs::SignKind;
@@ -26,18 +27,14 @@ fn bundle(cluster: &mut FakeCluster, prefix: &str) -> Vec<Bytes> {
 }
 
 /// A router that has once read a set of 100 keys from its bundle.
-fn bundled_among(cells: u16) -> (FakeCluster, Vec<Bytes>) {
-    let mut cluster = FakeCluster::warm(cells, reading(Reads::AnyReplica));
+fn bundled() -> (FakeCluster, Vec<Bytes>) {
+    let mut cluster = FakeCluster::warm(CELLS, reading(Reads::AnyReplica));
     // It opens connections to the holder's peers.
     cluster.read(&keys("absent", 200));
     let set = bundle(&mut cluster, "a");
     cluster.announce(HOLDER, &set[..6], SignKind::Set);
     assert_eq!(fanout(&mut cluster, &set), 1);
     (cluster, set)
-}
-
-fn bundled() -> (FakeCluster, Vec<Bytes>) {
-    bundled_among(CELLS)
 }
 
 #[track_caller]
@@ -59,14 +56,14 @@ fn delayed_reads(cluster: &mut FakeCluster, set: &[Bytes]) -> usize {
 }
 
 #[test]
-fn a_bundle_takes_one_request_and_a_panels_word_beside_it() {
+fn a_bundle_takes_one_request_and_nobody_elses_word() {
     let (mut cluster, set) = bundled();
     cluster.wait(millis(100));
     cluster.pings.clear();
     let began = cluster.now;
     assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 1));
     assert_eq!(cluster.now - began, millis(1));
-    assert!(cluster.pings.len() <= 1 + 2 * 4, "{:?}", cluster.pings);
+    assert_eq!(cluster.pings, []);
 }
 
 #[test]
@@ -139,48 +136,11 @@ fn signs_that_a_restart_left_behind_mislead_once_but_those_of_copies_on_their_wa
 }
 
 #[test]
-fn no_copy_counts_once_a_fence_is_in_one_cell_of_each_panel() {
-    for place in 0..4 {
-        let (mut cluster, set) = bundled();
-        let fence = cluster.holder(HOLDER).session.fence();
-        for cell in (place..CELLS).step_by(4) {
-            cluster.news.entry(CellId(cell)).or_default().fences.push(fence);
-        }
-        cluster.holder(HOLDER).copies.values_mut().for_each(|copy| copy.0 = "old".into());
-        assert!(fanout(&mut cluster, &set) > 10);
-        let before = cluster.router.counters().bundle_visits;
-        (0..5).for_each(|_| _ = fanout(&mut cluster, &set));
-        // One more visit tells it of the fence.
-        assert!(cluster.router.counters().bundle_visits <= before + 1);
-
-        cluster.wait(millis(200));
-        cluster.holder(HOLDER).session.number += 1;
-        cluster.copy(HOLDER, &set);
-        assert_eq!(fanout(&mut cluster, &set), 1);
-        let RequestBody::Read(read) = &cluster.requests[0].1.body else { panic!("it is a read") };
-        assert_eq!(read.borrow.as_ref().unwrap().fence, Some(fence));
-    }
-}
-
-#[test]
-fn without_panels_each_owner_must_speak_for_its_copies() {
-    let (mut cluster, set) = bundled_among(6);
-    let (fence, owner) = (cluster.holder(HOLDER).session.fence(), CellId(5));
-    cluster.news.entry(owner).or_default().fences.push(fence);
-    let key = set.iter().find(|key| cluster.home(key) == owner).unwrap();
-    cluster.holder(HOLDER).copies.get_mut(key).unwrap().0 = "old".into();
-    cluster.delays.extend(seats(owner).map(|server| (server, millis(10))));
-    assert!(fanout(&mut cluster, &set) > 1);
-}
-
-#[test]
-fn a_copy_that_has_expired_by_the_panels_clock_is_read_at_its_owner() {
+fn a_copy_that_has_expired_by_its_holders_clock_is_read_at_its_owner() {
     let (mut cluster, set) = bundled();
     cluster.holder(HOLDER).expires_at = Some(UnixMillis(50_000));
     assert_eq!(fanout(&mut cluster, &set), 1);
-    for cell in (0..CELLS).filter(|&cell| cell != 3) {
-        cluster.news.entry(CellId(cell)).or_default().wall_time = UnixMillis(50_000);
-    }
+    cluster.news.entry(CellId(3)).or_default().wall_time = UnixMillis(50_000);
     assert!(fanout(&mut cluster, &set) > 10);
 }
 
@@ -278,9 +238,14 @@ fn a_second_holder_stands_in_for_a_dead_one() {
 }
 
 #[test]
-fn a_holder_that_is_behind_its_witness_is_asked_again_and_the_owners_are_not() {
-    let (mut cluster, set) = bundled();
-    cluster.ahead.extend([10, 11].map(|peer| (ServerId(peer), 1)));
-    assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 2));
-    assert_eq!(cluster.router.counters().answers_unvouched, 1);
+fn new_copies_that_held_together_need_no_second_round() {
+    for (together, requests) in
+        [(Together::All, 1), (Together::EachKind, 2), (Together::OwnItems, 2)]
+    {
+        let (mut cluster, set) = bundled();
+        let holder = cluster.holder(HOLDER);
+        holder.copies.values_mut().for_each(|copy| copy.1 = Age { changed: 9 });
+        holder.together = together;
+        assert_eq!((fanout(&mut cluster, &set), cluster.requests.len().min(2)), (1, requests));
+    }
 }

@@ -157,7 +157,8 @@ fn awaiting_a_refill() -> (FakeCluster, Bytes) {
 fn refill(cluster: &mut FakeCluster, key: &Bytes, position: u64) {
     let stored = Some(huddle_commands::Stored::string(b"refilled").encode().into());
     let expires_at = UnixMillis::NEVER;
-    let copy = Granted { stored, age: Default::default(), expires_at, changes: Vec::new() };
+    let copy =
+        Granted { stored, age: Default::default(), expires_at, changes: Vec::new(), revision: 0 };
     tell(cluster, position, GrantorSays::Grant(key.clone(), Some(copy)));
 }
 

@@ -59,7 +59,7 @@ fn the_peer_of_a_check_is_waited_for_but_is_sent_no_request() {
 }
 
 #[test]
-fn a_bundle_waits_for_a_panel() {
+fn a_bundle_waits_for_its_holder_and_a_peer() {
     let (mut cluster, _) = serving(20, 1, 1);
     let (set, holder) = (keys("a", 100), ServerId(19 * 3));
     cluster.put(&set, None);
@@ -69,8 +69,8 @@ fn a_bundle_waits_for_a_panel() {
     rest(&mut cluster);
     let answered = cluster.read(&set);
     assert_eq!((answered.fanout, answered.requests), (1, sent(&cluster)));
-    // The tenth is the peer that the holder asks.
-    assert_eq!((answered.servers_waited_for, servers_reached(&cluster)), (10, 9));
+    // The second is the peer that the holder asks.
+    assert_eq!((answered.servers_waited_for, servers_reached(&cluster)), (2, 1));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! identity       its format, its server, and its cluster's name, id and generation
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
+//! folder-id      a random number, by which a process knows the earlier ones of this folder
 //! clock-leap     how far its time of day has leapt, while its cell is in doubt over that
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! reached        how far the logs of some other cells have got
@@ -50,6 +51,7 @@ const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
 /// Folders of format 7 may have it. Nothing reads it.
 const MILESTONES_FILE: &str = "milestones";
+const ID_FILE: &str = "folder-id";
 const CLOCK_LEAP_FILE: &str = "clock-leap";
 const REACHED_FILE: &str = "reached";
 const LAST_REACHED_FILE: &str = "last-reached";
@@ -193,6 +195,12 @@ impl Folder {
         write_and_sync(&self.path, NEW_SEATS_FILE, &self.encode(seats))
     }
 
+    /// Its random id. If it has none, it saves `fresh` with a sync.
+    pub fn id(&self, fresh: u64) -> io::Result<u64> {
+        let save = || write_and_sync(&self.path, ID_FILE, &self.encode(&fresh)).map(|()| fresh);
+        self.load(ID_FILE).map_or_else(save, Ok)
+    }
+
     /// How many microseconds its time of day has leapt ahead, while its cell is in doubt over that.
     pub fn load_disputed_lead(&self) -> Option<i64> {
         self.load(CLOCK_LEAP_FILE).flatten()
@@ -259,7 +267,7 @@ fn disk_name(group: Group) -> String {
 /// Whether a server may have made this entry of its folder, or a draft or an earlier form of it.
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
-    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, REACHED_FILE, "coordinator"].contains(&stem)
+    [IDENTITY_FILE, ID_FILE, MAP_FILE, SYNCED_MAP_FILE, REACHED_FILE, "coordinator"].contains(&stem)
         || [CLOCK_LEAP_FILE, LAST_REACHED_FILE, MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE]
             .contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())

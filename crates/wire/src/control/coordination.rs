@@ -101,8 +101,6 @@ pub struct Report {
     pub last_event: LastEvent,
     /// By these it notices that the commit of a lost turn has taken effect.
     pub landings: Landings,
-    /// The version of its map, if that has turned panels off, and no holder of its copies has any left.
-    pub free_of_panels_at: Option<u64>,
     /// Items owned, tombstones included.
     pub items: u64,
     /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself
@@ -218,8 +216,6 @@ pub enum Order {
     ReplaceAtOnce(ServerId),
     /// Lets the move budget follow the number of cells.
     SetAutomaticMoveBudget,
-    /// Lets holders of copies use panels, or not.
-    UsePanels(bool),
     /// Takes a stopped server that has no seat out of the map.
     Retire(ServerId),
     /// Changes eviction, events or users: all of these, or none.

@@ -7,7 +7,7 @@ use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerId;
-use crate::copies::{Fence, Session};
+use crate::copies::Session;
 use crate::snapshot::Origin;
 
 /// So many copies take one permit of the move budget. Measured at about eight: `journal/holding-bundles.md`.
@@ -19,8 +19,6 @@ pub const COPY_PRICE: f32 = 1.0 / COPIES_PER_PERMIT as f32;
 /// [`since`](crate::snapshot::Repeat::since).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Borrow {
-    /// Ends the session in which it last answered this router. It may not have heard so.
-    pub fence: Option<Fence>,
     /// Empty unless the query has had an answer for each key. Then it says, by cell, how far the logs had been
     /// applied before the query began.
     pub heard: Vec<u64>,
@@ -38,12 +36,26 @@ impl Borrow {
 /// Which of a reply's values are copies. The reply's dates say nothing of those.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lent {
-    /// They count only if this session had no fence when the query began.
+    /// A peer has vouched for it. They count unless their owner has banned it.
     pub session: Session,
+    /// Which answers were the latest at one instant of the read.
+    pub together: Together,
     /// The soonest expiry among them.
     pub expires_at: UnixMillis,
     /// Each one's position in the read, in rising order, with its owner and how new it is.
     pub copies: Vec<(u16, Origin)>,
+}
+
+/// The answers of a reply that held together. An earlier version is never among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Together {
+    /// Only the cell's own items.
+    #[default]
+    OwnItems,
+    /// So did all the copies, but perhaps at another instant.
+    EachKind,
+    /// All of them.
+    All,
 }
 
 /// What one server holds as copies, and what it has done with them since it took its seat.

@@ -3,6 +3,7 @@
 //! Any of these messages may be lost, repeated or reordered.
 
 pub mod bundles;
+pub mod vouching;
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::policy::Terms;
 use crate::snapshot::Age;
 use crate::stamps::Change;
+use crate::vouching::Naming;
 use crate::{CellId, KeyHash, Map, RouterId, ServerId};
 
 /// How many counters hold all fences. Guessed: among 800 holders, one fence in ten ends a second session,
@@ -24,8 +26,6 @@ pub struct Session {
     pub holder: RouterId,
     /// It starts at one, and only rises.
     pub number: u32,
-    /// Its fence must reach the panels below this number.
-    pub panels: u16,
 }
 
 /// Says that some sessions have ended.
@@ -44,11 +44,6 @@ impl Session {
         let counter = KeyHash::of(&self.holder.0.to_le_bytes()).0 % FENCE_COUNTERS as u64;
         Fence { counter: counter as u16, number: self.number }
     }
-
-    /// What it takes to end it.
-    pub fn ending(self) -> Ending {
-        Ending { fence: self.fence(), panels: self.panels }
-    }
 }
 
 impl Fence {
@@ -65,8 +60,6 @@ pub struct FenceNews {
     pub fences: Vec<Fence>,
     /// It now knows of all that were applied up to this entry.
     pub through: u64,
-    /// The cell has been drained, so fences may no longer come to its panel.
-    pub is_retired: bool,
     /// The cell's time of day. A holder that was frozen can't tell what has expired.
     pub wall_time: UnixMillis,
 }
@@ -87,8 +80,17 @@ pub struct ToGrantor {
     pub cell: CellId,
     /// The holder's present session. It has closed all earlier ones.
     pub session: Session,
+    /// A server's present naming. A router has none.
+    pub naming: Option<Naming>,
     /// What is said.
     pub body: HolderSays,
+}
+
+impl ToGrantor {
+    /// It has no naming.
+    pub fn new(cell: CellId, session: Session, body: HolderSays) -> Self {
+        Self { cell, session, naming: None, body }
+    }
 }
 
 /// What a holder says.
@@ -104,6 +106,8 @@ pub enum HolderSays {
     Listed(Place, ListPage),
     /// It holds this server's bundles, and takes copies that it hasn't asked for.
     Accept,
+    /// It wants to hear that its naming has been logged.
+    Rename,
     /// It has dropped all copies of the session, and will take no more.
     Closed,
     /// These copies have answered reads since its last such report. It gets no answer.
@@ -166,6 +170,8 @@ pub enum GrantorSays {
     Push(Bytes, Granted, Terms),
     /// The leader has copies to push, and knows of no session at this server.
     Invite,
+    /// The log has this revision of the session's naming.
+    Named(u32),
     /// The session has been fenced.
     Ended(Fence),
     /// This server doesn't lead the cell, and that one may.
@@ -183,42 +189,6 @@ pub struct Granted {
     pub expires_at: UnixMillis,
     /// Its recent changes since [`Wanted::revoked`], oldest first, if the cell takes stamps.
     pub changes: Vec<Change>,
-}
-
-/// Between two cells' leaders.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum FenceMessage {
-    /// Asks it to log the fence.
-    Save(Fence),
-    /// It has applied the fence.
-    Saved(Fence),
-    /// The sender has given up on a session, and asks it to be the herald.
-    Spread(Ending, Silence),
-    /// The fence has been applied in each of those panels.
-    Everywhere(Ending),
-}
-
-/// A fence, with the panels that it must reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ending {
-    /// The fence.
-    pub fence: Fence,
-    /// Those below this number.
-    pub panels: u16,
-}
-
-impl Ending {
-    /// Whether it ends all that `other` does, in all of that one's panels.
-    pub fn covers(self, other: Self) -> bool {
-        self.fence.covers(other.fence) && self.panels >= other.panels
-    }
-}
-
-/// How long a holder has owed an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Silence {
-    /// It may only be slow.
-    Short,
-    /// It is most likely gone.
-    Long,
+    /// The revision of the session's naming that the log has. Zero for a router.
+    pub revision: u32,
 }

@@ -10,7 +10,6 @@ pub(crate) mod move_budget;
 pub(crate) mod move_price;
 pub mod ordered;
 pub mod own_limits;
-pub mod panels;
 pub(crate) mod read_limit;
 pub mod recovery;
 pub mod seating;

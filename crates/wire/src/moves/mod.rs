@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::UsedTimes;
 use crate::commit::shares::ShareMessage;
-use crate::copies::FenceMessage;
+use crate::copies::Session;
 use crate::policy::{PlacementTag, Reason};
 use crate::recovery::RecoveryMessage;
 use crate::{CellId, KeyHash, MoveId, SlotRange};
@@ -67,8 +67,8 @@ pub enum MoveMessage {
     },
     /// Not a step of a move: it is about a prepared share of a commit.
     Share(ShareMessage),
-    /// Nor is this: it is about a holder of copies.
-    Fence(FenceMessage),
+    /// Nor is this: the sender has given up on a holder's session.
+    GivenUp(Session),
     /// Nor this: it is about a flush.
     Flush(crate::flush::FlushId, crate::flush::FlushMessage),
     /// Salvaged source to target, in place of `Settle`: its Release may never have been committed.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_placement::{Bid, Ledger, Market, Plan, Supply};
-use huddle_wire::panels::{PANEL_CELLS, PANELS_MIN};
 use huddle_wire::policy::{ClusterPrices, Demand, Purchase, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
@@ -144,7 +143,6 @@ impl Adaptive {
             returned_permits: cluster.budget.returned,
             move_price: cluster.move_price,
             copy_price: self.copy_price,
-            has_panels: bids.len() >= usize::from(PANEL_CELLS) * PANELS_MIN,
             settings: &cluster.settings,
         };
         let round = self.market.round(now, supply, &bids);

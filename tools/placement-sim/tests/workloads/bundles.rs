@@ -35,7 +35,7 @@ fn a_loud_set_gets_second_holders() {
 }
 
 #[test]
-fn one_hot_key_is_spread_with_and_without_panels() {
+fn one_hot_key_is_spread_in_a_small_cluster_and_a_large_one() {
     let mut trace = Trace::new(Catalogue::numbered(50_000));
     (0..200_000).for_each(|query| trace.push(Operation::Query(&[query % 2 * (query / 4)])));
     for servers in [18, 48] {

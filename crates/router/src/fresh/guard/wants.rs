@@ -27,11 +27,6 @@ impl Guard {
         self.cells.get(&cell).is_some_and(|it| it.answered >= mark)
     }
 
-    /// Whether it is likely to do so soon.
-    pub fn is_prompt(&self, now: Time, cell: CellId) -> bool {
-        self.cells.get(&cell).is_some_and(|it| !it.is_late(now))
-    }
-
     /// Sees to it that the cell is asked.
     pub fn want(&mut self, ticket: Ticket, cell: CellId, mark: Mark) {
         let Some(record) = self.cells.get_mut(&cell) else { return };

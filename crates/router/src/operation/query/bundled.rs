@@ -2,18 +2,19 @@
 //!
 //! `planning` chooses them. A key that a holder lacks goes on, and so does every key if the holder fails or is late.
 //!
-//! A holder answers for its own cell's keys as any replica does. Its copies are held aside (`loans`).
+//! A holder answers for its own cell's keys as any replica does. Its peer has vouched for its copies (`loans`).
 
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::RequestId;
 use huddle_wire::bundles::{self, Borrow};
 use huddle_wire::data::{Answer, Read, RequestBody};
 use huddle_wire::stamps::ReplyStamps;
 
-use super::loans::{Lent, Loan, Value, Witnesses};
+use super::loans::{Lent, Loan, Value, Vouched};
 use super::planning::Visit;
 use super::rounds::Round;
 use super::{Query, asks_of};
+use crate::fresh::enrolment::Lender;
 use crate::health::holders::Fitness;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{Reason, Stage};
@@ -33,27 +34,12 @@ impl Query {
             shared.holders.begin_trial(now, server);
             shared.counters.hedges += 1;
         }
-        let mut owners = Vec::with_capacity(positions.len());
         for &position in &positions {
             let key_search = &mut self.search.per_key[position as usize];
-            if key_search.cell != cell {
-                owners.push(key_search.cell);
-            } else if key_search.stage == Stage::AtHolder && !is_trial {
+            if key_search.cell == cell && key_search.stage == Stage::AtHolder && !is_trial {
                 key_search.stage = Stage::NOW;
             }
         }
-        // It will most likely lend in a session like the last, so the witnesses needn't wait for that.
-        let session = shared.holders.session(server);
-        let panels =
-            session.map_or_else(|| shared.cluster.map().panels_for_session(), |it| it.panels);
-        Witnesses::ask_ahead(
-            now,
-            (self.search.ticket, self.round_mark(shared)),
-            panels,
-            owners,
-            shared,
-        );
-
         let summary = self
             .plan
             .summary
@@ -61,9 +47,7 @@ impl Query {
             .filter(|_| self.rounds.latest() == 0 && !is_trial && !self.is_medley);
         self.summarized_to.extend(summary.is_some().then_some(cell));
         let purpose = Purpose::Read { carries_summary: summary.is_some(), borrows: true };
-        let fence = session.and_then(|it| shared.common.fences.ending(it));
-        let borrow =
-            Some(Box::new(Borrow { fence, heard: self.rounds.heard_before(&positions).into() }));
+        let borrow = Some(Box::new(Borrow { heard: self.rounds.heard_before(&positions).into() }));
         let read = Read { summary, borrow, ..self.read_of(&positions) };
         let unawaited = if is_trial { positions.clone() } else { Vec::new() };
         let part = SubRequest { cell, server, positions };
@@ -71,34 +55,38 @@ impl Query {
         self.pass_over_holder(&unawaited);
     }
 
-    /// Takes a holder's copies out of its `answers`. Those that are left are its cell's.
+    /// Takes back the copies whose owners haven't enrolled this router, or have banned their session.
+    pub(super) fn refuse_banned(
+        lender: Lender,
+        lent: &mut bundles::Lent,
+        answers: &mut [Answer],
+        shared: &Shared,
+    ) {
+        let may_borrow = shared.common.enrolment.may_borrow(lender, lent.session.number.into());
+        for (at, _) in lent.copies.extract_if(.., |(_, origin)| !may_borrow(origin.cell)) {
+            probe::hit("router: a copy was refused");
+            answers.get_mut(usize::from(at)).into_iter().for_each(|it| *it = Answer::Again);
+        }
+    }
+
+    /// Takes a holder's copies out of its `answers`. Those that are left are its cell's. Call it before their part begins.
     pub(super) fn take_lent(
         &mut self,
-        now: Time,
         (id, sent, asked): (RequestId, &SentRequest, Round),
-        (lent, answers): (Option<Box<bundles::Lent>>, &mut [Answer]),
+        (lent, time, answers): (Option<Box<bundles::Lent>>, UnixMillis, &mut [Answer]),
         stamps: Option<&ReplyStamps>,
         shared: &mut Shared,
-    ) {
+    ) -> Option<Loan> {
         shared.counters.bundle_visits += 1;
-        lent.iter().for_each(|lent| shared.holders.note_session(sent.server, lent.session));
-        if shared
-            .holders
-            .session(sent.server)
-            .and_then(|it| shared.common.fences.ending(it))
-            .is_some()
-        {
-            shared.holders.note_fenced(now, sent.server);
-        }
         let revoked =
             sent.positions.iter().zip(&*answers).filter(|it| matches!(it.1, Answer::AskLeader));
         for (&position, _) in revoked {
             let key_search = &mut self.search.per_key[position as usize];
             key_search.is_being_written |= key_search.stage == Stage::AtHolder;
         }
-        let Some(lent) = lent else { return };
-        let bundles::Lent { session, expires_at, copies } = *lent;
+        let bundles::Lent { session, together, expires_at, copies } = *lent?;
         let (mut loan, mut positions) = (Loan::new(session), Vec::with_capacity(copies.len()));
+        loan.vouched = Some(Vouched { time, instant: self.rounds.instant_of_copies(together) });
         loan.reserve(copies.len());
         for (at, origin) in copies {
             let Some(answer) = answers.get_mut(usize::from(at)) else { continue };
@@ -131,7 +119,7 @@ impl Query {
         }
         shared.counters.bundle_hits += positions.len() as u64;
         self.plan.lenders.extend(shared.cluster.seat_of(sent.server).map(|it| (it, positions)));
-        self.borrow(now, loan, asked, shared);
+        Some(loan)
     }
 
     /// The holder has answered. If it lacked a copy that it was said to have, that sign may be out of date.

@@ -70,7 +70,12 @@ impl Query {
     }
 
     /// Takes those out of `copied` that the router's own copies can answer once more.
-    pub(super) fn read_copies_again(&mut self, now: Time, copied: &mut Vec<u32>, shared: &Shared) {
+    pub(super) fn read_copies_again(
+        &mut self,
+        now: Time,
+        copied: &mut Vec<u32>,
+        shared: &mut Shared,
+    ) {
         let held = shared.common.held.read();
         let mut lender = Lender::new(&held, &self.asks);
         copied.retain(|&at| {
@@ -80,7 +85,9 @@ impl Query {
             copy.is_some_and(|it| !self.rounds.has_heard(it.origin.changed()))
                 || !lender.lend(key_search, at, &self.keys[at])
         });
-        self.borrow(now, lender.loan, self.rounds.latest(), shared);
+        let loan = lender.loan;
+        drop(held);
+        self.borrow(now, loan, self.rounds.latest(), shared);
     }
 
     /// Whether a copy of its middle key is on the way. One key stands for a set that has no copies
@@ -160,7 +167,9 @@ impl Query {
             }
             waits
         });
-        self.borrow(now, lender.loan, self.rounds.latest(), shared);
+        let loan = lender.loan;
+        drop((held, copies));
+        self.borrow(now, loan, self.rounds.latest(), shared);
     }
 }
 

@@ -1,8 +1,8 @@
 //! Values from copies, which a query holds aside until it knows that their session had no fence.
 //!
-//! It looks each copy up once. The value counts when the owner, or one whole panel, has answered requests that
-//! were sent after the round began. Those go beside the query's visits, and are shared with other queries. No
-//! clock is involved: a timer only decides when to ask the owner for the value instead.
+//! It looks each copy up once. A server's copy comes with a peer's word for that. One of the router's own counts when
+//! the owner has answered requests that were sent after the round began. Those go beside the query's visits, and are
+//! shared with other queries. No clock is involved: a timer only decides when to ask the owner for the value instead.
 
 use std::time::Duration;
 
@@ -13,21 +13,17 @@ use huddle_wire::CellId;
 use huddle_wire::ask::Told;
 use huddle_wire::copies::Session;
 use huddle_wire::data::Answer;
-use huddle_wire::panels::panel_cells;
 use huddle_wire::snapshot::{Age, Origin};
 use huddle_wire::stamps::{Past, Stamp};
 use smallvec::SmallVec;
 
 use super::Query;
 use super::rounds::Round;
+use crate::Found;
 use crate::fresh::contacts::Mark;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
-use crate::{Found, Ticket};
 
-/// With no more owners than this, they are asked in place of a panel. Derived: with a visit or two, they
-/// make up the four cells that the guard must hear.
-const ASKED_OWNERS_MAX: usize = 2;
 /// A loan waits for this many times as long as a read may take before it is late. Derived: one late ping,
 /// the next, and one to spare.
 const WAITED_READS: u32 = 3;
@@ -39,8 +35,19 @@ const ON_LOAN: Stage = Stage::Ready(Time::NEVER);
 /// Copies of one session.
 pub(super) struct Loan {
     session: Session,
+    /// None for the router's own copies.
+    pub vouched: Option<Vouched>,
     copies: Vec<Lent>,
     owners: Vec<CellId>,
+}
+
+/// What a holder's reply says of all its copies.
+#[derive(Clone, Copy)]
+pub(super) struct Vouched {
+    /// The latest time of day that it or its peer had.
+    pub time: UnixMillis,
+    /// As in [`Rounds::take_copy`](super::rounds::Rounds::take_copy).
+    pub instant: Option<u32>,
 }
 
 pub(super) struct Lent {
@@ -84,20 +91,12 @@ pub(super) struct OpenLoan {
     /// None until the query has advanced.
     mark: Option<Mark>,
     round: Round,
-    witnesses: Option<Witnesses>,
     until: Time,
-}
-
-/// Who is to show that a session has no fence.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Witnesses {
-    Owners,
-    Panel(u16),
 }
 
 impl Loan {
     pub fn new(session: Session) -> Self {
-        Self { session, copies: Vec::new(), owners: Vec::new() }
+        Self { session, vouched: None, copies: Vec::new(), owners: Vec::new() }
     }
 
     pub fn reserve(&mut self, copies: usize) {
@@ -117,45 +116,6 @@ impl Loan {
     }
 }
 
-impl Witnesses {
-    /// All of a process's queries keep to one panel while that is prompt, so that they share its pings.
-    pub fn choose(now: Time, panels: u16, owners: &[CellId], shared: &Shared) -> Self {
-        let is_prompt = |cell| shared.guard.is_prompt(now, cell);
-        if panels == 0 || owners.len() <= ASKED_OWNERS_MAX && owners.iter().copied().all(is_prompt)
-        {
-            return Self::Owners;
-        }
-        let all = shared.cluster.map().panels_in_service(panels);
-        let first = (shared.id.0 % u64::from(panels)) as u16;
-        let will_do = |cell| is_prompt(cell) && !shared.common.fences.is_retired(cell);
-        let mut in_turn = all.clone().skip_while(|&panel| panel < first).chain(all);
-        in_turn.find(|&panel| panel_cells(panel).all(will_do)).map_or(Self::Owners, Self::Panel)
-    }
-
-    /// Asks those that a loan from these owners would need.
-    pub fn ask_ahead(
-        now: Time,
-        (ticket, mark): (Ticket, Mark),
-        panels: u16,
-        mut owners: Vec<CellId>,
-        shared: &mut Shared,
-    ) {
-        drop_repeats(&mut owners);
-        Self::choose(now, panels, &owners, shared).ask(ticket, mark, &owners, shared);
-    }
-
-    pub fn ask(self, ticket: Ticket, mark: Mark, owners: &[CellId], shared: &mut Shared) {
-        self.for_each(owners, |cell| shared.guard.want(ticket, cell, mark));
-    }
-
-    fn for_each(self, owners: &[CellId], visit: impl FnMut(CellId)) {
-        match self {
-            Self::Owners => owners.iter().copied().for_each(visit),
-            Self::Panel(panel) => panel_cells(panel).for_each(visit),
-        }
-    }
-}
-
 /// Keeps the first mention of each cell.
 fn drop_repeats(cells: &mut Vec<CellId>) {
     let count = cells.iter().map(|cell| cell.0).max().map_or(0, |last| usize::from(last) + 1);
@@ -163,7 +123,7 @@ fn drop_repeats(cells: &mut Vec<CellId>) {
     cells.retain(|cell| !std::mem::replace(&mut seen[usize::from(cell.0)], true));
 }
 
-/// The owners that have been spoken for, each with its witnesses' time of day.
+/// The owners that have been spoken for, each with the speaker's time of day.
 enum Spoken {
     All(UnixMillis),
     Some(Vec<(CellId, UnixMillis)>),
@@ -183,19 +143,8 @@ impl OpenLoan {
     fn heard(&self, now: Time, mark: Mark, shared: &Shared) -> Option<Spoken> {
         let (owners, fences) = (self.loan.owners.iter().copied(), &shared.common.fences);
         let has_answered = |cell: CellId| shared.guard.has_answered(cell, mark);
-        let is_own = self.loan.session.holder == shared.id;
-        if planted::is_on(if is_own { Bug::UseUnconfirmedCopy } else { Bug::UseUnconfirmedBundle })
-        {
+        if planted::is_on(Bug::UseUnconfirmedCopy) {
             return Some(Spoken::All(UnixMillis::default()));
-        }
-        if let Some(Witnesses::Panel(panel)) = self.witnesses {
-            let needed = if planted::is_on(Bug::TrustPartOfPanel) { 1 } else { usize::MAX };
-            let cells = panel_cells(panel).take(needed);
-            if cells.clone().all(has_answered) && !cells.clone().any(|it| fences.is_retired(it)) {
-                probe::hit("router: a panel spoke for owners");
-                let wall_time = cells.map(|cell| fences.wall_time(cell)).max()?;
-                return Some(Spoken::All(wall_time));
-            }
         }
         let is_over = self.until <= now || fences.ending(self.loan.session).is_some();
         (is_over || owners.clone().all(has_answered)).then(|| {
@@ -211,9 +160,12 @@ impl Query {
     }
 
     /// Takes copies that were looked up in `round`, or later.
-    pub(super) fn borrow(&mut self, now: Time, mut loan: Loan, round: Round, shared: &Shared) {
+    pub(super) fn borrow(&mut self, now: Time, mut loan: Loan, round: Round, shared: &mut Shared) {
         if loan.copies.is_empty() {
             return;
+        }
+        if let Some(Vouched { time, .. }) = loan.vouched {
+            return self.settle(now, (loan, round), &Spoken::All(time), shared);
         }
         drop_repeats(&mut loan.owners);
         // The owner must still have time to answer.
@@ -222,7 +174,7 @@ impl Query {
             + (shared.in_flight.read_timeout() * WAITED_READS)
                 .min(WAIT_MAX + shared.in_flight.patience)
                 .min(spare);
-        self.loans.push(OpenLoan { loan, mark: None, round, witnesses: None, until });
+        self.loans.push(OpenLoan { loan, mark: None, round, until });
     }
 
     /// Takes the values that may be used, and lets the keys go whose copy won't be.
@@ -230,20 +182,18 @@ impl Query {
         let mut at = 0;
         while at < self.loans.len() {
             let (mark, open) = (self.round_mark(shared), &mut self.loans[at]);
+            let is_new = open.mark.is_none();
             let mark = *open.mark.get_or_insert(mark);
-            let witnesses =
-                Witnesses::choose(now, open.loan.session.panels, &open.loan.owners, shared);
-            let are_new = open.witnesses.replace(witnesses) != Some(witnesses);
-            if are_new {
-                witnesses.for_each(&open.loan.owners, |cell| self.cost.await_cell(cell));
+            if is_new {
+                open.loan.owners.iter().for_each(|&cell| self.cost.await_cell(cell));
             }
             if let Some(heard) = open.heard(now, mark, shared) {
                 let OpenLoan { loan, round, .. } = self.loans.remove(at);
                 self.settle(now, (loan, round), &heard, shared);
                 continue;
             }
-            if are_new {
-                witnesses.ask(self.search.ticket, mark, &open.loan.owners, shared);
+            for &cell in open.loan.owners.iter().filter(|_| is_new) {
+                shared.guard.want(self.search.ticket, cell, mark);
             }
             at += 1;
         }
@@ -256,17 +206,16 @@ impl Query {
         heard: &Spoken,
         shared: &mut Shared,
     ) {
+        let is_own = loan.vouched.is_none();
         // Only now, so that it has the fences of all the answers that were counted.
-        let fence = shared.common.fences.ending(loan.session);
-        let is_own = loan.session.holder == shared.id;
+        let fence = is_own.then(|| shared.common.fences.ending(loan.session)).flatten();
         if let Some(fence) = fence {
             probe::hit("router: a copy's session had been fenced");
-            if is_own {
-                shared.common.copies().handle_fence(now, fence);
-            }
+            shared.common.copies().handle_fence(now, fence);
         }
         let is_undated =
             planted::is_on(if is_own { Bug::MixCopies } else { Bug::MixBundledCopies });
+        let instant = loan.vouched.and_then(|it| it.instant);
         for Lent { position, value, origin, expires_at, stamps } in loan.copies {
             let key_search = &mut self.search.per_key[position];
             // Its leader would have revoked it a second before its expiry, unless that was frozen too.
@@ -289,7 +238,12 @@ impl Query {
             let age = if is_undated { Age::default() } else { origin.age };
             let ((stamp, past), former) =
                 (stamps.map_or((None, None), |it| *it), self.rounds.known(position));
-            self.rounds.take_copy(position, round, (Origin { age, ..origin }, stamp), expires_at);
+            self.rounds.take_copy(
+                position,
+                round,
+                (Origin { age, ..origin }, stamp),
+                (expires_at, instant),
+            );
             past.into_iter()
                 .for_each(|it| self.rounds.take_past(position, former, (origin.cell, it)));
             self.unanswered -= 1;

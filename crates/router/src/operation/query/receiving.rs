@@ -14,6 +14,7 @@ use huddle_wire::stamps::ReplyStamps;
 
 use super::rounds::Round;
 use super::{Query, asks_of, needs_leader};
+use crate::fresh::enrolment::Lender;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::asks::Asks;
@@ -40,7 +41,8 @@ impl Query {
         shared.counters.read_bytes_from_other_domains +=
             bytes * u64::from(shared.cluster.server(sent.server).is_remote);
         let round = self.rounds.round_of(reply.id);
-        let ReplyBody::Read { mut answers, framed, dates, lent, stamps, .. } = reply.body else {
+        let ReplyBody::Read { mut answers, framed, news, dates, mut lent, stamps, .. } = reply.body
+        else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
         self.blocks.extend((!framed.is_empty()).then_some(framed));
@@ -48,15 +50,15 @@ impl Query {
             Purpose::Read { borrows, .. }
                 if answers.len() == sent.positions.len() && (borrows || lent.is_none()) =>
             {
-                if borrows {
-                    self.take_lent(
-                        now,
-                        (reply.id, &sent, round),
-                        (lent, &mut answers),
-                        stamps.as_deref(),
-                        shared,
-                    );
+                if let Some(lent) = &mut lent {
+                    let lender =
+                        Lender { cell: sent.cell, server: sent.server, floor: reply.floor };
+                    Self::refuse_banned(lender, lent, &mut answers, shared);
                 }
+                let loan = borrows.then(|| {
+                    let (request, stamps) = ((reply.id, &sent, round), stamps.as_deref());
+                    self.take_lent(request, (lent, news.wall_time, &mut answers), stamps, shared)
+                });
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
@@ -64,8 +66,9 @@ impl Query {
                 self.repeating.note_answerer(sent.cell, sent.server);
                 self.rounds.begin_reply(round, origin, applied, dates, stamps.as_deref());
                 self.take_answers(now, (&sent, round), answers, stamps.as_deref(), shared);
-                if borrows {
+                if let Some(loan) = loan {
                     self.note_lacks(&sent, shared);
+                    loan.into_iter().for_each(|it| self.borrow(now, it, round, shared));
                 }
             }
             _ => {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
+use huddle_wire::bundles::Together;
 use huddle_wire::commit::Times;
 use huddle_wire::snapshot::{Dates, Entry, Origin};
 use huddle_wire::stamps::{AsOf, Past, ReplyStamps, Stamp};
@@ -23,6 +24,8 @@ pub(super) type Round = u32;
 
 #[derive(Clone, Copy, Debug)]
 struct Part {
+    /// Parts with the same number held at one instant. It is the part's own number, unless it has a server's copies.
+    instant: u32,
     asked: Round,
     /// That of the answers which it brought, and didn't only say to be unchanged.
     born: Born,
@@ -297,6 +300,7 @@ impl Rounds {
             false => self.born(origin.changed(), stamps.and_then(|it| it.born)),
         };
         self.begin_part(Part {
+            instant: self.parts.len() as u32,
             asked,
             born,
             lasted: Lasted { round: asked, stamp: stamps.and_then(|it| it.through) },
@@ -347,6 +351,7 @@ impl Rounds {
         (part.held_at, part.copied_at) = (part.held_at.map(|_| entry), Some(entry));
         (part.times.until, part.has_news) = (part.times.until.min(past.until), true);
         let mut born_in = self.parts.len() as u32;
+        part.instant = born_in;
         match before.filter(|_| past.born.is_none()) {
             Some(same) => {
                 (part.times.until, born_in) =
@@ -365,20 +370,35 @@ impl Rounds {
         self.dating.copies_vouched_at = self.dating.copies_vouched_at.max(time);
     }
 
-    /// Copies that are no newer than the query all held at the start of their round, and share a part.
+    /// The instant of the copies in the reply whose part begins next, if they share one.
+    pub fn instant_of_copies(&self, together: Together) -> Option<u32> {
+        match together {
+            Together::OwnItems => None,
+            Together::EachKind => Some(!(self.parts.len() as u32)),
+            Together::All => Some(self.parts.len() as u32),
+        }
+    }
+
+    /// Copies that are no newer than the query all held at the start of their round, and share a part. Those with the same
+    /// `instant` need not be compared.
     #[inline]
     pub fn take_copy(
         &mut self,
         position: usize,
         asked: Round,
         (origin, stamp): (Origin, Option<Stamp>),
-        expires_at: UnixMillis,
+        (expires_at, instant): (UnixMillis, Option<u32>),
     ) {
         let born = self.born(origin.changed(), stamp);
         let copied_at = Some(origin.changed()).filter(|&it| !self.at_first.includes(it));
-        let is_alike = |it: &Part| (it.asked, it.held_at, it.copied_at) == (asked, None, None);
+        let next = self.parts.len() as u32;
+        let is_alike = |it: &Part| {
+            (it.asked, it.held_at, it.copied_at) == (asked, None, None)
+                && it.instant == instant.unwrap_or(next - 1)
+        };
         if copied_at.is_some() || !self.parts.last().is_some_and(is_alike) {
             self.begin_part(Part {
+                instant: instant.unwrap_or(next),
                 asked,
                 born,
                 lasted: Lasted { round: asked, stamp: copied_at.and(stamp) },
@@ -420,7 +440,9 @@ impl Rounds {
 
     fn births(&self) -> Births {
         let standing = (0..self.per_key.len()).filter(|&at| self.stands(at));
-        let born = |it: Known| Some((it.part?, self.parts[it.born_in as usize].born));
+        let born = |it: Known| {
+            Some((self.parts[it.part? as usize].instant, self.parts[it.born_in as usize].born))
+        };
         Births::new(standing.filter_map(|at| born(self.per_key[at])))
     }
 
@@ -430,7 +452,7 @@ impl Rounds {
         move |position| {
             self.per_key[position].part.is_some_and(|number| {
                 let at = number as usize;
-                *results[at].get_or_insert_with(|| test(number, &self.parts[at]))
+                *results[at].get_or_insert_with(|| test(self.parts[at].instant, &self.parts[at]))
             })
         }
     }
@@ -572,7 +594,9 @@ mod tests {
     #[test]
     fn two_new_copies_of_one_cell_did_not_hold_together() {
         let mut query = rounds(2);
-        (0..2).for_each(|key| query.0.take_copy(key, 0, (origin(0, 11), None), UnixMillis::NEVER));
+        (0..2).for_each(|key| {
+            query.0.take_copy(key, 0, (origin(0, 11), None), (UnixMillis::NEVER, None))
+        });
         assert_eq!(next(&mut query), [0, 1]);
     }
 }

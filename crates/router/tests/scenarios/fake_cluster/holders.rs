@@ -1,6 +1,6 @@
 //! The fake servers' bundles and signs.
 
-use huddle_wire::bundles::Lent;
+use huddle_wire::bundles::{Lent, Together};
 use huddle_wire::signs::{Sign, SignKind, SignNews, SignRequest, SignSpan};
 use huddle_wire::snapshot::{Age, Origin};
 
@@ -11,14 +11,14 @@ pub struct Holder {
     pub copies: BTreeMap<Bytes, (Bytes, Age)>,
     pub session: Session,
     pub expires_at: Option<UnixMillis>,
+    pub together: Together,
     /// All that it has announced.
     signs: Vec<Sign>,
 }
 
 impl FakeCluster {
     pub fn holder(&mut self, server: ServerId) -> &mut Holder {
-        let panels = self.map.panels_for_session();
-        let session = Session { holder: RouterId(1000 + u64::from(server.0)), number: 1, panels };
+        let session = Session { holder: RouterId(1000 + u64::from(server.0)), number: 1 };
         self.holders.entry(server).or_insert_with(|| Holder { session, ..Holder::default() })
     }
 
@@ -98,6 +98,7 @@ impl FakeCluster {
         }
         let (session, expires_at) =
             (holder.session, holder.expires_at.unwrap_or(UnixMillis::NEVER));
-        (!copies.is_empty()).then(|| Box::new(Lent { session, expires_at, copies }))
+        let together = holder.together;
+        (!copies.is_empty()).then(|| Box::new(Lent { session, together, expires_at, copies }))
     }
 }

@@ -118,7 +118,7 @@ impl FakeCluster {
     }
 
     pub(super) fn grant(&self, server: ServerId, message: ToGrantor) -> Vec<ToHolder> {
-        let ToGrantor { cell, session, body: HolderSays::Fill(wanted) } = message else {
+        let ToGrantor { cell, session, body: HolderSays::Fill(wanted), .. } = message else {
             return Vec::new();
         };
         let answers = self.answers_refills && self.view(server).1 == Some(server);
@@ -129,6 +129,7 @@ impl FakeCluster {
                 age: Default::default(),
                 expires_at: self.expires_at,
                 changes: Vec::new(),
+                revision: 0,
             });
             let place = self.granting.unwrap_or_default();
             ToHolder { cell, session, place, body: GrantorSays::Grant(key, copy) }

@@ -179,8 +179,6 @@ impl ShelfReport {
 pub struct BundlePrices {
     /// The share of a permit that one copy takes.
     pub copy_price: f32,
-    /// Whether whole sets are copied. If not, only items that many sets share are.
-    pub copies_sets: bool,
     /// For each class and number of reads, how many more a copy may count on. Empty until any is known.
     pub forecast: Vec<Gain>,
     /// Every seat, indexed by id. Empty until any has reported, and then nothing is copied.

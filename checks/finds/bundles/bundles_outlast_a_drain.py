@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""After a drain, read groups that share their items are no longer gathered, though the status says healthy.
+
+Each product is on three pages, so only bundles can gather them. The drain leaves two cells of three. `--wide` leaves nine of ten.
+"""
+
+import random
+import statistics
+import sys
+
+from bundle_cluster import Cluster
+from case_rig import ok, run, status, until
+
+PRODUCTS = [f"product:{number}" for number in range(1000)]
+PAGE_ITEMS, READS_MAX, FANOUT_MAX = 100, 12_000, 1.5
+
+
+def test():
+    is_wide = "--wide" in sys.argv
+    client, chance = Cluster(30 if is_wide else 9).client(), random.Random(7)
+    ok(client, "HUDDLE.ADMIN", "DRAIN", 1)
+    until("the cell is gone", lambda: all(it["cell"] != 1 for it in status(client)["servers"]), 90)
+    ok(client, "MSET", *(word for key in PRODUCTS for word in (key, key)))
+    orders = [chance.sample(PRODUCTS, len(PRODUCTS)) for _ in range(3)]
+    pages = [order[start : start + PAGE_ITEMS] for order in orders for start in range(0, len(order), PAGE_ITEMS)]
+    fanouts = []
+    while len(fanouts) < 200 or statistics.fmean(fanouts[-200:]) > FANOUT_MAX and len(fanouts) < READS_MAX:
+        page = chance.choice(pages)
+        assert client("MGET", *page) == page
+        fanouts.append(client("HUDDLE.LAST"))
+    fanout = statistics.fmean(fanouts[-200:])
+    return fanout > FANOUT_MAX, f"the fan-out is {fanout:.1f} after {len(fanouts)} reads"
+
+
+run(test)

@@ -1,0 +1,64 @@
+# How can a read of a bundle wait for only two servers?
+
+**The problem.** In 0.7 a gathered read visited one server, but waited for about ten: its holder and a peer, and two servers in each cell of a [panel](sessions-and-fences.md). Through 70 gateways the kernel counted 19 messages
+for it, where four would do. Panels also needed eight cells, ended with a drain ([bug 513](bugs/513-a-drain-ends-bundles.md)), could stop sound cells' writes ([335](bugs/335-dead-panel-stops-sound-cells.md)), and couldn't tell
+many dead holders from many busy ones ([420](bugs/420-many-silent-holders-delay-a-write.md)).
+
+## The rules
+
+A holder already asks one peer before it answers, for its cell's own items. That check now speaks for its copies too. `crates/copies/src/lib.rs` lists the rules.
+
+| question | options | why |
+|---|---|---|
+| Where is a fence kept? | In the log of the holder's cell. **Or in its peers' memory.** | After a power cut, a cell that lacks one machine has no quorum, and every owner's writes would stop. Memory is enough, because an owner waits for *processes*: one that has ended vouches for nothing. |
+| Which peers must fence? | Both, always. Those that the cell has agreed on among itself. **Or those that the owner's log names.** | With both, any dead server would make each later fence in its cell a ban. An agreement in memory dies with a power cut, and we found a wrong answer in it by hand: a peer that has ended can't say which later peers it had agreed to. |
+| What if the peers change? | A new session, which asks for all copies again. One that carries them over. **Or the same session, with a later naming.** | The first would make two thirds of all holders drop their bundles when a zone dies. The second broke on moves in an earlier model. A naming needs no gap: revocations stay open, and a write passes only at a fence. |
+| One session, or one with each owner? | **One.** | With one for each owner, a fence voids fewer copies. But at the target a holder gets about 700 revocations a second, so nearly every owner would fence a stalled one anyway. We only estimated that. |
+| Are the copies looked up before the check, or after it? | Before, and kept meanwhile. **Or after, and the check notes how many had come.** | A copy that was there before the check and still is, was there when it was sent. So no read keeps values, and none of the five ways in which a read can wait had to change. |
+| Does the peer's answer need its clock? | We added a field. **Then we removed it.** | Every message between replicas already has the time of day, which widens a frozen receiver's doubt before the answer is used. |
+| Does a router check a server's session against the fences that it has heard of? | It did. **Now only against bans.** | That hid the peers' rules from the simulation, and no answer needs it. |
+| How does a restarted server know an earlier process as its own? | By its id. By a number in its folder. **Or by that number and its address.** | Another machine may take a frozen server's id. With the address, a copy of the folder on another machine doesn't pass either. A server that has moved then causes a ban. |
+
+### Telling the dead from the busy
+
+An owner asks a holder's peers once a revocation is 0.1 s late. They greet the holder, and fence it only if *nothing* comes from it for 0.15 s. A busy server still sends, so this needs no limit on the number of fences.
+The holder may be cut off from the owner alone, so the owner still insists after 0.2 s, for 16 holders in 10 s, and after 0.9 s for any. We didn't build the relay of revocations by peers, which would spare those fences.
+
+Heralds had counted the hasty fences for the whole cluster. Now peers report each fence to all cells, and an owner insists on one in a tick. At first an owner counted only the reports of its own holders, and 96 of 96 late holders were fenced. Now at most 32 are.
+
+A peer that misses a holder for a second tells the owners, who ask for its list. We first meant it to fence at once. But then a zone that was cut off for a second would have fenced all the healthy servers.
+
+Gateways have no peers. At most 64 have copies, and all of those are fenced after 0.2 s. Their owners tell the other cells, so that each doesn't wait again.
+
+## What it gives up
+
+A write must reach somebody whom the read hears. So it waits while a holder, a named peer and a router are all silent. A gateway's own copies now need a word from each owner. While an owner is down, a router that has had to
+[enrol](routers-enrol.md) anew uses none of that owner's copies.
+
+A copy that comes between a check and its answer is a part of its own, so the query may ask again. For a key that is written every millisecond, looking up first would do better.
+
+## The model
+
+[The model](runs/two-servers/fences.rs) has no clocks, and one holder, owner and item. Peers and the holder restart or are replaced, the owner has elections, and sessions leave and come back. No state is wrong, and leaving out
+any of 17 conditions gives a wrong answer ([its output](runs/two-servers/fences.txt)).
+
+| part | states |
+|---|---|
+| two sessions and three namings | 39.5 million |
+| one session and four namings | 6.9 million |
+| which answers held together | 72 |
+
+Two sessions with four namings didn't end in five minutes. A move is only a write that revokes, since nothing is carried over. The model assumes Raft, the order of grants and revocations, and the delivery of bans.
+We wrote it after the code, from the same argument, and it found no fault in the code. The argument had already found the least obvious condition: a grant must be of the present naming, because a late message can bring
+a session back onto a roster with an earlier one.
+
+## Planted bugs
+
+| the rule | its bug | caught by |
+|---|---|---|
+| a holder obeys its peer's fence | `IgnorePeersFence`, for `UseUnconfirmedBundle` | 12 seeds of 80, with `--peers` |
+| every named peer fences | `FenceMissesPeer`, for `FenceMissesPanel` | 6 |
+| only a named peer counts | `CountUnnamedPeer`, for `TrustPartOfPanel` | 1 |
+| and only once the owner has logged it | `CountPeerBeforeLogged`, for `HideRetirement` | 3 |
+| a router obeys a ban, and a write waits for that | `IgnoreBan`, `BanWithoutRouters` | 3 and 1 |
+| the other five | `TakeMisnamedGrant`, `AnswerForOtherFolder`, `IgnorePeersClock`, `JoinLateCopy`, `JoinLateOwnItem` | scripts in the node's `vouching.rs`, and not the simulation |
