@@ -41,7 +41,7 @@ since their answers come by the peer port and show no floor.
 
 ## The model
 
-[`rosters.rs`](runs/routers-enrol/rosters.rs) has one router, two epochs, a ban, an added cell, a drain, and every recovery that asks for nothing. It has no clocks, and assumes Raft. It was written before the code.
+[`rosters.rs`](runs/routers-enrol/rosters.rs) has one router, two epochs, a ban, an added cell, a drain, and every recovery that asks for nothing. It has no clocks, and assumes Raft. It was written before the code, and replaces the first design's model.
 [No state is wrong,](runs/routers-enrol/rosters.txt) among 4.3 million in four clusters of three to five cells, and leaving out any one of 16 conditions gives a wrong answer within 12 steps. That takes about three minutes.
 
 It doesn't have unapplied entries, several recoveries, siblings, or a cluster that both grows and drains from four cells.
@@ -56,6 +56,13 @@ It doesn't have unapplied entries, several recoveries, siblings, or a cluster th
 - A router that isn't enrolled pings half of the cells for each batch of operations. So it is for some milliseconds after its start, and after a cell is added.
 - An idle router sends a sixth as many calls a second as there are cells, and gets as many answers.
 
+## What was measured
+
+- In virtual time, 40 `SET`s on 8 cells cause no ping, and no check outside their own cell, with 1, 30 or 400 routers on the rosters. The other routers there only enrol and call. Each `SET` had one check in its own cell, for its stamp.
+- 399 enrolments that come at once take at most two entries in a cell.
+- In [the large run](large-run.md), with 399 servers and 400 gateways, no query of 16,000 failed or was wrong. It was 8 s at 2,000 queries a second, with panels still in place. Routers got 22,400 notices a second in all, of which about 9,000 are answers to calls, by arithmetic.
+- Speed wasn't measured.
+
 ## Wrong guesses
 
 - That the floor could say "drained" by being the highest number. A seal may fail when it is applied, and would have hidden the true floor meanwhile.
@@ -67,3 +74,7 @@ It doesn't have unapplied entries, several recoveries, siblings, or a cluster th
 ## Tests
 
 `enrolments.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`, and `guard.rs` among the router's. Four plots of the simulation's `--wide --recoveries` freeze a router beside a cell that is given up.
+
+Each condition has a planted bug. With `--freezes`, the simulation catches `StandBelowFloor`, `RecoverPastRouters` and `TrustOneCell` in about one seed of 160. It caught `StandAfterWithdrawing` once in about 600 seeds, and
+`ForgetByOwnFloor` in none of 600. Scripted tests catch those two and the rest. A plot for them must have three cells or more, and give up one without the coordinator, which few seeds draw.
+`CountUnloggedCommit` has gone with its rule: the guard no longer counts any answer to a commit.

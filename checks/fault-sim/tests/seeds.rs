@@ -322,10 +322,8 @@ fn every_planted_bug_is_caught() {
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
     ];
-    const RECOVERY_BUGS: [Bug; 12] = [
+    const RECOVERY_BUGS: [Bug; 10] = [
         Bug::StandBelowFloor,
-        Bug::StandAfterWithdrawing,
-        Bug::ForgetByOwnFloor,
         Bug::RecoverPastRouters,
         Bug::ConfirmUnsavedSetting,
         Bug::RecoverWithoutSetting,
@@ -349,8 +347,6 @@ fn every_planted_bug_is_caught() {
                 | Bug::AnswerAnyHistory
                 | Bug::TrustOneCell
                 | Bug::StandBelowFloor
-                | Bug::StandAfterWithdrawing
-                | Bug::ForgetByOwnFloor
                 | Bug::RecoverPastRouters
                 | Bug::UseUnconfirmedCopy
         );
@@ -513,12 +509,11 @@ fn every_planted_bug_is_caught() {
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
             // and `frozen_clocks::` in the node's the last.
             Bug::ShareEarlierCheck | Bug::BelieveDeposedLeader | Bug::PingWithoutCheck => continue,
-            Bug::StandBelowFloor
-            | Bug::StandAfterWithdrawing
-            | Bug::ForgetByOwnFloor
-            | Bug::RecoverPastRouters => &[Promise::Latest],
+            Bug::StandBelowFloor | Bug::RecoverPastRouters => &[Promise::Latest],
             // `enrolments::` in the node's tests catches these, and `routers::` in the state's the last.
             Bug::StandOnOneCell
+            | Bug::StandAfterWithdrawing
+            | Bug::ForgetByOwnFloor
             | Bug::StandForAddedCell
             | Bug::HideUnappliedFloor
             | Bug::BanWithoutRouters
