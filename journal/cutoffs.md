@@ -1,12 +1,80 @@
 # Can servers decide what to refuse?
 
-**The problem.** Routers guess at overload from delays, with [windows](measured-waits.md), [a limit and pacing](overload.md). One of hundreds sends each server a few requests a second,
-which is too few to steer by. Offered twice its peak, a cluster whose servers are full answers under half of it, and takes many seconds to come back.
+**Yes. Each server has a *cutoff*, work has a *rank* that falls with its age, and what is over a cutoff waits in its router.** That has replaced the routers' windows, pacing and debts.
 
-So each server now has a *cutoff*, and work has a *rank*. **This is off unless servers are started with the hidden option `--cutoffs`.** Routers follow the servers.
-With it off, each request and reply is one byte longer, and routers draw no more random numbers than before.
+**The problem.** Routers guessed at overload from delays, with [windows](measured-waits.md), [a limit and pacing](overload.md). One of hundreds sends each server a few requests a second,
+which is too few to steer by. Offered twice its peak, a cluster whose servers were full answered under half of it, and took many seconds to come back.
 
-## What was built
+## The design
+
+| rule | where, under `crates/` |
+|---|---|
+| A rank is in milliseconds: 100 times the logarithm of a random number from 0 to 1 times the servers that a step asks, less the operation's age. A query that has had an answer counts as 250 ms older, until its third round. | `wire/src/read/cutoff.rs`, `router/src/overload/cutoffs.rs` |
+| A cutoff moves at a speed that goes by the mean wait's distance from 20 ms, or from 50 for commits. A queue of under ten requests is no overload. | `node/src/cutoff` |
+| The wait includes any extra time on the way that the last eight connections all had. That is the queue in the machine's network. | there |
+| A server refuses a read that is over its cutoff only if it has waited 40 ms. | there, and `server/src/data_port.rs` |
+| A router's belief falls at once, and rises at 2 ms a millisecond. Without news it rises too, until one request tries the server. | `router/src/overload/cutoffs.rs` |
+| An operation stays unsent while it is over a cutoff. It is refused at once if it can't begin within two thirds of its deadline. | `unsent.rs` there |
+| A read goes to a replica whose cutoff is up to 300 ms too low, with a chance that falls with that gap. | `router/src/health/cluster.rs` |
+| A query goes round a holder that is only busy if all the owners have room for it as new work. | `router/src/operation/query/ranking.rs` |
+| No request is late before twice the time that its cell's fastest replica last took. | `router/src/health/cluster.rs` |
+| The limit on bytes goes by each query's *fastest* request. Queries that need a server with a queue have a second allowance, and the limit doesn't grow while most meet one. | `router/src/overload/{limit,admission}.rs` |
+| A gateway counts its servers as full only while a third of its operations wait for cutoffs. It sheds only the lag since it last had room. | `admission.rs` there, `gateway/src/backlog.rs` |
+| A leader whose cutoff holds narrow reads back slows its moves, and pushes 800 copies a second at most. | `cell/src/moves/backpressure.rs` |
+
+Since ranks fall with age, a cutoff that stands still is a toll of waiting, and lets all work through in the end. So the queue is one line over all routers, and no wide query starves ([bug 433](bugs/433-wide-requests-starve.md)).
+The rate that passes is the offered rate times one less the cutoff's speed of fall, which is why the wait sets that speed.
+
+## Why the first build was replaced
+
+[The first build](#the-first-build) drew each waiting operation's rank anew every 20 ms.
+
+- **That is a lottery.** Waits have no bound, and are in proportion to the width, so wide queries starve behind a closed loop of narrow ones. We argued this, and didn't measure it.
+- **No server saw a full network,** and at the large run's own prices that is what fills.
+- **A server that is starved of CPU by others** would have cut its reads to nothing, however few they were.
+- **A connection that never caught up had all its reads refused as old,** though its queue was short.
+- **Commits that waited for a cutoff outlived a change of generation,** which ends all others.
+- **The large run's gateways shed nothing,** so a surge's backlog outlasted it whatever the control did. They now shed as real ones do (`checks/large-run/src/shedding.rs`). So its figures can't be compared with the earlier ones.
+
+## What was traced
+
+Most rows are of `huddle-fault-sim --surges --first 1000 --seeds 100`, which demands 80% of the capacity, and prompt answers 2 s afterwards. Each has the changes above it too.
+
+| what we saw | the change | surges that then missed, of 100 |
+|---|---|---|
+| | ranks that age; a belief that ends after 1 s | 5 |
+| A router's share for one cell filled with old queries, new ones were turned away, and the server idled in the gap. | The highest first rank is turned away. | 5 |
+| A belief's end let a whole backlog through at once. Those queries then couldn't be shed, and their age drove the cutoff down. | Beliefs rise gradually, and a query that has only been refused is shed. | **8** |
+| A replica whose cutoff had dived stayed idle for the half second of that belief. | A belief lasts in proportion to the number of routers. | 5 of 7 hard seeds |
+| All reads went to the replica with the highest cutoff, which filled while the others idled. | the tolerance of 300 ms | 2 of those 7 were at 80% or under |
+| The limit on bytes grew to 37 MB in the first 0.4 s, since it excused the servers' waits. | It doesn't grow beside long waits. | **0** |
+
+Lower gains didn't help by themselves. With falls at a half, a quarter and an eighth of the speed, the worst of the seven got 77, 71 and 68%. At 0.6 with all the changes, the worst of the 100 got 85% in place of 81%, but two were slow to recover.
+
+In the large run, with 36 servers, the limit at first went by each query's slowest request. One slow leader then cut it at every gateway: 86% of a surge was shed, while no query waited for a cutoff.
+
+The convoys test passes its six seeds when the counter dies, unchanged. Its servers have no cutoffs, so that is the work of the patience for each cell, and of deleting the pacing.
+
+With 36 servers and 36 gateways at the default prices, and `--gateway-packet 8`, nothing failed up to about 8,000 queries a second, and a climb still answered 15,600 of 17,500. The first to fill was the slow machine of four gateways.
+Offered 24,000 for 5 s, it answered 12,800 a second. **From 2 to 4 s afterwards, 91 of 14,000 queries still failed.** That was before detours needed room in the router too.
+An earlier build answered about 7,500 of 59,500, and failed 2,800 of 22,000 writes. One half-speed leader was then full of commits and revocations, and a query took 19 visits.
+
+## What is left
+
+1. **The fixed order of work is only partly built.** Peers' messages come first, and a full leader slows its own moves and copies. But it can't slow what others send it, and lists and signs aren't put last.
+   With dear messages (`--server-message 150`), those filled the half-speed machines of a cold cluster, whose commits then waited for seconds.
+2. **Overload still caused an election or two** in runs of 36 servers with dear packets or messages, and beside a slow cell. Each was at a slow machine that its peers' messages had filled.
+3. **Which queries need a slow cell** isn't told apart in the large run. The router's scripted tests show that the others are neither refused nor delayed.
+   If under a third of a gateway's work waits for one full cell, its streams are slowed, and not shed.
+4. The simulation's surges have three routers, whose limits get through them without cutoffs. So only scripted tests are known to catch `NeverLowerCutoff` and `RankNeverAges`, and the other rules have no planted bug.
+5. A crowd still opens connections, retries and searches for leaders more slowly. That is no control by delay, and new connections aren't ranked.
+6. Servers don't refuse commits, and a commit's later attempts, locks and scans aren't ranked. Each reading thread has its own cutoffs.
+
+## The first build
+
+It was behind a switch, and is in the history at `2cd56dcd`.
+
+### What it was
 
 | rule | where |
 |---|---|
@@ -19,7 +87,7 @@ With it off, each request and reply is one byte longer, and routers draw no more
 | A step that is over four times as wide as the query was ranked is new work. So is each round after the second. | that, and `crates/router/src/operation/query/ranking.rs` |
 | Pacing, windows and the usual wait are off. The limit on bytes excuses any wait that a server reports. | each use of `are_in_use` |
 
-## Where it departs from the design
+### Where it departs from the design
 
 The design came from a model without writes, stalls, a network or unsent operations.
 
@@ -31,9 +99,9 @@ The design came from a model without writes, stalls, a network or unsent operati
 - **Only routers hold commits back.** A server can't refuse one unread, since it may be a copy of one that was applied.
 - **A holder's refusal causes no detour.** The query waits for it. [A trial](#tuning) that chose the likelier way made no clear difference, but no run had a hot holder.
 
-## Figures
+### Figures
 
-### In virtual time
+#### In virtual time
 
     cargo run --release -p huddle-large-run -- --servers 48 --gateways 48 --server-message 150 --step 2 \
         --rates 3:1500,14:4000,28:4000 --surge 16+6 --surge-times 3 --seed 4 [--cutoffs]
@@ -62,7 +130,7 @@ With cutoffs, seed 5 had one election in the surge.
 
 At the default prices, networks fill first. An early build then answered 10,100 a second of 24,000, against 10,500 with the older control (seed 1).
 
-### In the fault simulation
+#### In the fault simulation
 
     cargo run --profile checked -p huddle-fault-sim -- --surges --cutoffs --first 1000 --seeds 100
 
@@ -70,7 +138,7 @@ While there are faults, each server's cutoffs take it to be full for a quarter o
 **Six of the 100 surges missed their aims,** though none of the 48 that we tuned to did. Five answered from 71% to just under 80% of the capacity, and seed 1058 answered 385 of 451 queries promptly afterwards.
 The older control passes such surges. So CI's test with cutoffs demands every promise but that one.
 
-### On real processes
+#### On real processes
 
 36 servers, 40 gateways of one thread and the benchmark shared four cores of a very busy machine, with `tallow` at a scale of 0.05 and 256 bytes. We offered what a closed loop of 80 got, over 160 connections, and twice that for 6 s.
 No answer was wrong. Each figure counts the queries of one second that were ever answered, and the median took up to 12 s.
@@ -83,7 +151,7 @@ No answer was wrong. Each figure counts the queries of one second that were ever
 
 So the surge's last seconds got 65% of the peak, against 8 to 23%. **But it recovered more slowly,** at a load that leaves no room for working off a backlog. We didn't trace why, or whether gateways were the limit.
 
-## Tuning
+### Tuning
 
 These are the surge of twice the peak with seed 1, one run each, from when the run's routers still shed their own backlog. Small changes reshuffle a run, so trust only large differences.
 
@@ -107,7 +175,7 @@ That last control then had seed 2, whole and with one rule left out.
 | ranks without widths | 8,216, 5,354, 5,206 | 157 |
 | later rounds keep their rank | 7,808, 5,685, 5,497 | 332 |
 
-## Wrong guesses
+### Wrong guesses
 
 - **That patience is harmless.** Slow controls refused nothing below the peak, but let the first second of a surge build a queue. Two thirds of the queries then repeated, and that outlasted the queue.
 - **That a fall should go on while the wait is long.** The wait is of requests from before the last cut. The cutoff fell for as long as the queue drained, and the servers then idled.
@@ -116,18 +184,3 @@ That last control then had seed 2, whole and with one rule left out.
 - **That a query has begun once it has been sent.** A refused query then got the head start, and came back under any cutoff within 80 ms. We found that through a scripted test, and didn't measure its cost.
 - **That the large run fills its servers.** At its default prices the machines' networks fill first, and no server sees that queue.
 
-## What is left
-
-1. **Queries fail below the peak, and for over 2 s after a surge.** We suspect slow machines that are full of their peers' messages, which no cutoff reduces. Shedding then makes it worse, since an unsent query has only five draws during a spell.
-   Where its caller sheds, it waits up to 2 s instead, and holds up its connection. Trace that, and the slow recovery on real processes.
-2. **The fixed order of work is only what it was:** peers' messages come before each 2 ms of requests. Moves, copies, lists and signs must come last, with a twentieth of the time. Pings and signs of life are never refused.
-3. **A full network moves no cutoff,** and the pacing that covered it is off. A server might count each request's transit beyond its connection's lowest. Run 399 servers before deleting `starvation.rs`.
-4. **Servers don't refuse commits,** so a router that has heard no cutoff sends them all. The commits' cutoff goes by the wait for the thread, and not for the log or for a lock. A commit's later attempts, locks, scans and new connections aren't ranked.
-5. **A query that a server has refused waits among the running ones,** since it has a fan-out to report. It isn't shed, and ends as unreachable at its deadline.
-6. With several threads, each has its own cutoffs, and none sees the queue for the node's thread or for the disk. Siblings don't share what they have heard.
-7. Signals still cross. While any cutoff is low, `has_queues` lets a gateway shed, and changes its choice of witnesses. The debt in `holders.rs` and the limit of reads after a refusal remain.
-8. Operators can't see a cutoff. Its refusals count among the old requests.
-9. Not tested: a hot holder, a dead zone, a leader's death, `bazaar`, and whether queries that don't need a slow cell fail, which the large run doesn't tell apart.
-   `convoys.rs` has no cutoffs, and the fault simulation has them only for strings. The rules have scripted tests, and no planted bugs; the limit's excuse and the hook for later rounds have neither. No test on real processes is in CI.
-10. Make those six surges pass, and then demand that in `checks/fault-sim/tests/cutoffs.rs`.
-11. Then delete `starvation.rs`, `window.rs`, `usual_wait.rs`, all of `turns.rs` but the bound on commits, the option, and every `are_in_use` and `has_cutoffs`.

@@ -82,7 +82,7 @@ That build is near its own limit at 60,000. The networks of its slowest machines
 - **Nearly all queues are in the network.** A real machine's two cores are shared, so its server would see more of the wait.
 - **Code costs what its messages cost.** A faster look-up gains nothing here, and a slow loop loses nothing.
 - There are no reading threads, TCP windows, lost packets, cold pages or wrong clocks. Only the items that the run uses are loaded, and ordered moves draw on a fiftieth of the catalogue.
-- The slow cell, the dead leader, the dead zone and surges have run only on 24 servers. The shell's rule for refusals is a copy, so a change to `data_port.rs` must be repeated in `server.rs`.
+- The slow cell, the dead leader, the dead zone and surges have run only on 24 servers. The shell's rule for refusals is a copy, so a change to `data_port.rs` must be repeated in `server.rs`. So is the gateways' shedding, in `shedding.rs`, which came after the figures here.
 
 ## What was tried
 

@@ -1,5 +1,7 @@
 # Can routers steer by the waits that servers measure?
 
+In 0.8, [cutoffs](cutoffs.md) have replaced the windows and the pacing.
+
 **The problem.** Every controller [went by delay](overload.md#what-servers-should-measure), which can't tell a queue from distance or a lock. One full cell also cut the limit for all of a router's queries, and only a fixed bound held writes back.
 
 ## What we built

@@ -6,6 +6,7 @@
   gateway, servers, network   that part is the limit; it is offered 2 and 5 times its capacity, for 6 s each
   faults                      the busiest leader is paused, cut off and killed, and the gateway is paused
   crowd                       closed loops of 100 and 1,500 clients
+  many                        48 servers and 70 gateways get twice their capacity, and then lose a leader (32 cores)
 
 It needs eight cores, `nft`, and root for a network of its own. Servers, gateways and clients each get their own cores; with
 --library, the clients also get the gateways'. Capacity is the best of two closed loops. A query counts in the second
@@ -51,7 +52,7 @@ class Trial:
 
     def begin(self, *words):
         command = ["taskset", "-c", ",".join(map(str, self.client_cores)), self.options.program, "bench"]
-        command += [WORKLOADS[self.options.workload], "--gateway", self.cluster.addresses, "--json"]
+        command += [self.options.trace or WORKLOADS[self.options.workload], "--gateway", self.cluster.addresses, "--json"]
         command += ["--value-bytes", self.value_bytes, *["--direct"] * self.options.library, *words]
         return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
@@ -71,10 +72,10 @@ class Trial:
         rates = [self.closed_loop(self.clients, warmup=warmup)["queries_per_second"] for warmup in (4, 1)]
         return max(rates)
 
-    def play(self, loads, faults=()):
+    def play(self, loads, faults=(), lead_seconds=3):
         """Offers each (rate, from, to), the usual load first, and does each (second, action). Gives each load's
         result, and the answers that arrived in each second."""
-        start, parts = int(time.time()) + 3, min(2, len(loads))
+        start, parts = int(time.time()) + lead_seconds, min(2, len(loads))
         benches = [
             self.begin("--load", "none", "--warmup", 0, "--histograms", "--clients", self.clients, "--rate", int(rate),
                        "--part", f"{min(index, 1)}/{parts}", "--from", self.position // parts,
@@ -219,12 +220,45 @@ def crowd(options):
         return f"100 get {rate:.0f}; 1,500 get {many['queries_per_second'] / rate:.0%} of that, {many['errors']} errors"
 
 
+def many(options: argparse.Namespace) -> str:
+    """Servers and gateways share three quarters of the cores. The usual load and the surge each have half of the clients."""
+    cores = sorted(os.sched_getaffinity(0))
+    shared, others = cores[: len(cores) * 3 // 4], cores[len(cores) * 3 // 4 :]
+    options.trace = options.trace or f"builtin:{options.workload},scale={len(cores) / 100},hours=8"
+    with lab.Huddle(options.program, 48, "--threads", 1, "--gateways", 70, "--gateway-arg=--threads=1") as cluster:
+        it = Trial(options, cluster, (shared, shared, others), 2048)
+        it.clients = options.clients or 560
+        capacity = it.closed_loop(2 * it.clients, warmup=12, seconds=4)["queries_per_second"]
+        terms, leader = [it.terms()], cluster.servers[cluster.busiest(leads=True)]["pid"]
+        begin, end, death = CALM_SECONDS, CALM_SECONDS + SURGE_SECONDS, 2 * CALM_SECONDS + SURGE_SECONDS + 2
+
+        def kill() -> None:
+            terms.append(it.terms())
+            os.kill(leader, signal.SIGKILL)
+
+        loads = (USUAL_SHARE * capacity, 0, death + CALM_SECONDS), ((2 - USUAL_SHARE) * capacity, begin, end)
+        (usual, surge), arrived = it.play(loads, [(death, kill)], lead_seconds=12)
+    spans = {"before": (0, begin), "from 2 s after": (end + 2, death), "after the death": (death, None)}
+    failed = [
+        f"{name} {sum(row['read_errors'] for row in rows)} and {sum(row['write_errors'] for row in rows)}"
+        for name, span in spans.items()
+        if (rows := usual["timeline"][slice(*span)])
+    ]
+    shares = (f"{statistics.mean(part) / capacity:.0%}" for part in (arrived[begin:end], arrived[death : death + 4]))
+    return (
+        "capacity {:.0f}; 2x {}; after the death {}; ".format(capacity, *shares)
+        + f"failed reads and writes: {', '.join(failed)}; {surge['errors'] - surge['read_errors']} of the surge's writes; "
+        + f"{terms[1] - terms[0]} elections; {it.wrong_answers} wrong answers"
+    )
+
+
 def main():
-    cases = {case.__name__: case for case in (gateway, servers, network, faults, crowd)}
+    cases = {case.__name__: case for case in (gateway, servers, network, faults, crowd, many)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--workload", choices=WORKLOADS, default="tallow")
+    parser.add_argument("--trace", help="in place of the workload's")
     parser.add_argument("--placement", choices=("adaptive", "hash"), default="adaptive")
     parser.add_argument("--library", action="store_true", help="give each client its own router")
     parser.add_argument("--clients", type=int, help="100 by default, and 12 with --library")

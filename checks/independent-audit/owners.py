@@ -87,7 +87,7 @@ def answers_in(frame):
     _request_id, _term = take_varint(file), take_varint(file)
     skip_option(file, 1)  # the leader
     _load, _waited = take_varint(file), take_varint(file)
-    _no_cutoffs = take_varint(file)
+    skip_option(file, 2)  # the cutoffs
     _floor, _is_sealed = take_varint(file), take_varint(file)
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _time = take_varint(file), take_varint(file)

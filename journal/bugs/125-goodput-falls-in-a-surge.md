@@ -50,3 +50,8 @@ The tests are in `crates/router/tests/scenarios/windows.rs`.
 
 We then compared `gateway_surge` with the program before those windows, in turn, on a busy machine. `a37e8629` answered 47 and 28% of its capacity, and `e6164481` 62 and 66%. So it is no worse, and still under the 80% that the case asks for.
 Nor is the crowd of 210 servers and 180 gateways worse. In two alternating runs each, on a quieter machine, this release answered 99% of its 400 queries a second from the 21st second on, and `a37e8629` from the 21st and the 27th.
+
+## In 0.8
+
+[Cutoffs](../cutoffs.md) have replaced the windows, and `it_refuses_nothing_for_distant_servers_that_report_no_wait` passes.
+But a server takes a longer transit that eight connections share for a queue, until it has lasted for 2 to 4 s. Cutoffs don't help a full gateway.

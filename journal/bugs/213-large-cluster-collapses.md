@@ -19,3 +19,5 @@ What is left has `a_slow_spell_leaves_no_convoy_of_queries`, which is expected t
 
 In virtual time, a cell whose requests wait for 150 ms costs only the queries that need it. At 400 ms it also cuts the router's limit on bytes, which all queries share, and reads of other cells are refused.
 That may be the second cause. `so_does_one_that_is_jammed`, in the router's `windows.rs`, is expected to fail. The limit counts such waits on purpose, since [windows alone didn't hold a crowd back](../measured-waits.md#what-failed).
+
+**In 0.8,** [cutoffs](../cutoffs.md) have replaced that control. `so_does_one_that_is_jammed` and `nor_does_it_if_the_counter_dies` now pass. A loud group hasn't been run at the full size since.

@@ -63,3 +63,8 @@ A thousand servers now survive the death of a tenth, in three runs of three. The
 Their cold start still fails reads for about 20 s. `starved_gateways_never_recover` and the run with 400 gateways weren't repeated.
 
 One part of that shows in virtual time: the pacing that a jam begins outlasts it, so idle servers' reads are still refused. `it_refuses_nothing_a_second_after_a_jam_has_ended`, in `crowds.rs`, is expected to fail.
+
+## In 0.8
+
+[Cutoffs](../cutoffs.md) have replaced the pacing, and `it_refuses_nothing_a_second_after_a_jam_has_ended` passes. A crowd still opens connections and searches for leaders slowly.
+`starved_gateways_never_recover` and the cold start of a thousand servers haven't been run since.

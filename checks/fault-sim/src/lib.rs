@@ -157,8 +157,8 @@ pub struct Options {
     pub recoveries: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
-    /// Whether servers have cutoffs. Outside a surge, those fall now and then. Only with the workload of strings.
-    pub cutoffs: bool,
+    /// Whether servers seem full now and then while there are faults. Only with the workload of strings.
+    pub full_servers: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.

@@ -63,9 +63,9 @@ struct Args {
     /// Also lose disks, cells or the coordinator, and run `huddle recover` as an operator would.
     #[arg(long, requires = "wide", conflicts_with = "workload")]
     recoveries: bool,
-    /// Let servers refuse by cutoffs, as in journal/cutoffs.md.
+    /// Let servers seem full now and then, so that their cutoffs fall.
     #[arg(long, conflicts_with = "workload")]
-    cutoffs: bool,
+    full_servers: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -117,7 +117,7 @@ fn main() -> ExitCode {
         wide: args.wide,
         recoveries: args.recoveries,
         surges: args.surges,
-        cutoffs: args.cutoffs,
+        full_servers: args.full_servers,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -155,8 +155,7 @@ impl World {
                 waits.pop_front();
             }
             reply.waited_millis = waits.front().map_or(0, |it| (it.1 / MILLISECOND) as u32);
-            reply.cutoffs =
-                self.cutoffs.as_ref().map(|all| all[self.network.links[link].server].cutoffs());
+            reply.cutoffs = self.cutoffs[self.network.links[link].server].cutoffs();
         }
         let delay = self.network_delay(matches!(what, ToRouter::Reply(_)));
         self.network.links[link].to_router.push_back(what);

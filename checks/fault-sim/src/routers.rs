@@ -209,7 +209,7 @@ impl World {
             Output::Refused(ticket) if self.surge.is_some() => {
                 self.end_surge_query(router, ticket, None)?;
             }
-            Output::Refused(ticket) if self.cutoffs.is_some() => self.refused(router, ticket)?,
+            Output::Refused(ticket) if self.has_full_servers => self.refused(router, ticket)?,
             Output::Refused(_) => {
                 return Err(Violation::new(Promise::Overload, "a light load was refused"));
             }

@@ -30,6 +30,8 @@ const QUEUE_DELAY_MAX: Micros = 100 * MILLISECOND;
 const REFUSAL_COST_DIVISOR: Micros = 10;
 /// While there are faults, each server's cutoffs take it to be full for so long, a quarter of the time.
 const FULL_SPELL: Micros = 500 * MILLISECOND;
+/// The wait that they see then. Even a few requests make a long queue of that.
+const FULL_WAIT: Micros = 5 * SECOND;
 
 const QUERY_KEYS: usize = 200;
 /// So many of those keys are absent and new, so that no copy can answer the whole query.
@@ -203,12 +205,13 @@ impl World {
         let now = self.now;
         let mut is_over_cutoff = |turn_at, waited| {
             let (turn_at, waited) = (Time { micros: turn_at }, Duration::from_micros(waited));
-            self.cutoffs.as_mut().is_some_and(|all| !all[server].admits(turn_at, rank, waited))
+            !self.cutoffs[server].admits(turn_at, rank, waited)
         };
         let Some(Surge { bottleneck: Bottleneck::Servers(free_at), .. }) = &mut self.surge else {
-            let seems_full =
-                self.is_fault_phase && (now / FULL_SPELL + server as u64).is_multiple_of(4);
-            let is_over_cutoff = is_over_cutoff(now, if seems_full { FULL_SPELL } else { 0 });
+            let seems_full = self.has_full_servers
+                && self.is_fault_phase
+                && (now / FULL_SPELL + server as u64).is_multiple_of(4);
+            let is_over_cutoff = is_over_cutoff(now, if seems_full { FULL_WAIT } else { 0 });
             return Queued { is_over_cutoff, ..Queued::default() };
         };
         let waited = free_at[server].saturating_sub(now);

@@ -167,7 +167,8 @@ pub(crate) struct World {
     pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
     /// Each machine's, if they have any.
-    pub cutoffs: Option<Vec<CutoffControl>>,
+    pub cutoffs: Vec<CutoffControl>,
+    pub has_full_servers: bool,
     events_scheduled: u64,
     pub trace: bool,
 }
@@ -233,9 +234,8 @@ impl World {
             tally: Tally::default(),
             is_fault_phase: true,
             surge: None,
-            cutoffs: options
-                .cutoffs
-                .then(|| (0..servers).map(|_| CutoffControl::default()).collect()),
+            cutoffs: (0..servers).map(|_| CutoffControl::default()).collect(),
+            has_full_servers: options.full_servers,
             seems_busy: seed % 8 == 5,
             ends_with_surge: options.surges
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),

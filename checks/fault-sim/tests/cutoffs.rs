@@ -1,19 +1,14 @@
 //! Servers that refuse by cutoffs, beside faults and in surges.
 
-use huddle_fault_sim::{Options, Promise, run_all};
+use huddle_fault_sim::{Options, run_all};
 
-/// About one surge in 17 still misses its aims with cutoffs (`journal/cutoffs.md`), so those aren't yet demanded.
 #[test]
 #[ignore = "long"]
 fn cutoffs_change_no_answer_beside_faults_or_in_a_surge() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let tally =
-        run_all(0..24, threads, Options { cutoffs: true, surges: true, ..Options::default() });
-    assert!(
-        tally.violations.values().all(|it| it.promise == Promise::Overload),
-        "{:#?}",
-        tally.violations
-    );
+        run_all(0..24, threads, Options { full_servers: true, surges: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     for probe in [
         "router: a query waits for a cutoff",
         "router: a query's step waits for a cutoff",

@@ -1,7 +1,7 @@
 //! One gateway's share of the load. Gateways take the operations in turn, and load equal parts of the items.
 //!
 //! Queries take the gateway's connections in turn. As in `huddle-redis`, a connection runs one batch at a time, of the
-//! queries that have come meanwhile. Unlike there, a batch is never read again to make it one snapshot.
+//! queries that have come meanwhile and aren't shed. Unlike there, a batch is never read again to make it one snapshot.
 
 use std::collections::VecDeque;
 
@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::checker::Version;
 use crate::delays::Path;
+use crate::shedding::{Backlog, Overload};
 use crate::timeline::{Ended, Outcome, Timeline};
 use crate::traffic::with_key;
 use crate::{Run, START};
@@ -29,6 +30,7 @@ const QUERIES_FOR_EACH_TRACED: u64 = 4;
 #[derive(Default)]
 struct Connection {
     waiting: VecDeque<usize>,
+    backlog: Backlog,
     /// How many queries of its batch are running, and how the others have ended.
     running: usize,
     replies: Vec<(usize, Outcome)>,
@@ -49,6 +51,7 @@ pub(crate) struct Clients<'a> {
     connections: [Connection; CONNECTIONS],
     /// Those that have queries waiting, and no batch.
     ready: VecDeque<usize>,
+    overload: Overload,
     /// Its items that aren't yet known to be loaded, and the commit that loads the first of them.
     unloaded: &'a [Item],
     loading: Option<Ticket>,
@@ -76,6 +79,7 @@ impl<'a> Clients<'a> {
             queries_begun: 0,
             connections: std::array::from_fn(|_| Connection::default()),
             ready: VecDeque::new(),
+            overload: Overload::default(),
             unloaded: &run.traffic.used[edge(gateway)..edge(gateway + 1)],
             loading: None,
             queries: FxHashMap::default(),
@@ -122,18 +126,26 @@ impl<'a> Clients<'a> {
         self.queries_offered += 1;
         let connection = &mut self.connections[number];
         if connection.waiting.is_empty() && connection.running == 0 {
+            connection.backlog = Backlog::default();
             self.ready.push_back(number);
         }
+        connection.backlog.latest_at = self.run.traffic.due(position);
         connection.waiting.push_back(position);
     }
 
     fn begin_batch(&mut self, now: Time, router: &mut Router, number: usize) {
-        let (waiting, mut keys) = (&mut self.connections[number].waiting, 0);
-        let mut batch = Vec::new();
+        let Connection { waiting, backlog, .. } = &mut self.connections[number];
+        self.overload.note_batch(now, backlog, router.is_full());
+        let (mut batch, mut keys) = (Vec::new(), 0);
         while keys < REQUEST_KEYS_MAX
             && let Some(position) = waiting.pop_front()
             && let Operation::Query(items) = self.run.traffic.trace.operation(position)
         {
+            let due = self.run.traffic.due(position);
+            if self.overload.refuses(now, (number, backlog), due) {
+                self.ended.push(Ended { due, wait: now - due, outcome: Outcome::Shed });
+                continue;
+            }
             keys += items.len();
             batch.push((position, QueryRequest::new(keys_of(items), Want::Values)));
         }

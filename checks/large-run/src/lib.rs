@@ -28,6 +28,7 @@ mod machine;
 mod operator;
 mod options;
 mod server;
+mod shedding;
 mod timeline;
 mod traffic;
 

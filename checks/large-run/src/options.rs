@@ -69,11 +69,6 @@ pub struct Options {
     /// The servers of one zone have no power
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) dead_zone: Option<Interval>,
-    // Gains most of the peak in a surge that fills the servers. Off because servers have it off. Turn it on to compare
-    // the two. See journal/cutoffs.md.
-    /// Servers refuse by cutoffs, and routers drop the older control
-    #[arg(long)]
-    pub(crate) cutoffs: bool,
     /// Seconds in each line
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
     pub(crate) step: u64,

@@ -12,10 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, WallClock};
 use huddle_node::memory_folder::{Folder, SharedFolder};
-use huddle_node::{Config, CutoffControl, Group, Host, Node};
+use huddle_node::{Config, CutoffControl, Group, Host, Node, Transit};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::codec::Message;
 use huddle_wire::control::CellStatus;
+use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Heading, Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
 use huddle_wire::usage::{CpuTime, ThreadTime};
@@ -48,6 +49,7 @@ struct Source {
     requests: VecDeque<Packet>,
     behind_since: Option<Time>,
     waited: Duration,
+    transit: Transit,
 }
 
 pub(crate) struct Server<'a> {
@@ -62,7 +64,7 @@ pub(crate) struct Server<'a> {
     sources: FxHashMap<Connection, Source>,
     /// The connections that have requests, in turn.
     ready: VecDeque<Connection>,
-    cutoff: Option<CutoffControl>,
+    cutoff: CutoffControl,
     /// When each unanswered read was taken, and its delays until then.
     reads: FxHashMap<(Connection, RequestId), (Time, Delays)>,
     /// When the node is next advanced, or started.
@@ -92,7 +94,7 @@ impl<'a> Server<'a> {
             inbox: VecDeque::new(),
             sources: FxHashMap::default(),
             ready: VecDeque::new(),
-            cutoff: None,
+            cutoff: CutoffControl::default(),
             reads: FxHashMap::default(),
             sync: None,
             reading: Default::default(),
@@ -116,7 +118,7 @@ impl<'a> Server<'a> {
         let mut node = Node::new(config, Box::new(storage), self.core.now);
         node.set_wall_clock(WALL_CLOCK);
         self.node = Some(node);
-        self.cutoff = options.cutoffs.then(CutoffControl::default);
+        self.cutoff = CutoffControl::default();
     }
 
     fn node(&mut self) -> &mut Node {
@@ -192,10 +194,12 @@ impl<'a> Server<'a> {
                 return has_left_work;
             }
             let Packet { frame, at, mut delays, .. } = source.requests.pop_front().expect("some");
-            let is_old = now - *source.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
-            source.waited = now - at;
+            let is_old =
+                (now - at).min(now - *source.behind_since.get_or_insert(now)) > QUEUE_DELAY_MAX;
             let heading = Heading::of(&frame).expect("it was encoded by this build");
-            if self.cutoff.as_mut().is_some_and(|it| !it.admits(now, heading.rank, now - at)) {
+            let way = (connection.0, &mut source.transit);
+            source.waited = now - at + self.cutoff.wait_in_network(way, heading.sent, at);
+            if !self.cutoff.admits(now, heading.rank, source.waited) {
                 self.pay_for(&frame);
                 self.send_reply(connection, heading.refusal(), network);
                 continue;
@@ -222,6 +226,9 @@ impl<'a> Server<'a> {
         let now = self.core.now;
         if now >= self.reading.0 + READING_INTERVAL {
             self.read_cpu(&network.core);
+            if self.cutoff.cutoffs().is_some_and(|it| it.reads < Rank::ONE) {
+                self.node().note_full(now);
+            }
         }
         self.node().advance(now);
         self.send_outputs(network);
@@ -269,7 +276,7 @@ impl<'a> Server<'a> {
     fn send_reply(&mut self, to: Connection, mut reply: Reply, network: &mut Network) {
         let Some(source) = self.sources.get(&to) else { return };
         reply.waited_millis += source.waited.as_millis() as u32;
-        reply.cutoffs = self.cutoff.as_ref().map(CutoffControl::cutoffs);
+        reply.cutoffs = self.cutoff.cutoffs();
         self.counts.refusals += u64::from(matches!(
             reply.body,
             ReplyBody::Refused(Refusal::Overloaded | Refusal::OverCutoff)

@@ -22,7 +22,7 @@ pub(crate) const HEADING: &str = "\
 second offered answered  failed fan-out waited requests visits    p50    p99 | writes/s    p99 failed | \
 moves/s copies/s keyless busiest elections fences";
 const WORK_HEADING: &str = "\
-second repeated held refused | refusals/s at leaders peer messages/s notices/s | \
+second repeated held waited refused  shed | refusals/s at leaders peer messages/s notices/s | \
 cores, and the busiest one's %: servers, their network, gateways, theirs";
 const FLAWS_SHOWN_MAX: usize = 5;
 
@@ -34,6 +34,8 @@ pub(crate) enum Outcome {
     },
     /// A query that its router didn't begin.
     Refused,
+    /// One that its gateway didn't give to the router.
+    Shed,
     /// It need not be reported: failures are what is left of all that was due.
     Failed,
     Saved,
@@ -66,6 +68,8 @@ pub(crate) struct Counts {
     queries: u64,
     repeated: u64,
     held: u64,
+    /// Queries and writes that have waited for a cutoff.
+    waited: u64,
 }
 
 impl Counts {
@@ -87,6 +91,7 @@ impl Counts {
         self.queries += after.queries - before.queries;
         self.repeated += after.queries_repeated - before.queries_repeated;
         self.held += after.queries_held - before.queries_held;
+        self.waited += after.held_by_cutoffs - before.held_by_cutoffs;
     }
 
     fn add(&mut self, other: &Self) {
@@ -107,7 +112,8 @@ impl Counts {
             fences,
             queries,
             repeated,
-            held
+            held,
+            waited
         );
     }
 
@@ -145,6 +151,7 @@ pub struct Row {
     queries: Waits,
     writes: Waits,
     refused: u64,
+    shed: u64,
     fanout: u64,
     waited_for: u64,
     delays: Vec<Delays>,
@@ -199,11 +206,13 @@ impl Row {
             format!(" {:4.0} {:3.0}", cores(each.iter().sum()), 100.0 * cores(most))
         });
         format!(
-            "{:6} {:7.0}% {:4.1}% {:5.0}% | {:10} {:9.0}% {:15} {:9} |{}",
+            "{:6} {:7.0}% {:4.1}% {:5.0}% {:5.1}% {:4.1}% | {:10} {:9.0}% {:15} {:9} |{}",
             self.first_second,
             percent(counts.repeated, counts.queries),
             percent(counts.held, counts.queries),
+            percent(counts.waited, self.queries.due),
             percent(self.refused, self.queries.due),
+            percent(self.shed, self.queries.due),
             counts.refusals / seconds,
             percent(counts.leaders_visits, counts.visits()),
             counts.peer_messages / seconds,
@@ -276,6 +285,7 @@ impl Timeline {
             queries: waits.clone(),
             writes: waits.clone(),
             refused: 0,
+            shed: 0,
             fanout: 0,
             waited_for: 0,
             delays: Vec::new(),
@@ -312,6 +322,7 @@ impl Timeline {
                 row.delays.extend(delays.map(|it| it.with_rest_in_gateway(wait)));
             }
             Outcome::Refused => row.refused += 1,
+            Outcome::Shed => row.shed += 1,
             Outcome::Saved => row.writes.done += micros,
         }
     }

@@ -105,6 +105,10 @@ pub enum Bug {
     OmitKey,
     /// A router begins every query at once, however many are running.
     AdmitEverything,
+    /// A server's cutoffs stay open, however long its queue.
+    NeverLowerCutoff,
+    /// An operation's rank doesn't fall while it waits.
+    RankNeverAges,
     /// A router leaves the servers that it was redirected to out of the fan-out.
     UncountedRedirect,
     /// A follower serves a key although its log holds a write to it that isn't applied yet.

@@ -115,6 +115,11 @@ impl Cell {
         self.starvation.handle_reading(now, &mut self.context, time);
     }
 
+    /// The server's cutoff holds reads back, so work that no client waits for gives way.
+    pub fn note_full(&mut self, now: Time) {
+        self.leader.iter_mut().for_each(|leader| leader.backpressure.note_full(now));
+    }
+
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let requester = Requester::new(connection, request.id);

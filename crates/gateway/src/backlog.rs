@@ -6,7 +6,7 @@
 //! turn. But when several lag badly, the gateway is offered more than it can do, and their backlog
 //! would outlast the surge many times over. So their old reads are refused.
 //!
-//! Only the lag since the gateway last had room shows overload: see [`crate::fullness`].
+//! Only the lag since the gateway last had room counts: see [`crate::fullness`].
 //!
 //! A slow link spreads a pipeline's arrivals out. But it cuts them wherever a packet or a buffer ends, while those of a
 //! *stream* of separate requests end with their commands. A pipeline that is sent in whole commands is known by its
@@ -171,7 +171,7 @@ impl Backlog {
             && (self.was_refused || self.evidence + self.latest_evidence >= 0)
             && self.received_bytes >= self.pipeline_bytes_max
             && self.is_shedding != Some(false)
-            && Shedding::is_too_old(self.latest_at - arrived_at)
+            && Shedding::is_too_old(self.latest_at - arrived_at.max(self.had_room_at))
     }
 
     /// Says whether to refuse a read, which `unparsed_bytes` follow, and counts that.

@@ -246,8 +246,7 @@ impl Worker {
     /// As [`Fullness`] explains.
     pub fn is_full(&self, is_link_full: bool) -> bool {
         let router = self.gateway.clients[self.index].get().map(Client::counters);
-        let others_are_full = self.gateway.budget.is_short()
-            || router.is_some_and(|it| it.queries_waiting > 0 || it.servers_have_queues);
+        let others_are_full = self.gateway.budget.is_short() || router.is_some_and(|it| it.is_full);
         let worked = tokio::runtime::Handle::current().metrics().worker_total_busy_duration(0);
         self.gateway.fullness[self.index].is_full(clock::now(), worked, others_are_full)
             || is_link_full

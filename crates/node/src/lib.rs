@@ -47,7 +47,7 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Storage};
-pub use cutoff::CutoffControl;
+pub use cutoff::{CutoffControl, Transit};
 pub use huddle_cell::{
     Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts, counter_candidates,
 };

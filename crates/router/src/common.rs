@@ -31,7 +31,6 @@ use crate::health::cluster::Leadership;
 use crate::health::server::Liveness;
 use crate::hints::doubts::Doubts;
 use crate::hints::proofs::Proofs;
-use crate::overload::Starvation;
 use crate::overload::write_windows::Window;
 use crate::{Hints, Options, Signs, UserNews};
 
@@ -64,7 +63,6 @@ pub struct Common {
     pub(crate) cluster_routers: AtomicU32,
     /// Whether that has ever been many. New leaders count few, just when it matters.
     pub(crate) is_one_of_many: AtomicBool,
-    pub(crate) starvation: Lock<Starvation>,
     /// The part of `copies` that answers queries.
     pub(crate) held: Arc<Lock<Held>>,
     /// What takes its place in the next generation.
@@ -115,7 +113,6 @@ impl Common {
             routers: AtomicU64::new(0),
             cluster_routers: AtomicU32::new(0),
             is_one_of_many: AtomicBool::new(false),
-            starvation: Lock::default(),
             held: copies.held(),
             copies: Mutex::new(copies),
             liveness: Mutex::default(),

@@ -285,6 +285,8 @@ pub struct Counters {
     pub changes_unknown: u64,
     /// Queries and writes refused for overload.
     pub overloaded: u64,
+    /// Queries and writes that waited, unsent, for a server's cutoff.
+    pub held_by_cutoffs: u64,
     /// Keys that a cell sent elsewhere.
     pub redirects: u64,
     /// Requests that were refused or lost.
@@ -327,10 +329,10 @@ pub struct Counters {
     pub are_signs_full: bool,
     /// Keys in unfinished queries and writes now.
     pub keys_in_flight: u64,
-    /// Queries that wait for room under the limit, or in a cell's window, now.
+    /// Queries that wait for room under the limit, or for a cutoff, now.
     pub queries_waiting: u64,
-    /// Whether the servers of some cell have lately reported that requests wait.
-    pub servers_have_queues: bool,
+    /// Whether queries wait under the limit, or many operations wait for cutoffs. One full cell of many doesn't count.
+    pub is_full: bool,
     /// The limit in force on the bytes that running queries may have asked for.
     pub in_flight_limit_bytes: u64,
 }

@@ -102,12 +102,6 @@ pub struct Args {
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
-    // Gains most of the peak in a surge that fills the servers, where the older control collapses. Off because it
-    // still refuses some queries below the peak, and has hardly run on real processes. Turn it on, at every server,
-    // to work through the list in journal/cutoffs.md, and then delete this option and the older control.
-    /// Refuses work by cutoffs. Routers follow the servers.
-    #[arg(long, hide = true)]
-    pub cutoffs: bool,
     /// Only so that it can be refused with the reason.
     #[arg(long, hide = true)]
     pub trust_own_disk: bool,

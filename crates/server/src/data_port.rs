@@ -4,9 +4,8 @@
 //! is then tried again as if it had only just come. Meanwhile the connection's later requests go
 //! on, so replies may overtake each other. Writes are never parked, and stay in order.
 //!
-//! A read is refused if it is old, or if too many are parked. Its router then asks elsewhere. Every reply says how long
-//! requests wait here, and routers send less while that is long. With cutoffs, a read is also refused for its rank,
-//! before it is decoded.
+//! A read is refused for its rank, before it is decoded. So is one that is old, or that finds too many parked. Every
+//! reply has the cutoffs, and says how long requests wait here.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -19,7 +18,7 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_net::{Connection, Error, FrameReader, clock};
-use huddle_node::CutoffControl;
+use huddle_node::{CutoffControl, Transit};
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
@@ -95,6 +94,7 @@ struct Source {
     /// Since when requests have been waiting on it without a break.
     behind_since: Option<Time>,
     arrivals: Arrivals,
+    transit: Transit,
     /// Whether it has been left unread, since its router takes no replies.
     is_backed_up: bool,
     parked: JoinSet<Arrival>,
@@ -107,6 +107,8 @@ struct Arrival {
     request: Request,
     frame_bytes: usize,
     waited: Duration,
+    /// The part of that for which its latest fetch waited to begin.
+    waited_parked: Duration,
     is_old: bool,
     fetches: u8,
 }
@@ -141,6 +143,7 @@ impl<A: RequestHandler> DataPort<A> {
             reader,
             behind_since: None,
             arrivals: Arrivals::default(),
+            transit: Transit::default(),
             is_backed_up: false,
             parked: JoinSet::new(),
             parked_bytes: 0,
@@ -202,7 +205,7 @@ impl<A: RequestHandler> DataPort<A> {
                 }
                 Next::OverCutoff(heading) => {
                     inbound.totals.requests.fetch_add(1, Ordering::Relaxed);
-                    inbound.totals.requests_old.fetch_add(1, Ordering::Relaxed);
+                    inbound.totals.requests_over_cutoff.fetch_add(1, Ordering::Relaxed);
                     inbound.push_reply(source.id, heading.refusal());
                 }
             }
@@ -237,11 +240,12 @@ impl Source {
     fn poll_next(
         &mut self,
         context: &mut Context,
-        cutoff: &mut Option<CutoffControl>,
+        cutoff: &mut CutoffControl,
     ) -> Poll<Result<Next, Error>> {
         if let Poll::Ready(Some(fetched)) = self.parked.poll_join_next(context) {
             let arrival = fetched.map_err(|_| Error::Closed)?;
             self.parked_bytes -= arrival.frame_bytes;
+            cutoff.add_wait(arrival.waited_parked);
             return Poll::Ready(Ok(Next::Request(arrival)));
         }
         let needs_read = !self.reader.has_frame();
@@ -250,17 +254,28 @@ impl Source {
             return Poll::Pending;
         };
         let (now, frame_bytes) = (clock::now(), frame.len());
-        let is_old = now - *self.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
         let heading = Heading::of(&frame)?;
         if needs_read {
             self.arrivals.note_read(now, heading.sent, || self.reader.quiet_for());
         }
         let waited = self.arrivals.wait_of(now, heading.sent, self.reader.arrived_bytes() == 0);
-        if cutoff.as_mut().is_some_and(|it| !it.admits(now, heading.rank, waited)) {
+        // A connection may never catch up, though its queue is short. And one pause makes no queue.
+        let is_old = waited.min(now - *self.behind_since.get_or_insert(now)) > QUEUE_DELAY_MAX;
+        let arrived_at = Time::ZERO + (now - Time::ZERO).saturating_sub(waited);
+        let waited =
+            waited + cutoff.wait_in_network((self.id, &mut self.transit), heading.sent, arrived_at);
+        if !cutoff.admits(now, heading.rank, waited) {
             return Poll::Ready(Ok(Next::OverCutoff(heading)));
         }
         let request = Request::decode(frame)?;
-        Poll::Ready(Ok(Next::Request(Arrival { request, frame_bytes, waited, is_old, fetches: 0 })))
+        Poll::Ready(Ok(Next::Request(Arrival {
+            request,
+            frame_bytes,
+            waited,
+            waited_parked: Duration::ZERO,
+            is_old,
+            fetches: 0,
+        })))
     }
 
     fn park(&mut self, mut arrival: Arrival, fetch: Fetch, place: OwnedSemaphorePermit) {
@@ -270,6 +285,7 @@ impl Source {
             arrival.fetches += 1;
             let waited = clock::now() - parked_at;
             (arrival.waited, arrival.is_old) = (arrival.waited + waited, waited > QUEUE_DELAY_MAX);
+            arrival.waited_parked = waited;
             if !arrival.is_old {
                 fetch.run();
             }

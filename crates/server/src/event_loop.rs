@@ -395,6 +395,9 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter, mut alarm: Alarm) {
             let mut server = server.borrow_mut();
             if let Some(cpu) = cpu_meter.read(now) {
                 server.node.handle_cpu_time(now, cpu);
+                if !server.inbound.totals.longest_delays()[0].is_zero() {
+                    server.node.note_full(now);
+                }
                 server.node.handle_thread_time(now, wait_meter.read(cpu_meter.thread_time()));
             }
             server.advance(now);

@@ -16,10 +16,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use huddle_net::{FrameWriter, LossProbe};
+use huddle_base::Time;
+use huddle_net::{FrameWriter, LossProbe, clock};
 use huddle_node::CutoffControl;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
+use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::Precedence;
@@ -73,14 +75,16 @@ pub struct Totals {
     pub requests: AtomicU64,
     /// Those of them that had waited long, or found no room to wait.
     pub requests_old: AtomicU64,
+    /// Those that were refused for being over a cutoff.
+    pub requests_over_cutoff: AtomicU64,
     /// How often a read was parked until the disk had answered.
     pub fetches: AtomicU64,
     /// What each has yet to be sent.
     pub unsent: Unsent,
     /// The node's generation. No connection outlasts the one in which it was admitted.
     pub generation: watch::Sender<Generation>,
-    /// Whether each thread refuses by cutoffs of its own.
-    has_cutoffs: bool,
+    /// The cutoffs that each thread sends, and since when.
+    cutoffs: Mutex<FxHashMap<usize, (Cutoffs, Time)>>,
     /// The threads that have had clients.
     threads: AtomicUsize,
     /// One for each connection to the data port.
@@ -88,8 +92,13 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub fn new(has_cutoffs: bool) -> Self {
-        Self { has_cutoffs, ..Self::default() }
+    /// How long the narrowest read and commit must wait in their routers, at the fullest thread.
+    pub fn longest_delays(&self) -> [Duration; 2] {
+        let all = self.cutoffs.lock().unwrap_or_else(PoisonError::into_inner);
+        let delays = all.values().map(|&(it, since)| {
+            [it.reads, it.commits].map(|it| Rank::ONE.wait_for(it.risen(clock::now() - since)))
+        });
+        delays.fold([Duration::ZERO; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
     }
 
     /// Ends once the node has left `generation`.
@@ -115,7 +124,8 @@ pub struct Inbound {
     unflushed: Vec<ConnectionId>,
     last_id: u64,
     held_bytes: usize,
-    pub cutoff: Option<CutoffControl>,
+    pub cutoff: CutoffControl,
+    sent_cutoffs: Option<Cutoffs>,
     /// Shared with the other threads.
     pub totals: Arc<Totals>,
 }
@@ -125,11 +135,12 @@ impl Inbound {
     pub fn new(thread: usize, totals: Arc<Totals>) -> Self {
         totals.threads.fetch_add(1, Relaxed);
         let (open, unflushed) = Default::default();
-        let cutoff = totals.has_cutoffs.then(CutoffControl::default);
+        let cutoff = CutoffControl::default();
         Self {
             open,
             unflushed,
             cutoff,
+            sent_cutoffs: None,
             last_id: (thread as u64) << THREAD_SHIFT,
             held_bytes: 0,
             totals,
@@ -234,8 +245,13 @@ impl Inbound {
                 reply.body = ReplyBody::Refused(Refusal::Overloaded);
             }
         }
+        self.cutoff.add_wait(reply.waited());
         reply.waited_millis += self.open.get(&id).map_or(0, |it| it.waited.as_millis() as u32);
-        reply.cutoffs = self.cutoff.as_ref().map(CutoffControl::cutoffs);
+        reply.cutoffs = self.cutoff.cutoffs();
+        if std::mem::replace(&mut self.sent_cutoffs, reply.cutoffs) != reply.cutoffs {
+            let mut all = self.totals.cutoffs.lock().unwrap_or_else(PoisonError::into_inner);
+            all.insert(Self::thread_of(id), (reply.cutoffs.unwrap_or(Cutoffs::OPEN), clock::now()));
+        }
         self.push_with(id, &reply, Precedence::Unordered);
     }
 

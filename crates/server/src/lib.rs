@@ -106,7 +106,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
     let (cluster, threads, totals) =
-        (args.cluster.clone(), args.threads(), Arc::new(inbound::Totals::new(args.cutoffs)));
+        (args.cluster.clone(), args.threads(), Arc::new(inbound::Totals::default()));
     let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };
     let (mut data_port, mut peer_port) =
         (accept_config.listener(data_port)?, accept_config.listener(peer_port)?);

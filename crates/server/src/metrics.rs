@@ -118,8 +118,15 @@ impl Figures {
         let (totals, outbound) = (&server.inbound.totals, &server.outbound);
         let count = |it: &AtomicU64| it.load(Relaxed);
         let size = |it: &AtomicUsize| it.load(Relaxed) as u64;
+        let [reads, commits] = totals.longest_delays().map(|it| it.as_millis() as u64);
         self.gauges.extend([
             ("connections", "Connections that others have opened to it", size(&totals.connections)),
+            (
+                "read_cutoff_milliseconds",
+                "How long a read of one server must wait in its gateway",
+                reads,
+            ),
+            ("write_cutoff_milliseconds", "The same for a write", commits),
             (
                 "outbound_connections",
                 "Connections that it keeps to other servers",
@@ -137,6 +144,11 @@ impl Figures {
                 "requests_old",
                 "Those that had waited long or found no room to wait: the reads were refused",
                 count(&totals.requests_old),
+            ),
+            (
+                "requests_over_cutoff",
+                "Reads that were refused for being over the cutoff",
+                count(&totals.requests_over_cutoff),
             ),
             (
                 "fetches",

@@ -1,8 +1,8 @@
-//! Slows moves down while the cell is busy with reads.
+//! Slows moves and copies down while the cell is busy with reads.
 //!
 //! A cell that is serving reads takes items in at a part of its inbound rate. If reads queue up at
-//! its leader, it is *congested*, and slows further: as a source, as a target and as a home. Only reads
-//! that wait for the node's own thread count toward that, so with reading threads it seldom happens.
+//! its leader, or that one's cutoff holds them back, it is *congested*. It then slows further, as a source, as a target
+//! and as a home, and pushes few copies.
 //!
 //! Invariant: moves never stop altogether, because gathering items is what ends most overloads.
 
@@ -43,9 +43,13 @@ impl Backpressure {
     pub fn note_read(&mut self, now: Time) {
         self.reads_in_batch += 1;
         if self.reads_in_batch == CONGESTION_READS {
-            probe::hit("cell: moves were slowed because reads queued up");
-            self.until = now + CONGESTION_DURATION;
+            self.note_full(now);
         }
+    }
+
+    pub fn note_full(&mut self, now: Time) {
+        probe::hit("cell: moves were slowed because reads queued up");
+        self.until = now + CONGESTION_DURATION;
     }
 
     /// Takes the number of items that this server has served since it started.

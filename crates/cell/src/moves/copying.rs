@@ -35,6 +35,8 @@ const PREPAID_IDLE_MAX: Duration = Duration::from_secs(30);
 /// The most that a leader pushes in a second. Derived: four times what the target needs, and a quarter of a
 /// gigabit link, so that revocations don't wait behind it.
 const PUSHED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+/// While it is congested, a copy takes at least this much of that pace. Derived: a twentieth of it, in items of 2 KB.
+const CONGESTED_PUSH_INTERVAL: Duration = Duration::from_micros(1250);
 /// It may be this far ahead of that pace. Derived: a quarter of the time after which a holder is fenced.
 const BURST: Duration = Duration::from_millis(50);
 /// The most ordered copies of one turn of spending. Derived: that burst, in items of 2 KB.
@@ -217,6 +219,11 @@ impl Leader {
             grantor.push(now, server, &key, Terms::ORDERED);
         }
         let pace = &mut self.copying.pace;
+        let least = if self.backpressure.is_congested(now) {
+            CONGESTED_PUSH_INTERVAL
+        } else {
+            Duration::ZERO
+        };
         for Purchase { hash, seat, terms } in self.ledger.purchases() {
             let cell = context.map.cell(seat.cell()).filter(|_| seat.cell() != context.state.id);
             let Some(cell) = cell.filter(|_| !context.map.settings.moves_paused) else { continue };
@@ -228,7 +235,10 @@ impl Leader {
             if let Some((key, Some(bytes @ ..=COPY_BYTES_MAX))) =
                 State::with_owned(context.replica.table(), hash, describe)
             {
-                pace.spend(now, Duration::from_secs_f64(bytes as f64 / PUSHED_BYTES_PER_SECOND));
+                pace.spend(
+                    now,
+                    Duration::from_secs_f64(bytes as f64 / PUSHED_BYTES_PER_SECOND).max(least),
+                );
                 grantor.push(now, cell.seats.servers[seat.seat()], &key, terms);
             }
         }

@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 25] = [
+const ROUTER_COUNTERS: [RouterMetric; 26] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -24,6 +24,9 @@ const ROUTER_COUNTERS: [RouterMetric; 25] = [
     ("round_trips", "Queries' requests that had to follow one another", |all| all.round_trips),
     ("writes", "Keys set or deleted, failed ones included", |all| all.changes),
     ("writes_unknown", "Writes whose outcome is unknown", |all| all.changes_unknown),
+    ("held_by_cutoffs", "Queries and writes that waited for a full server", |all| {
+        all.held_by_cutoffs
+    }),
     ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),
     ("retries", "Requests that were refused or lost", |all| all.retries),
     ("hedges", "Reads repeated because a server was slow", |all| all.hedges),
@@ -49,7 +52,7 @@ const ROUTER_GAUGES: [RouterMetric; 8] = [
     ("signs", "Signs held", |all| all.signs),
     ("sign_bytes", "Memory that signs take", |all| all.sign_bytes),
     ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),
-    ("queries_waiting", "Queries that wait for room under the limit", |all| all.queries_waiting),
+    ("queries_waiting", "Queries that wait for the limit or a server", |all| all.queries_waiting),
     ("in_flight_limit_bytes", "What running queries may ask for", |all| all.in_flight_limit_bytes),
 ];
 

@@ -76,6 +76,11 @@ impl Node {
         }
     }
 
+    /// The server's cutoff holds reads back, so work that no client waits for gives way for a while.
+    pub fn note_full(&mut self, now: Time) {
+        self.serving_seat().into_iter().for_each(|seat| seat.cell.note_full(now));
+    }
+
     /// Begins a check for the reads that reading threads have received, up to the `last`.
     pub fn handle_arrivals(&mut self, now: Time, last: Arrival) {
         self.serving_seat().into_iter().for_each(|seat| seat.cell.handle_arrivals(now, last));

@@ -71,8 +71,7 @@ impl Enrolling {
         for cell in (0..self.cells.len() as u16).map(CellId) {
             self.enrol(now, cell, subscriptions, shared);
             let since = self.cells[usize::from(cell.0)].unanswered_since;
-            if since.is_some_and(|it| now - it >= CALL_PATIENCE) && !shared.cluster.is_starved(now)
-            {
+            if since.is_some_and(|it| now - it >= CALL_PATIENCE) {
                 self.cells[usize::from(cell.0)].unanswered_since = None;
                 subscriptions.check_leader(cell);
             }

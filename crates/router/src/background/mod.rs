@@ -107,8 +107,7 @@ impl Background {
         if is_relayed && shared.cluster.is_in_crowd() {
             self.awaits_relay_until = now + RELAY_PATIENCE;
         }
-        // Every leader's feed to every router is the last thing that starved servers need.
-        if is_relayed || (now >= self.awaits_relay_until && !shared.cluster.is_starved(now)) {
+        if is_relayed || now >= self.awaits_relay_until {
             self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
         }
         self.fetch.advance(now, |Cursor { cell, from }| {
@@ -119,16 +118,14 @@ impl Background {
         let Shared { cluster, common, .. } = shared;
         cluster.map_is_old |= errands.map_is_old;
         for (cell, report) in errands.reports {
-            if !cluster.is_starved(now) {
-                self.subscriptions.complain(now, cell, report, cluster);
-            }
+            self.subscriptions.complain(now, cell, report, cluster);
         }
         let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
         let has_bundles = cluster.map().live_cells().nth(1).is_some()
             && cluster.map().settings.placement == Placement::Adaptive;
         let is_one_of_many = common.cluster_routers.load(Relaxed) > COPYING_ROUTERS_MAX;
-        copies.is_suspended = cluster.is_starved(now) || is_one_of_many && has_bundles;
+        copies.is_suspended = is_one_of_many && has_bundles;
         if copies.due() <= now {
             for message in copies.take_messages(now) {
                 subscriptions.send(message.cell, about_copies(message, cluster), cluster);

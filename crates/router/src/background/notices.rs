@@ -11,7 +11,7 @@ use huddle_wire::{CellId, KeyHash, ServerId};
 
 use super::{Background, about_copies};
 use crate::Output;
-use crate::overload::MANY_ROUTERS;
+use crate::health::cluster::MANY_ROUTERS;
 use crate::shared::{Shared, Sighting};
 
 /// The most hints that are changed under one hold of their lock. Guessed: a query then waits about

@@ -74,9 +74,6 @@ impl RelayChoice {
 
     pub fn advance(&mut self, now: Time, subscriptions: &Subscriptions, cluster: &mut Cluster) {
         let Some(number) = self.number.filter(|_| self.due <= now) else { return };
-        if cluster.relay.is_some() && cluster.is_starved(now) {
-            return self.due = now + SILENCE_MAX;
-        }
         if cluster.relay.is_some() {
             cluster.close_relay();
             return self.handle_closed(now, cluster);

@@ -5,7 +5,6 @@
 //! to an open connection, so none can leave after its query has ended.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -25,7 +24,7 @@ use crate::health::server::{InCell, Link, Need, Server};
 use crate::health::silence::Silences;
 use crate::health::slowness::MedianLatency;
 use crate::health::usual_replica::RecentGroups;
-use crate::overload::{HeardCutoffs, MANY_CELLS, Starvation, UsualWait};
+use crate::overload::HeardCutoffs;
 use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache. Guessed.
@@ -36,6 +35,19 @@ const FAVOURITE_SPAN: Duration = Duration::from_millis(20);
 const LEADER_RETRY_WAIT: Duration = Duration::from_millis(50);
 /// How long requests wait for a connection to a leader before they try another replica. Guessed.
 const LEADER_CONNECT_WAIT: Duration = Duration::from_millis(200);
+/// Routers are a *crowd* if there are more than this many, in a cluster of at least so many cells. Measured: the
+/// connections of 24 did no harm, and those of 240 did.
+pub(crate) const MANY_ROUTERS: u32 = 32;
+const MANY_CELLS: usize = 12;
+/// A read that one replica has room for may go to another, whose cutoff is up to this much lower. Otherwise all would go to
+/// the one with the highest, while the others idle. Measured (`journal/cutoffs.md`).
+pub(crate) const CUTOFF_TOLERANCE: Duration = Duration::from_millis(300);
+/// A reply says for this long how slow its server is. Derived: longer than any cutoff is believed.
+const LATENCY_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// It holds unless most servers are full. Derived: a hedge still has two thirds of the deadline.
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
+/// A reply shows for this long that its server has room. Guessed.
+const ROOM_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// In a crowd, a router opens a connection that it can do without at most this often. Guessed.
 const SPARE_CONNECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// So many may be opened ahead of that, in place of ones that are slow. Guessed: enough for a few faults.
@@ -67,6 +79,15 @@ pub(crate) enum Target {
     Log(CellId),
 }
 
+impl Target {
+    pub fn cell(self) -> CellId {
+        match self {
+            Self::AnyReplica(cell) | Self::Leader(cell) | Self::Log(cell) => cell,
+            Self::Holder(seat) => seat.cell(),
+        }
+    }
+}
+
 pub(crate) struct Cluster {
     map: Arc<Map>,
     domain: Option<String>,
@@ -83,14 +104,13 @@ pub(crate) struct Cluster {
     workload: (Workload, Time),
     /// Whether the router's queries had long been waiting for their turn, at its last sweep.
     pub is_crowded: bool,
-    /// Whether any cell's window was narrowed then.
+    /// Whether that was for servers' cutoffs.
     pub has_queues: bool,
     spare_connection_at: Time,
     /// While all of these stay silent, any silent server is taken to have gone with them, and not to be overloaded.
     pub silent_in_one_domain: Vec<ServerId>,
     pub silences: Silences,
     pub median_latency: MedianLatency,
-    usual_wait: UsualWait,
     pub cutoffs: HeardCutoffs,
     pub recent_groups: RecentGroups,
     pub random: SmallRng,
@@ -110,8 +130,7 @@ impl Cluster {
             map: Arc::clone(&map),
             domain,
             median_latency: MedianLatency::default(),
-            usual_wait: UsualWait::default(),
-            cutoffs: HeardCutoffs::default(),
+            cutoffs: HeardCutoffs::new(seed),
             homes: Vec::new(),
             seat_ids: FxHashMap::default(),
             live_cells: 0,
@@ -149,50 +168,22 @@ impl Cluster {
         self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
     }
 
-    fn is_paced(&self) -> bool {
-        self.is_in_crowd() && !self.cutoffs.are_in_use()
+    /// No request to the cell is late before this. While its replicas are all slow, a hedge would only join another
+    /// queue, and lengthen it.
+    pub fn patience(&self, now: Time, cell: CellId) -> Duration {
+        let servers = self.seats(cell).into_iter().flatten().filter_map(|id| self.servers.get(&id));
+        let heard =
+            servers.filter_map(|it| it.latency).filter(|it| now - it.1 < LATENCY_REMEMBERED_FOR);
+        let is_shared = self.has_queues || heard.clone().count() > 1;
+        let lowest = heard.map(|it| it.0).min().filter(|_| is_shared);
+        let patience = 2 * lowest.unwrap_or_default();
+        if self.has_queues { patience } else { patience.min(PATIENCE_MAX) }
     }
 
-    /// Whether most of that cluster has lately been too slow for it.
-    pub fn is_starved(&self, now: Time) -> bool {
-        self.is_paced() && self.common.starvation.read().is_starved(now)
-    }
-
-    fn starvation(&self) -> Option<impl DerefMut<Target = Starvation>> {
-        self.is_paced().then(|| self.common.starvation.write())
-    }
-
-    /// False if a query must be refused, for the sake of starved servers.
-    pub fn admits_query(&mut self, now: Time) -> bool {
-        !self.is_paced() || self.common.starvation.write().admits(now, self.random.random())
-    }
-
-    pub fn note_answer(&self, now: Time, asked_at: Time, server: ServerId) {
-        self.starvation().iter_mut().for_each(|it| it.note_answer(now, asked_at, server));
-    }
-
-    pub fn note_refusal(&self, server: ServerId) {
-        self.starvation().iter_mut().for_each(|it| it.note_refusal(server));
-    }
-
-    /// The reply to a request of `sent_at` has reported a wait.
-    pub fn note_wait(&mut self, now: Time, server: ServerId, sent_at: Time, waited: Duration) {
-        self.usual_wait.observe(now, (server, sent_at), waited, 3 * self.live_cells);
-    }
-
-    /// No request is late before this.
-    pub fn patience(&self, now: Time) -> Duration {
-        match self.is_in_crowd() {
-            _ if self.cutoffs.are_in_use() => Duration::ZERO,
-            true => self.common.starvation.read().patience(now),
-            false => self.usual_wait.patience(now),
-        }
-    }
-
-    /// The lowest of their cutoffs, and its cell. None if there is no target.
-    pub fn lowest_cutoff(&self, now: Time, targets: &[Target]) -> Option<(Rank, CellId)> {
+    /// The highest rank that some server of the target has room for.
+    pub fn cutoff_of(&self, now: Time, target: Target) -> Rank {
         let of = |server| self.cutoffs.of(now, server);
-        let cutoffs = targets.iter().map(|&target| match target {
+        let cutoff = match target {
             Target::AnyReplica(cell) => {
                 let is_usable = |id: &ServerId| {
                     self.servers
@@ -200,21 +191,42 @@ impl Cluster {
                         .is_some_and(|it| it.link == Link::Open && !it.is_stalled(now))
                 };
                 let usable = self.seats(cell).into_iter().flatten().filter(is_usable);
-                (usable.map(|it| of(it).reads).max(), cell)
+                // While most servers are full, one that hasn't been heard lately is unlikely to have more room.
+                let heard_at = |id: &ServerId| self.servers[id].replied_at;
+                let latest =
+                    usable.clone().map(|it| heard_at(&it)).max().filter(|_| self.has_queues);
+                let is_heard =
+                    |id: &ServerId| latest.is_none_or(|it| it - heard_at(id) < ROOM_REMEMBERED_FOR);
+                usable.filter(is_heard).map(|it| of(it).reads).max()
             }
-            Target::Leader(cell) => (self.leader(cell).map(|it| of(it).reads), cell),
-            Target::Holder(seat) => {
-                (self.seats(seat.cell()).map(|it| of(it[seat.seat()]).reads), seat.cell())
-            }
-            Target::Log(cell) => (self.leader(cell).map(|it| of(it).commits), cell),
-        });
-        cutoffs.map(|(cutoff, cell)| (cutoff.unwrap_or(Rank::LAST), cell)).min()
+            Target::Leader(cell) => self.leader(cell).map(|it| of(it).reads),
+            Target::Holder(seat) => self.seats(seat.cell()).map(|it| of(it[seat.seat()]).reads),
+            Target::Log(cell) => self.leader(cell).map(|it| of(it).commits),
+        };
+        cutoff.unwrap_or(Rank::LAST)
     }
 
-    /// Ranks new work. If that is over a cutoff, it gives the cell with the lowest.
-    pub fn draw_rank(&mut self, now: Time, targets: &[Target]) -> Result<Rank, CellId> {
-        let rank = Rank::new(self.random.random(), targets.len());
-        self.lowest_cutoff(now, targets).filter(|it| rank > it.0).map_or(Ok(rank), |it| Err(it.1))
+    /// Whether a replica that has lately answered has room for this rank, if any has answered.
+    pub fn has_spare_room(&self, now: Time, cell: CellId, rank: Rank) -> bool {
+        let is_heard = |id: &ServerId| {
+            self.known(*id).is_some_and(|it| now - it.replied_at < ROOM_REMEMBERED_FOR)
+        };
+        let heard = self.seats(cell).into_iter().flatten().filter(is_heard);
+        heard.map(|id| self.cutoffs.of(now, id).reads).max().is_none_or(|cutoff| rank <= cutoff)
+    }
+
+    /// How long work of this rank must wait for the lowest of their cutoffs, and whose that is. None if it need not.
+    pub fn longest_wait(
+        &self,
+        now: Time,
+        rank: Rank,
+        targets: &[Target],
+    ) -> Option<(Duration, Target)> {
+        if self.cutoffs.are_all_open(now) {
+            return None;
+        }
+        let waits = targets.iter().map(|&it| (rank.wait_for(self.cutoff_of(now, it)), it));
+        waits.max().filter(|it| !it.0.is_zero())
     }
 
     /// How busy the cluster is, by what its servers' replies have said.
@@ -283,6 +295,10 @@ impl Cluster {
         self.seat_ids.get(&server).copied()
     }
 
+    pub fn known(&self, id: ServerId) -> Option<&Server> {
+        self.servers.get(&id)
+    }
+
     pub fn server(&mut self, id: ServerId) -> &mut Server {
         self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)))
     }
@@ -327,7 +343,6 @@ impl Cluster {
         if let RequestBody::Read(read) = &mut body {
             read.fences_after = self.common.fences.through(cell);
         }
-        self.starvation().iter_mut().for_each(|it| it.note_request());
         let history = match self.behind_on_users.contains_key(&server) {
             true => self.map.history_and(true),
             false => self.common.user_news.history(&self.map),
@@ -415,7 +430,7 @@ impl Cluster {
         self.pick_for(now, cell, need, except, Rank::FIRST)
     }
 
-    /// The same, but it takes a replica whose cutoff admits `rank` before any other.
+    /// The same, but it shuns a replica the more, the further `rank` is over its cutoff.
     pub fn pick_for(
         &mut self,
         now: Time,
@@ -452,7 +467,8 @@ impl Cluster {
             } else {
                 self.random.random()
             };
-            let is_over = rank > self.cutoffs.of(now, id).reads;
+            let excess = rank.wait_for(self.cutoffs.of(now, id).reads);
+            let is_over = excess > CUTOFF_TOLERANCE * u32::from(chance) / 256;
             Some((is_over, self.connect(now, id).rank(now, need, in_cell, chance)?, id))
         });
         ranked.min().map(|(.., id)| id)
@@ -489,7 +505,7 @@ impl Cluster {
         let has_none = seats.iter().all(|&id| is_gone(self.server(id)));
         let seats = seats.map(|id| Some(id).filter(|_| Some(id) != except));
         let is_allowed = match seats.iter().flatten().any(|&id| self.server(id).will_do(now)) {
-            true => self.spare_connection_at <= now && !self.is_starved(now),
+            true => self.spare_connection_at <= now && !self.has_queues,
             false => {
                 self.spare_connection_at
                     <= now + SPARE_CONNECTION_INTERVAL * SPARE_CONNECTIONS_AHEAD
@@ -561,10 +577,9 @@ impl Cluster {
 
     /// Opens a connection to the server, if none is open and one may be.
     pub fn connect(&mut self, now: Time, id: ServerId) -> &Server {
-        let is_starved = self.is_starved(now);
         let server =
             self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)));
-        if server.opening_is_overdue(now, is_starved) {
+        if server.opening_is_overdue(now) {
             self.outputs.push_back(Output::Close(id, Port::Data));
             server.give_up_opening(now);
         }

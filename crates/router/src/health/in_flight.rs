@@ -130,14 +130,12 @@ pub(crate) struct InFlight {
     last_id: RequestId,
     latest_mark: Arc<Highest>,
     slowest: Duration,
-    /// Nothing is late before this, since most servers are that slow.
-    pub patience: Duration,
 }
 
 impl InFlight {
     pub fn new(latest_mark: Arc<Highest>) -> Self {
-        let (by_id, last_id, patience) = Default::default();
-        Self { by_id, last_id, latest_mark, patience, slowest: LATE_AFTER_MAX / 4 }
+        let (by_id, last_id) = Default::default();
+        Self { by_id, last_id, latest_mark, slowest: LATE_AFTER_MAX / 4 }
     }
 
     pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
@@ -216,26 +214,24 @@ impl InFlight {
     /// A read is late after this long: far slower than any recent one. A hedge counts in fan-out,
     /// so the threshold rises when the whole machine is slow.
     pub fn read_timeout(&self) -> Duration {
-        (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX).max(self.patience)
+        (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX)
     }
 
-    /// The requests that have just become late. `progressed_at` says when a server last sent or took a part
-    /// of a long frame. A hedge would only send those bytes again.
-    pub fn newly_late(
-        &mut self,
-        now: Time,
-        mut progressed_at: impl FnMut(ServerId) -> Time,
-    ) -> Vec<RequestId> {
-        let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX).max(self.patience);
+    /// The requests that have just become late. Nothing is that its cell's `patience` excuses. Nor is one whose server
+    /// has lately sent or taken a part of a long frame, since a hedge would only send those bytes again.
+    pub fn newly_late(&mut self, now: Time, cluster: &mut Cluster) -> Vec<RequestId> {
+        let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Read { .. } | Purpose::Ping => read_timeout,
             _ => LATE_AFTER_MAX,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
-        let mut waits_since = |sent: &SentRequest| {
-            progressed_at(sent.server).clamp(sent.sent_at, sent.sent_at + PROGRESS_EXCUSES_MAX)
+        let mut is_late = |sent: &SentRequest| {
+            let progressed_at = cluster.server(sent.server).progressed_at;
+            let since = progressed_at.clamp(sent.sent_at, sent.sent_at + PROGRESS_EXCUSES_MAX);
+            now - since >= timeout(sent).max(cluster.patience(now, sent.cell))
         };
-        old.filter(|(_, sent)| !sent.late && now - waits_since(sent) >= timeout(sent))
+        old.filter(|(_, sent)| !sent.late && is_late(sent))
             .map(|(&id, sent)| {
                 sent.late = true;
                 id

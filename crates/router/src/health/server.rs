@@ -131,8 +131,10 @@ pub(crate) struct Server {
     /// Whether it last said that its reads need its disk.
     pub is_cold: bool,
     pub slowness: Slowness,
-    /// Whether a read is late, and this connection has brought no reply since it was sent.
-    pub missed_read: bool,
+    /// When a read was sent that is late, if this connection has brought no reply since.
+    pub missed_read: Option<Time>,
+    /// What its latest reply to a read took, and when that came.
+    pub latency: Option<(Duration, Time)>,
     pub reads_awaited: u32,
     /// Writes and pages of scans. A read on the same connection would wait behind them.
     others_awaited: u32,
@@ -176,7 +178,7 @@ impl Server {
 
     /// Unlike a stall, this lasts for as long as the server owes a read.
     pub fn is_silent(&self) -> bool {
-        self.missed_read && self.reads_awaited > 0
+        self.missed_read.is_some() && self.reads_awaited > 0
     }
 
     /// Whether a connection has broken or failed to open, and no other has opened since.
@@ -222,9 +224,8 @@ impl Server {
         }
     }
 
-    pub fn opening_is_overdue(&self, now: Time, is_starved: bool) -> bool {
-        let first = if is_starved { OPENING_TIMEOUT_MAX } else { OPENING_TIMEOUT };
-        let timeout = || backoff(first, OPENING_TIMEOUT_MAX, self.slow_openings + 1);
+    pub fn opening_is_overdue(&self, now: Time) -> bool {
+        let timeout = || backoff(OPENING_TIMEOUT, OPENING_TIMEOUT_MAX, self.slow_openings + 1);
         matches!(self.link, Link::Opening { since } if now - since >= timeout())
     }
 
@@ -291,7 +292,7 @@ impl Server {
     }
 
     pub fn replied(&mut self, now: Time, load: u32) {
-        (self.replied_at, self.was_asked, self.missed_read) = (now, false, false);
+        (self.replied_at, self.was_asked, self.missed_read) = (now, false, None);
         self.load = load;
         self.disconnects = 0;
         self.clear_stall();
@@ -374,7 +375,7 @@ impl Server {
     }
 
     pub fn closed(&mut self, now: Time) {
-        (self.slow_openings, self.missed_read) = (0, false);
+        (self.slow_openings, self.missed_read) = (0, None);
         self.disconnects = self.disconnects.saturating_add(1);
         let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.disconnects);
         self.link = Link::Closed { retry_at: now + wait };

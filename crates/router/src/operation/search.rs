@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, SeededMap, Time, probe};
+use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
@@ -14,7 +15,6 @@ use super::key_search::{KeySearch, Reason, Stage};
 use crate::Ticket;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::health::outages::Service;
-use crate::overload::Ranking;
 use crate::shared::Shared;
 
 /// An operation ends one part in this many before its deadline, so that its error reaches the
@@ -43,7 +43,8 @@ pub(super) struct Search {
     pub found_router_idle: bool,
     /// Whether witnesses have failed it.
     pub needs_checks: bool,
-    pub ranking: Ranking,
+    /// What its requests carry.
+    pub rank: Rank,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -94,7 +95,7 @@ impl Search {
             is_hasty,
             found_router_idle: false,
             needs_checks: false,
-            ranking: Ranking::default(),
+            rank: Rank::FIRST,
             fall_back_at,
             contacted,
         }
@@ -270,7 +271,8 @@ impl Search {
                 key_search.stage = Stage::Sent(id);
             }
         }
-        shared.cluster.send_ranked(server, id, cell, self.ranking.rank(), body);
+        shared.cluster.cutoffs.note_sent(now, server);
+        shared.cluster.send_ranked(server, id, cell, self.rank, body);
         id
     }
 

@@ -1,7 +1,5 @@
 //! What a query waited for, so that a slow one can be explained.
 
-use std::time::Duration;
-
 use huddle_base::Time;
 use huddle_wire::{CellId, ServerId};
 
@@ -33,11 +31,6 @@ impl WaitRecord {
         let wait = self.note_outcome(now, sent);
         self.late.take_if(|late| (late.server, late.sent_at) == (sent.server, sent.sent_at));
         self.keep_longest(wait);
-    }
-
-    /// What the slowest of its requests took, of those that have ended.
-    pub fn longest(&self) -> Option<Duration> {
-        self.longest.map(|wait| wait.ended_at - wait.sent_at)
     }
 
     pub fn note_late(&mut self, now: Time, sent: &SentRequest) {

@@ -1,7 +1,7 @@
-//! The queries that wait for room under the limit or in a cell's window, and what the running ones count toward.
+//! The queries that wait for room under the limit or for a cutoff, and what the running ones count toward.
 //!
-//! Queries are admitted in the order in which they came, but one that waits for a cell holds up only those that need
-//! that cell. Nothing is sent for one that waits, so refusing it wastes nothing.
+//! Queries are admitted in the order in which they came, but one that waits for a cutoff holds up no other. Nothing is
+//! sent for one that waits, so refusing it wastes nothing.
 //!
 //! Queries that need a dead cell must not keep all the others waiting. So a query stops counting:
 //!
@@ -10,16 +10,14 @@
 //!   by a queue that all share;
 //! - when it is the oldest of several late ones, now and then, so that a later one can be tried.
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::CellId;
 
 use super::limit::Limit;
 use super::shedding::Shedder;
-use super::{Held, Ranking, Rule, Shedding, Turn, Turns, Unsent};
+use super::{Held, Ranking, Shedding, Unsent};
 use crate::health::cluster::{Cluster, Target};
 use crate::{Options, QueryRequest, Ticket};
 
@@ -27,8 +25,6 @@ use crate::{Options, QueryRequest, Ticket};
 /// take as long to handle.
 const QUERY_BYTES: usize = 4096;
 const KEY_BYTES: usize = 256;
-/// In a window, a visit *weighs* one, and one more for so many keys. Guessed: they take a server as long.
-const KEYS_PER_WEIGHT: usize = 16;
 /// The size that values are taken to have until some have come. Guessed.
 const FIRST_VALUE_BYTES: usize = 2048;
 /// Each query moves the usual size of values by this part of the difference. Guessed.
@@ -38,38 +34,37 @@ const VALUE_BYTES_DIVISOR: usize = 8;
 const MEMORY_DIVISOR: usize = 4;
 /// How long after a server's refusal queries are taken to wait for busy servers. Guessed.
 const OVERLOAD_REMEMBERED_FOR: Duration = Duration::from_millis(500);
+/// Servers count as full once this share of the latest operations have waited for a cutoff. Guessed: one full cell of many
+/// holds up fewer.
+const FULL_SHARE: f32 = 1.0 / 3.0;
+/// Each moves that share by this part of the difference. Guessed.
+const SHARE_STEP: f32 = 1.0 / 32.0;
 
 /// A query as it was asked.
 pub(crate) struct WaitingQuery {
     pub ticket: Ticket,
-    pub arrived_at: Time,
     pub request: QueryRequest,
     pub is_hasty: bool,
-    /// None unless it has been held for a cutoff, and has drawn a rank under it.
-    pub ranking: Option<Ranking>,
+    pub ranking: Ranking,
 }
 
 /// What a query that servers have answered shows of the load.
 pub(crate) struct Sample {
-    /// What its slowest request took. A mean would let a router whose queries need many round trips
-    /// see less of a queue than others do, and so take their share.
+    /// What its fastest request took. Only a queue that all requests share delays that one.
     pub latency: Duration,
-    /// The longest wait that its servers reported.
+    /// The wait that its server reported.
     pub waited: Duration,
-    /// Whether servers hold back queries by their own cutoffs.
-    pub has_cutoffs: bool,
     pub mean_value_bytes: usize,
 }
 
 struct RunningQuery {
     admitted_at: Time,
     bytes: usize,
+    is_aside: bool,
 }
 
 pub(crate) struct Admission {
     waiting: VecDeque<WaitingQuery>,
-    /// Queries take turns only while some window is narrowed.
-    turns: Turns<WaitingQuery>,
     latest_arrival: Time,
     /// The running queries that count toward the limit, and those that no longer do.
     counted: BTreeMap<Ticket, RunningQuery>,
@@ -78,13 +73,19 @@ pub(crate) struct Admission {
     latest_prompt: Ticket,
     probed_at: Time,
     servers_overloaded_until: Time,
-    counted_bytes: usize,
+    /// Of the usual ones, and of those that are set *aside*, since they need a server with a queue. Each kind has the whole limit, so that a full
+    /// cell's queries take no others' room.
+    counted_bytes: [usize; 2],
     usual_value_bytes: usize,
     limit: Limit,
     shedder: Shedder,
     /// Those that are over a cutoff. They are shed apart, so that a slow cell costs no other query its place.
     unsent: Unsent<WaitingQuery>,
-    unsent_shedder: Shedder,
+    /// Those that no longer are, and wait for room under the limit.
+    released: VecDeque<WaitingQuery>,
+    sheds_backlog: bool,
+    /// The share of the latest operations that have waited for a cutoff.
+    held_share: f32,
     wait_max: Duration,
 }
 
@@ -92,26 +93,27 @@ impl Admission {
     pub fn new(options: &Options) -> Self {
         Self {
             waiting: VecDeque::new(),
-            turns: Turns::new(usize::MAX),
             latest_arrival: Time::ZERO,
             counted: BTreeMap::new(),
             uncounted: BTreeMap::new(),
             latest_prompt: Ticket(0),
             probed_at: Time::ZERO,
             servers_overloaded_until: Time::ZERO,
-            counted_bytes: 0,
+            counted_bytes: [0; 2],
+            released: VecDeque::new(),
             usual_value_bytes: FIRST_VALUE_BYTES,
             limit: Limit::new(options.value_bytes_max / MEMORY_DIVISOR),
             shedder: Shedder::new(options.sheds_backlog),
             unsent: Unsent::new(options.keys_in_flight_max),
-            unsent_shedder: Shedder::new(options.sheds_backlog),
+            sheds_backlog: options.sheds_backlog,
+            held_share: 0.0,
             // The rest is enough for an election.
             wait_max: options.deadline * 2 / 3,
         }
     }
 
     pub fn push(&mut self, query: WaitingQuery) {
-        self.latest_arrival = query.arrived_at;
+        self.latest_arrival = query.ranking.arrived_at();
         self.waiting.push_back(query);
     }
 
@@ -120,122 +122,111 @@ impl Admission {
         if let Some(held) = self.unsent.get_mut(ticket) {
             change(&mut held.operation);
             held.begins_by = held.begins_by.min(held.operation.request.ends_by);
-            return;
-        }
-        match self.waiting.back_mut().filter(|it| it.ticket == ticket) {
-            Some(query) => change(query),
-            None => self.turns.change_newest(ticket, |turn| {
-                change(&mut turn.operation);
-                turn.begins_by = turn.begins_by.min(turn.operation.request.ends_by);
-            }),
+        } else if let Some(query) = self.waiting.back_mut().filter(|it| it.ticket == ticket) {
+            change(query);
         }
     }
 
     /// Takes the oldest query if it has waited too long.
     pub fn pop_refused(&mut self, now: Time) -> Option<WaitingQuery> {
-        let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
-        let firsts = [in_line, self.waiting.front()]
-            .map(|first| first.map(|it| (it.arrived_at, self.begins_by(it))));
-        self.shedder.has_shed &= firsts != [None; 2];
-        if firsts[0].is_some_and(|times| self.refuses(now, times)) {
-            return self.turns.take_most_urgent().map(|turn| turn.operation);
-        }
-        self.refuses(now, firsts[1]?).then(|| self.waiting.pop_front()).flatten()
+        self.shedder.has_shed &= !self.waiting.is_empty();
+        let oldest = self.waiting.front()?;
+        let is_refused = self.shedder.sheds(now, oldest.ranking.arrived_at(), self.latest_arrival)
+            || now >= self.begins_by(oldest);
+        self.waiting.pop_front_if(|_| is_refused)
     }
 
     fn begins_by(&self, query: &WaitingQuery) -> Time {
-        query.request.ends_by.min(query.arrived_at + self.wait_max)
+        query.request.ends_by.min(query.ranking.arrived_at() + self.wait_max)
     }
 
-    fn refuses(&mut self, now: Time, (arrived_at, begins_by): (Time, Time)) -> bool {
-        self.shedder.sheds(now, arrived_at, self.latest_arrival) || now >= begins_by
-    }
-
-    /// Takes back an admitted query whose rank is over the cutoff of `cell`. Gives it back if it must be refused.
+    /// Takes back an admitted query whose rank is over the cutoff of `awaited`. Gives those that must be refused.
     pub fn hold(
         &mut self,
         now: Time,
-        query: WaitingQuery,
+        mut query: WaitingQuery,
         targets: Vec<Target>,
-        cell: CellId,
-    ) -> Option<WaitingQuery> {
-        let (ticket, keys, begins_by) =
-            (query.ticket, query.request.keys.len(), self.begins_by(&query));
+        awaited: Target,
+    ) -> Vec<WaitingQuery> {
+        query.ranking.has_waited = true;
+        let (ticket, ranking) = (query.ticket, query.ranking);
+        let (keys, begins_by) = (query.request.keys.len(), self.begins_by(&query));
         self.finish(now, ticket, None);
-        self.unsent.hold(ticket, Held { targets, cell, keys, begins_by, operation: query })
+        self.unsent
+            .hold(ticket, Held { ranking, targets, awaited, keys, begins_by, operation: query })
     }
 
-    /// Ranks those again. The ones that may begin go first among the waiting, and the ones to refuse are given.
-    pub fn rank_held(&mut self, now: Time, cluster: &mut Cluster) -> Vec<WaitingQuery> {
+    /// Releases those of them that may begin, and gives the ones to refuse.
+    pub fn review_held(&mut self, now: Time, cluster: &Cluster) -> Vec<WaitingQuery> {
         let mut refused = Vec::new();
-        while let Some((ticket, oldest)) = self.unsent.oldest()
-            && self.unsent_shedder.sheds(now, oldest.arrived_at, self.latest_arrival)
-        {
-            refused.extend(self.unsent.take(ticket).map(|it| it.operation));
-        }
-        self.unsent_shedder.has_shed &= self.unsent.len() > 0;
-        for (_, rank, held) in self.unsent.draw(now, cluster).into_iter().rev() {
-            let ranking = rank.map(|rank| Ranking::drawn(now, rank, held.targets.len()));
-            match ranking {
-                Some(_) => self.waiting.push_front(WaitingQuery { ranking, ..held.operation }),
-                None => refused.push(held.operation),
+        for due in self.unsent.take_due(now, cluster) {
+            match due {
+                Ok(query) => self.released.push_back(query),
+                Err(query) => refused.push(query),
             }
+        }
+        // They get no spell of a shorter lag, since cutoffs would have to rise to let the younger ones in.
+        let (sheds, latest_arrival) = (self.sheds_backlog, self.latest_arrival);
+        let lags = |arrived_at| sheds && Shedding::shows_overload(latest_arrival - arrived_at);
+        refused.extend(std::iter::from_fn(|| self.unsent.take_oldest_if(lags)));
+        while let Some(oldest) = self.released.front()
+            && (lags(oldest.ranking.arrived_at()) || now >= self.begins_by(oldest))
+        {
+            refused.extend(self.released.pop_front());
         }
         refused
     }
 
-    fn has_room(&mut self) -> bool {
-        self.limit.has_room(self.counted.len(), self.counted_bytes)
+    /// Whether one more operation `has_waited` for a cutoff.
+    pub fn note_wait(&mut self, has_waited: bool) {
+        self.held_share += (f32::from(has_waited) - self.held_share) * SHARE_STEP;
     }
 
-    /// Takes a query whose turn in its cells has come. It then counts as running.
-    pub fn pop_due(&mut self, now: Time) -> Option<WaitingQuery> {
-        let turn =
-            (self.turns.waiting() > 0 && self.has_room()).then(|| self.turns.take_due(now))??;
-        Some(self.count(now, turn.operation))
+    /// Whether so many operations wait for cutoffs that refusing any of them would make room for others.
+    pub fn are_servers_full(&self) -> bool {
+        self.held_share > FULL_SHARE
     }
 
-    /// Takes the oldest of the others if there is room for it. It then counts as running.
+    pub fn is_limit_reached(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Takes the oldest of a kind that has room. It then counts as running.
     pub fn pop_admitted(&mut self, now: Time) -> Option<WaitingQuery> {
-        let query =
-            (!self.waiting.is_empty() && self.has_room()).then(|| self.waiting.pop_front())??;
-        Some(self.count(now, query))
-    }
-
-    pub fn are_all_windows_open(&self, now: Time) -> bool {
-        self.turns.are_all_open(now)
-    }
-
-    /// Whether an admitted query of so many `keys` may visit `cells` now.
-    pub fn try_turn(&mut self, now: Time, ticket: Ticket, cells: &[CellId], keys: usize) -> bool {
-        self.turns.try_begin(now, ticket, cells, weight(keys, cells.len()))
-    }
-
-    /// Takes back one that may not.
-    pub fn line_up(&mut self, now: Time, query: WaitingQuery, cells: Vec<CellId>) {
-        let (ticket, begins_by) = (query.ticket, self.begins_by(&query));
-        let weight = weight(query.request.keys.len(), cells.len());
-        self.finish(now, ticket, None);
-        self.turns.line_up(now, Turn { ticket, begins_by, cells, weight, operation: query });
-    }
-
-    /// A cell's reply to a read of that time has reported a wait.
-    pub fn note_wait(&mut self, now: Time, request: (CellId, Time), waited: Duration, rule: Rule) {
-        let keys = self.counted_bytes / (KEY_BYTES + self.usual_value_bytes);
-        self.turns.observe(now, request, waited, self.counted.len() + keys / KEYS_PER_WEIGHT, rule);
-    }
-
-    fn count(&mut self, now: Time, query: WaitingQuery) -> WaitingQuery {
+        let (running, [bytes, held_bytes]) = (self.counted.len(), self.counted_bytes);
+        let released = self.released.pop_front_if(|_| self.limit.has_room(running, held_bytes));
+        let query = released
+            .or_else(|| self.waiting.pop_front_if(|_| self.limit.has_room(running, bytes)))?;
         let bytes = QUERY_BYTES + query.request.keys.len() * (KEY_BYTES + self.usual_value_bytes);
-        self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
-        self.counted_bytes += bytes;
+        let is_aside = query.ranking.has_waited;
+        self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes, is_aside });
+        self.counted_bytes[usize::from(is_aside)] += bytes;
         self.note_running();
-        query
+        Some(query)
+    }
+
+    /// A query that has just been admitted needs a server with a queue. Says whether such queries have room.
+    pub fn set_aside(&mut self, ticket: Ticket) -> bool {
+        let running = self.counted.len() - 1;
+        let query = self.counted.get_mut(&ticket).expect("it was just admitted");
+        if !query.is_aside
+            && self.released.is_empty()
+            && self.limit.has_room(running, self.counted_bytes[1])
+        {
+            query.is_aside = true;
+            self.counted_bytes =
+                [self.counted_bytes[0] - query.bytes, self.counted_bytes[1] + query.bytes];
+        }
+        query.is_aside
     }
 
     fn note_running(&mut self) {
         let newest_bytes = self.counted.last_key_value().map_or(0, |(_, query)| query.bytes);
-        self.limit.note_running(self.counted.len(), self.counted_bytes, newest_bytes);
+        self.limit.note_running(self.counted.len(), self.counted_bytes.iter().sum(), newest_bytes);
+    }
+
+    fn has_any_waiting(&self) -> bool {
+        !self.waiting.is_empty() || !self.released.is_empty()
     }
 
     /// A running query has no request out, since no server is fit for one.
@@ -245,26 +236,13 @@ impl Admission {
         }
     }
 
-    /// Stops counting late queries, so that they keep no others waiting.
-    /// `sent` gives the query and the cell of each request that is out.
-    pub fn sweep(
-        &mut self,
-        now: Time,
-        late_after: Duration,
-        sent: impl Iterator<Item = (Ticket, CellId)>,
-    ) {
-        let awaited = LazyCell::new(|| BTreeSet::from_iter(sent));
-        self.turns.sweep(now, |ticket, cell| awaited.contains(&(ticket, cell)));
-        self.release_late(now, late_after);
-    }
-
-    /// Stops counting the queries that have run for `age` and been overtaken, or else one.
-    fn release_late(&mut self, now: Time, age: Duration) {
+    /// Stops counting the queries that have run for `age` and been overtaken, or else one, so that they keep no others waiting.
+    pub fn release_late(&mut self, now: Time, age: Duration) {
         while let Some((&ticket, query)) = self.counted.first_key_value()
             && now - query.admitted_at >= age
         {
             if ticket > self.latest_prompt {
-                if self.waiting_queries() == 0 || now - self.probed_at < age {
+                if !self.has_any_waiting() || now - self.probed_at < age {
                     return;
                 }
                 self.probed_at = now;
@@ -275,7 +253,7 @@ impl Admission {
 
     fn stop_counting(&mut self, ticket: Ticket) {
         if let Some(query) = self.counted.remove(&ticket) {
-            self.counted_bytes -= query.bytes;
+            self.counted_bytes[usize::from(query.is_aside)] -= query.bytes;
             self.uncounted.insert(ticket, query);
         }
     }
@@ -283,17 +261,18 @@ impl Admission {
     /// A running query has ended.
     pub fn finish(&mut self, now: Time, ticket: Ticket, sample: Option<Sample>) {
         self.note_running();
-        let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
+        let counted = self.counted.remove(&ticket);
+        counted.iter().for_each(|it| self.counted_bytes[usize::from(it.is_aside)] -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
-        self.turns.finish(ticket, sample.is_some());
-        if let Some(Sample { latency, waited, has_cutoffs, mean_value_bytes }) = sample {
+        if let Some(Sample { latency, waited, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
-            let latency = self.limit.excuse(latency, waited, has_cutoffs);
+            let raises = self.has_any_waiting() && self.limit.met_no_queue(latency);
+            let latency = self.limit.excuse(latency, waited);
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
             }
-            self.limit.observe(now, latency, query.bytes, !self.waiting.is_empty());
+            self.limit.observe(now, latency, query.bytes, raises);
         }
     }
 
@@ -304,12 +283,12 @@ impl Admission {
 
     /// Whether queries have long been waiting, so that any extra request is at the cost of one.
     pub fn is_crowded(&self, now: Time) -> bool {
-        let in_line = self.turns.most_urgent().map(|turn| &turn.operation);
         self.shedder.has_shed
-            || in_line
-                .into_iter()
-                .chain(self.waiting.front())
-                .any(|it| Shedding::is_too_old(now - it.arrived_at))
+            || self.are_servers_full()
+            || self
+                .waiting
+                .front()
+                .is_some_and(|it| Shedding::is_too_old(now - it.ranking.arrived_at()))
     }
 
     pub fn patience(&self, now: Time) -> Duration {
@@ -317,15 +296,10 @@ impl Admission {
     }
 
     pub fn waiting_queries(&self) -> usize {
-        self.waiting.len() + self.turns.waiting() + self.unsent.len()
+        self.waiting.len() + self.unsent.len() + self.released.len()
     }
 
     pub fn limit_bytes(&self) -> usize {
         self.limit.bytes()
     }
-}
-
-/// What a query takes of the window of each of its cells.
-fn weight(keys: usize, cells: usize) -> usize {
-    1 + keys / cells.max(1) / KEYS_PER_WEIGHT
 }

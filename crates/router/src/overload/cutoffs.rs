@@ -1,137 +1,153 @@
 //! What a router has heard of servers' [cutoffs](huddle_wire::cutoff), and the ranks that it gives its work.
 //!
-//! What one server reports limits only the requests to that server.
+//! What one server reports limits only the requests to that server. A router's *belief* follows a falling cutoff at once,
+//! but a rising one only at its highest speed. Without news it soon rises too, until some request tries the server.
 
 use std::time::Duration;
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::ServerId;
 use huddle_wire::cutoff::{Cutoffs, Rank};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-/// A cutoff is believed for this long, and then the server is tried again. Modelled (`journal/cutoffs.md`).
+/// Among many routers, a cutoff is believed for at least this long. Derived: each hears from a server a few times a second.
 const BELIEVED_FOR: Duration = Duration::from_millis(500);
-/// Work that is over a cutoff is ranked again this often. Guessed: two of a server's steps.
-pub(crate) const DRAW_INTERVAL: Duration = Duration::from_millis(20);
-/// A later step is no detour if it is at most this many times as wide as the query was ranked. Guessed: a probe
-/// leaves keys for a few servers.
-const STEP_FACTOR: usize = 4;
-/// Such a step has this part of the query's rank, and again for each wait, so that what has begun is finished. Guessed.
-const HEAD_START: f32 = 0.25;
+/// Fewer than this many believe it for less, in proportion. Their trials cost little, and without them a server idles.
+const ROUTERS_MAX: u32 = 100;
+/// Work that a server has answered counts as this much older, so that what has begun is finished. Guessed.
+const HEAD_START: Duration = Duration::from_millis(250);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct HeardCutoffs {
-    /// Each with the time at which it was heard.
-    by_server: FxHashMap<ServerId, (Cutoffs, Time)>,
-    are_in_use: bool,
+    /// For reads and for commits, unless both are open.
+    by_server: FxHashMap<ServerId, [Belief; 2]>,
     all_open_at: Time,
+    random: SmallRng,
+    /// That of the latest operation.
+    pub latest_arrival: Time,
 }
 
 impl HeardCutoffs {
-    pub fn hear(&mut self, now: Time, server: ServerId, cutoffs: Cutoffs) {
-        self.are_in_use = true;
-        if cutoffs == Cutoffs::OPEN {
-            self.by_server.remove(&server);
-        } else {
-            self.all_open_at = now + BELIEVED_FOR;
-            self.by_server.insert(server, (cutoffs, now));
-        }
+    pub fn new(seed: u64) -> Self {
+        let (by_server, all_open_at, latest_arrival) = Default::default();
+        Self { by_server, all_open_at, latest_arrival, random: SmallRng::seed_from_u64(!seed) }
     }
 
-    /// Whether any server has ever reported one. The older control is then off.
-    pub fn are_in_use(&self) -> bool {
-        self.are_in_use
+    /// For an operation that has just come.
+    pub fn draw_ranking(&mut self, now: Time) -> Ranking {
+        self.latest_arrival = now;
+        Ranking { chance: self.random.random(), arrived_at: now, ..Ranking::default() }
+    }
+
+    /// A reply without any shows that its server has room for everything.
+    pub fn hear(&mut self, now: Time, server: ServerId, cutoffs: Option<Cutoffs>, routers: u32) {
+        if cutoffs.is_none() && self.are_all_open(now) {
+            return;
+        }
+        let heard = cutoffs.unwrap_or(Cutoffs::OPEN);
+        let known =
+            self.by_server.get(&server).map(|it| it.each_ref().map(|it| it.at(now).max(it.tried)));
+        let believed = known.map_or(Cutoffs::OPEN, |[reads, commits]| Cutoffs { reads, commits });
+        if heard == Cutoffs::OPEN && believed == Cutoffs::OPEN {
+            self.by_server.remove(&server);
+            return;
+        }
+        let beliefs = [(heard.reads, believed.reads), (heard.commits, believed.commits)]
+            .map(|(heard, believed)| Belief::new(now, heard, believed, routers));
+        self.all_open_at = beliefs.iter().map(Belief::open_at).fold(self.all_open_at, Time::max);
+        self.by_server.insert(server, beliefs);
+    }
+
+    /// A request has left. If it tries the server, the others wait for its reply.
+    pub fn note_sent(&mut self, now: Time, server: ServerId) {
+        if self.are_all_open(now) {
+            return;
+        }
+        let beliefs = self.by_server.get_mut(&server).into_iter().flatten();
+        for belief in beliefs.filter(|it| it.doubted_at < now && it.at(now) < Rank::LAST) {
+            let (tried, span) = (belief.at(now), belief.doubted_at - belief.heard_at);
+            *belief = Belief {
+                heard_at: now,
+                then: belief.heard.min(tried),
+                tried,
+                doubted_at: now + span,
+                ..*belief
+            };
+            self.all_open_at = self.all_open_at.max(belief.open_at());
+        }
     }
 
     pub fn are_all_open(&self, now: Time) -> bool {
-        now >= self.all_open_at
+        now >= self.all_open_at || self.by_server.is_empty()
     }
 
-    /// They are taken to have risen since, or a router that sends nothing would leave the server idle.
     pub fn of(&self, now: Time, server: ServerId) -> Cutoffs {
-        let heard = self.by_server.get(&server).filter(|it| now - it.1 < BELIEVED_FOR);
-        heard.map_or(Cutoffs::OPEN, |&(cutoffs, at)| cutoffs.risen(now - at))
+        self.by_server.get(&server).map_or(Cutoffs::OPEN, |[reads, commits]| Cutoffs {
+            reads: reads.at(now),
+            commits: commits.at(now),
+        })
     }
 }
 
-/// The rank of one query, through all its steps.
+#[derive(Debug)]
+struct Belief {
+    heard: Rank,
+    heard_at: Time,
+    /// What was believed just afterwards.
+    then: Rank,
+    doubted_at: Time,
+    /// How far it had risen when the server was last tried. Good news goes on from there.
+    tried: Rank,
+}
+
+impl Belief {
+    /// A starved server is left alone for longer.
+    fn new(now: Time, heard: Rank, believed: Rank, routers: u32) -> Self {
+        let longest = BELIEVED_FOR.max(Rank::ONE.wait_for(heard) * 2 / 3);
+        let doubted_at = now + longest * routers.clamp(1, ROUTERS_MAX) / ROUTERS_MAX;
+        Self { heard, heard_at: now, then: heard.min(believed), doubted_at, tried: Rank::FIRST }
+    }
+
+    fn at(&self, now: Time) -> Rank {
+        self.then.risen(now - self.heard_at).min(self.heard.risen(now - self.doubted_at))
+    }
+
+    fn open_at(&self) -> Time {
+        self.doubted_at + Rank::LAST.wait_for(self.then) / Cutoffs::RISE_SPEED_MAX
+    }
+}
+
+/// What one operation's ranks follow from, through all its steps.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Ranking {
-    /// That of its present step.
-    rank: Rank,
-    /// What it was last ranked for as new work. Zero if it is to be ranked so now.
-    width: usize,
-    /// Whether that rank has been admitted, and whether a server has answered since.
-    was_admitted: bool,
-    has_begun: bool,
-    draws_at: Time,
+    chance: u16,
+    arrived_at: Time,
+    pub has_head_start: bool,
+    /// Whether it has had to wait for a cutoff.
+    pub has_waited: bool,
 }
 
 impl Ranking {
-    /// For work that has just drawn this rank.
-    pub fn drawn(now: Time, rank: Rank, width: usize) -> Self {
-        Self { rank, width, draws_at: now + DRAW_INTERVAL, ..Self::default() }
+    pub fn arrived_at(&self) -> Time {
+        self.arrived_at
     }
 
-    pub fn rank(&self) -> Rank {
-        self.rank
+    /// How old it counts as.
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.arrived_at + if self.has_head_start { HEAD_START } else { Duration::ZERO }
     }
 
-    /// Its next step begins another attempt.
-    pub fn forget(&mut self) {
-        self.width = 0;
+    /// That of a step which asks `width` servers.
+    pub fn rank(&self, now: Time, width: usize) -> Rank {
+        let age = if planted::is_on(Bug::RankNeverAges) { Duration::ZERO } else { self.age(now) };
+        self.rank_as_new(width).after(age)
     }
 
-    /// A server has answered one of its requests. Work that has only been refused gets no head start.
-    pub fn note_answer(&mut self) {
-        if self.was_admitted && !std::mem::replace(&mut self.has_begun, true) {
-            self.rank = self.rank.times(HEAD_START);
-        }
-    }
-
-    /// Whether a step may be sent now, which asks `width` servers whose lowest cutoff is this.
-    pub fn admits(&mut self, now: Time, width: usize, cutoff: Rank, random: &mut impl Rng) -> bool {
-        let mut draw = || Rank::new(random.random(), width);
-        if width > self.width * STEP_FACTOR {
-            *self = Self::drawn(now, draw(), width);
-        } else if self.rank > cutoff && now >= self.draws_at {
-            self.rank = if self.has_begun { self.rank.times(HEAD_START) } else { draw() };
-            self.draws_at = now + DRAW_INTERVAL;
-        }
-        self.was_admitted |= self.rank <= cutoff;
-        self.rank <= cutoff
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand::rngs::SmallRng;
-
-    use super::*;
-
-    /// Of a thousand narrow queries that were admitted, how many get a step of `width` under a low cutoff in 80 ms.
-    fn passed(width: usize, before: impl Fn(&mut Ranking)) -> usize {
-        let random = &mut SmallRng::seed_from_u64(1);
-        let passes = |_: &u32| {
-            let mut ranking = Ranking::default();
-            assert!(ranking.admits(Time::ZERO, 1, Rank::LAST, random));
-            before(&mut ranking);
-            let cutoff = Rank::ONE.times(0.01);
-            (1..=4).any(|it| ranking.admits(Time::ZERO + it * DRAW_INTERVAL, width, cutoff, random))
-        };
-        (0..1000).filter(passes).count()
-    }
-
-    #[test]
-    fn what_has_begun_goes_first_unless_it_is_a_detour_or_another_attempt() {
-        assert_eq!(passed(3, Ranking::note_answer), 1000);
-        assert!(passed(1, |_| {}) < 100, "a refused query had a head start");
-        assert!(passed(16, Ranking::note_answer) < 10, "a detour kept its rank");
-        assert!(
-            passed(1, |it| (it.note_answer(), it.forget()).0) < 100,
-            "an attempt kept its rank"
-        );
+    /// That of work which it could do without, and which may take only the room that others leave.
+    pub fn rank_as_new(&self, width: usize) -> Rank {
+        Rank::new(self.chance, width)
     }
 }

@@ -1,9 +1,9 @@
 //! An adaptive concurrency limit: how many bytes running queries may have asked for.
 //!
-//! No server can measure a queue in the network or in this thread. So once a *round* the limit is cut if the median
-//! query's slowest request took longer than the *target*, beyond what its servers' waits explain, and raised
-//! otherwise. The median ignores one slow cell that most
-//! queries don't need. As in TCP's slow start, each query that met no queue also raises it at once,
+//! No server can measure a queue on the replies' way or in this thread. So once a *round* the limit is cut if the median
+//! query's fastest request took longer than the *target*, beyond what its server's wait explains, and raised
+//! otherwise. So a slow cell cuts it only if most
+//! queries need no other. As in TCP's slow start, each query that met no queue also raises it at once,
 //! so a burst waits for only a few round trips.
 //!
 //! The target is a little above the *unloaded* latency, so distant servers or slow disks aren't
@@ -17,9 +17,12 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
-use super::turns::QUEUES_IN_TURN;
-use super::window::{WAIT_JAM, WAIT_NONE};
-
+/// A shorter wait at a server shows no queue. Derived: above the error of their measure.
+const WAIT_NONE: Duration = Duration::from_millis(5);
+/// So long a delay is a jam. Derived: servers refuse reads behind such a backlog.
+const WAIT_JAM: Duration = Duration::from_millis(100);
+/// A read may wait in so many servers' queues in turn. Derived: its server's, a peer's, and the first again.
+const QUEUES_IN_TURN: u32 = 3;
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// The unloaded latency is taken to be this at first. Guessed.
@@ -74,6 +77,8 @@ struct Round {
     latencies: Vec<Duration>,
     /// For the queries that met a queue at a server, their latencies without that wait.
     beside_queues: Vec<Duration>,
+    /// How many of those waited for twice as long as is allowed.
+    long_waits: usize,
     peak_bytes: usize,
     /// Whether more queries ran at once than the fair share allows.
     was_loaded: bool,
@@ -125,22 +130,22 @@ impl Limit {
         self.round.was_loaded |= queries > 2 && bytes - newest_bytes >= BYTES_FAIR;
     }
 
-    /// What is left of a query's `latency` once its servers' wait is allowed for. Windows hold queries back only for the
-    /// cells that they ask first, so a jam counts here too, unless servers have cutoffs.
-    pub fn excuse(&mut self, latency: Duration, waited: Duration, has_cutoffs: bool) -> Duration {
+    /// What is left of a query's `latency` once its servers' wait is allowed for.
+    pub fn excuse(&mut self, latency: Duration, waited: Duration) -> Duration {
         self.pinned.take_if(|_| waited >= QUEUE_DELAY);
         if waited >= WAIT_NONE && self.round.latencies.len() < SAMPLES_MAX {
             self.round.beside_queues.push(latency.saturating_sub(waited));
+            self.round.long_waits += usize::from(waited >= 2 * QUEUE_DELAY);
         }
-        let excused = QUEUES_IN_TURN * if has_cutoffs { waited } else { waited.min(WAIT_JAM / 2) };
-        latency.saturating_sub(excused).max(latency.min(self.unloaded_latency))
+        latency.saturating_sub(QUEUES_IN_TURN * waited).max(latency.min(self.unloaded_latency))
     }
 
-    /// A query of `bytes` has been answered. `latency` is what its slowest request took.
-    pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, others_wait: bool) {
+    /// A query of `bytes` has been answered. `latency` is what its fastest request took. If it `raises` the
+    /// limit, it does so at once.
+    pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, raises: bool) {
         self.lowest_latency = self.lowest_latency.min(latency);
         self.learn_distance(now, latency);
-        if others_wait && self.met_no_queue(latency) {
+        if raises {
             self.bytes = self.bytes_max.min(self.bytes + bytes);
         }
         if self.round.latencies.len() < SAMPLES_MAX {
@@ -163,7 +168,7 @@ impl Limit {
         }
     }
 
-    fn met_no_queue(&self, latency: Duration) -> bool {
+    pub fn met_no_queue(&self, latency: Duration) -> bool {
         latency < self.unloaded_latency + QUEUE_DELAY / 4
     }
 
@@ -197,6 +202,8 @@ impl Limit {
             let lowest = self.bytes - self.bytes / UNUSED_FALL_DIVISOR;
             BYTES_IDLE.max(HEADROOM * round.peak_bytes).clamp(lowest, highest)
         };
+        // Full servers don't cut it. But a higher one would only let more in before their cutoffs have fallen.
+        let bytes = if round.long_waits > middle { bytes.min(self.bytes) } else { bytes };
         let is_jam = median > self.target().max(WAIT_JAM);
         let kept = if is_jam { 0 } else { BYTES_FAIR.min(self.bytes + FAIR_GROWTH_BYTES) };
         self.bytes = bytes.max(kept).clamp(BYTES_MIN, self.bytes_max);

@@ -52,7 +52,7 @@ impl Shedding {
     }
 }
 
-/// Sheds the oldest queries of one of a router's queues.
+/// Sheds the oldest of the queries that wait for room under a router's limit.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shedder {
     /// None if the router's caller sheds its own backlog.

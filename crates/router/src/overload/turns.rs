@@ -1,7 +1,7 @@
-//! Keeps the operations of one kind that run in each cell within its window. The others wait here, unsent.
+//! Bounds the commits that run in each cell. The others wait here, unsent.
 //!
-//! A commit that has been sent must be answered, or its outcome is unknown, and half of a query is of no use. So
-//! an operation begins only when all its cells have room, and one that has waited too long ends unsent.
+//! A commit that has been sent must be answered, or its outcome is unknown. So
+//! one begins only when all its cells have room, and one that has waited too long ends unsent.
 //!
 //! Those that wait for a locked key, or for another cell, must not keep the others waiting. So a late one
 //! stops counting toward a cell that it doesn't wait for, or in which a later one has succeeded. Until then, one more is
@@ -13,13 +13,10 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_wire::CellId;
 
-use super::window::{Rule, Window};
 use crate::Ticket;
 
 /// Guessed: many times what an operation takes.
 const LATE_AFTER: Duration = Duration::from_millis(250);
-/// An operation may wait in so many servers' queues in turn. Derived: its server's, a peer's, and the first again.
-pub(super) const QUEUES_IN_TURN: u32 = 3;
 
 /// An operation that has not begun.
 pub(crate) struct Turn<T> {
@@ -28,17 +25,12 @@ pub(crate) struct Turn<T> {
     pub begins_by: Time,
     /// Those that it asks first.
     pub cells: Vec<CellId>,
-    /// What it takes of each one's window.
-    pub weight: usize,
     pub operation: T,
 }
 
 #[derive(Default)]
 struct Load {
-    window: Window,
     running: usize,
-    /// The latest wait that a server has reported.
-    waited: Duration,
     /// When the latest operation began that has succeeded.
     answered_through: Time,
     youngest_begun: Option<Ticket>,
@@ -48,110 +40,61 @@ struct Load {
 type Place = (Time, Ticket);
 
 pub(crate) struct Turns<T> {
-    /// The bound of an open window.
     running_max: usize,
     loads: BTreeMap<CellId, Load>,
-    /// When each operation began that counts toward a cell, and its weight.
-    counted: BTreeMap<(Ticket, CellId), (Time, usize)>,
+    /// When each operation began that counts toward a cell.
+    counted: BTreeMap<(Ticket, CellId), Time>,
     /// Each waits in the line of one of its cells. No line is empty.
     lines: BTreeMap<CellId, BTreeMap<Place, Turn<T>>>,
-    newest: (CellId, Place),
-    all_open_at: Time,
 }
 
 impl<T> Turns<T> {
     pub fn new(running_max: usize) -> Self {
-        let (loads, counted, lines, all_open_at) = Default::default();
-        let newest = (CellId(0), (Time::ZERO, Ticket(0)));
-        Self { running_max, loads, counted, lines, newest, all_open_at }
-    }
-
-    /// A reply from `cell` has reported a wait. `uncounted` is the most that may run there without a turn.
-    pub fn observe(
-        &mut self,
-        now: Time,
-        (cell, sent_at): (CellId, Time),
-        waited: Duration,
-        uncounted: usize,
-        rule: Rule,
-    ) {
-        let load = self.loads.entry(cell).or_default();
-        let running =
-            if load.window.is_open(now) { load.running.max(uncounted) } else { load.running };
-        load.waited = waited;
-        load.window.observe(now, sent_at, waited, running, rule);
-        if !load.window.is_open(now) {
-            self.all_open_at = self.all_open_at.max(load.window.opens_at());
-        }
-    }
-
-    /// Whether no cell has lately had a queue.
-    pub fn are_all_open(&self, now: Time) -> bool {
-        now >= self.all_open_at
+        let (loads, counted, lines) = Default::default();
+        Self { running_max, loads, counted, lines }
     }
 
     /// Says whether a new operation may begin at once. It then counts as running.
-    pub fn try_begin(
-        &mut self,
-        now: Time,
-        ticket: Ticket,
-        cells: &[CellId],
-        weight: usize,
-    ) -> bool {
-        let may_begin = self.taken_cell(now, cells).is_none();
+    pub fn try_begin(&mut self, now: Time, ticket: Ticket, cells: &[CellId]) -> bool {
+        let may_begin = self.taken_cell(cells).is_none();
         if may_begin {
-            self.count(now, ticket, cells, weight);
+            self.count(now, ticket, cells);
         }
         may_begin
     }
 
     /// Keeps one that may not.
-    pub fn line_up(&mut self, now: Time, turn: Turn<T>) {
-        self.join(self.taken_cell(now, &turn.cells).expect("it couldn't begin"), turn);
+    pub fn line_up(&mut self, turn: Turn<T>) {
+        self.join(self.taken_cell(&turn.cells).expect("it couldn't begin"), turn);
     }
 
-    fn taken_cell(&self, now: Time, cells: &[CellId]) -> Option<CellId> {
-        cells
-            .iter()
-            .copied()
-            .find(|&cell| self.is_full(now, cell) || self.lines.contains_key(&cell))
+    fn taken_cell(&self, cells: &[CellId]) -> Option<CellId> {
+        cells.iter().copied().find(|&cell| self.is_full(cell) || self.lines.contains_key(&cell))
     }
 
     fn join(&mut self, cell: CellId, turn: Turn<T>) {
-        self.newest = (cell, (turn.begins_by, turn.ticket));
-        self.lines.entry(cell).or_default().insert(self.newest.1, turn);
+        self.lines.entry(cell).or_default().insert((turn.begins_by, turn.ticket), turn);
     }
 
-    fn count(&mut self, now: Time, ticket: Ticket, cells: &[CellId], weight: usize) {
+    fn count(&mut self, now: Time, ticket: Ticket, cells: &[CellId]) {
         for &cell in cells {
             let load = self.loads.entry(cell).or_default();
-            load.running += weight;
+            load.running += 1;
             load.youngest_begun = load.youngest_begun.max(Some(ticket));
-            self.counted.insert((ticket, cell), (now, weight));
+            self.counted.insert((ticket, cell), now);
         }
     }
 
-    fn is_full(&self, now: Time, cell: CellId) -> bool {
-        self.loads.get(&cell).is_some_and(|load| load.is_full(now, self.running_max))
+    fn is_full(&self, cell: CellId) -> bool {
+        self.loads.get(&cell).is_some_and(|load| load.running >= self.running_max)
     }
 
     /// Many busy cells never have room at once, so one that has let a younger operation pass holds this one up no longer.
-    fn full_cell(&self, now: Time, turn: &Turn<T>) -> Option<CellId> {
+    fn full_cell(&self, turn: &Turn<T>) -> Option<CellId> {
         let holds_up = |cell: &CellId| {
-            self.is_full(now, *cell) && self.loads[cell].youngest_begun < Some(turn.ticket)
+            self.is_full(*cell) && self.loads[cell].youngest_begun < Some(turn.ticket)
         };
         turn.cells.iter().copied().find(holds_up)
-    }
-
-    fn heads(&self) -> impl Iterator<Item = (CellId, &Turn<T>)> {
-        self.lines.iter().filter_map(|(&cell, line)| Some((cell, line.first_key_value()?.1)))
-    }
-
-    /// The line whose head is the most urgent of those that `is_fit`.
-    fn first_line(&self, is_fit: impl Fn(CellId, &Turn<T>) -> bool) -> Option<(CellId, &Turn<T>)> {
-        self.heads()
-            .filter(|&(cell, turn)| is_fit(cell, turn))
-            .min_by_key(|(_, it)| (it.begins_by, it.ticket))
     }
 
     fn pop(&mut self, cell: CellId) -> Option<Turn<T>> {
@@ -165,34 +108,21 @@ impl<T> Turns<T> {
 
     /// Takes one that may now begin, or is too late to.
     pub fn take_due(&mut self, now: Time) -> Option<Turn<T>> {
-        let (cell, _) = self.first_line(|cell, turn| {
-            now > turn.begins_by || !self.is_full(now, cell) && self.full_cell(now, turn).is_none()
-        })?;
+        let heads = self.lines.iter().filter_map(|(&cell, it)| Some((it.first_key_value()?, cell)));
+        let due = heads.filter(|&((_, turn), cell)| {
+            now > turn.begins_by || !self.is_full(cell) && self.full_cell(turn).is_none()
+        });
+        let (_, cell) = due.min_by_key(|&((place, _), _)| place)?;
         let turn = self.pop(cell)?;
         if now <= turn.begins_by {
-            self.count(now, turn.ticket, &turn.cells, turn.weight);
+            self.count(now, turn.ticket, &turn.cells);
         }
         Some(turn)
     }
 
-    pub fn most_urgent(&self) -> Option<&Turn<T>> {
-        self.first_line(|_, _| true).map(|(_, turn)| turn)
-    }
-
-    /// Takes that one, which must not begin.
-    pub fn take_most_urgent(&mut self) -> Option<Turn<T>> {
-        self.pop(self.first_line(|_, _| true)?.0)
-    }
-
-    /// Changes the one that was last to join a line, if it has this ticket.
-    pub fn change_newest(&mut self, ticket: Ticket, change: impl FnOnce(&mut Turn<T>)) {
-        let (cell, place) = self.newest;
-        if place.1 == ticket
-            && let Some(mut turn) = self.lines.get_mut(&cell).and_then(|line| line.remove(&place))
-        {
-            change(&mut turn);
-            self.join(cell, turn);
-        }
+    /// Takes one that waits, and must not begin.
+    pub fn take_any(&mut self) -> Option<Turn<T>> {
+        self.pop(*self.lines.first_key_value()?.0)
     }
 
     pub fn waiting(&self) -> usize {
@@ -201,9 +131,9 @@ impl<T> Turns<T> {
 
     pub fn finish(&mut self, ticket: Ticket, has_succeeded: bool) {
         let own = (ticket, CellId(0))..=(ticket, CellId(u16::MAX));
-        for ((_, cell), (began_at, weight)) in self.counted.extract_if(own, |_, _| true) {
+        for ((_, cell), began_at) in self.counted.extract_if(own, |_, _| true) {
             let load = self.loads.entry(cell).or_default();
-            load.running -= weight;
+            load.running -= 1;
             if has_succeeded {
                 load.answered_through = load.answered_through.max(began_at);
             }
@@ -216,32 +146,25 @@ impl<T> Turns<T> {
         if self.lines.is_empty() {
             return;
         }
-        for cell in Vec::from_iter(self.lines.keys().copied().filter(|&it| !self.is_full(now, it)))
-        {
+        for cell in Vec::from_iter(self.lines.keys().copied().filter(|&it| !self.is_full(it))) {
             while let Some((_, head)) = self.lines.get(&cell).and_then(BTreeMap::first_key_value)
-                && let Some(other) = self.full_cell(now, head)
+                && let Some(other) = self.full_cell(head)
                 && let Some(turn) = self.pop(cell)
             {
                 self.join(other, turn);
             }
         }
-        self.counted.retain(|&(ticket, cell), &mut (began_at, weight)| {
+        self.counted.retain(|&(ticket, cell), &mut began_at| {
             let load = self.loads.entry(cell).or_default();
-            let is_released = now - began_at >= LATE_AFTER + QUEUES_IN_TURN * load.waited
+            let is_released = now - began_at >= LATE_AFTER
                 && (began_at < load.answered_through
-                    || load.is_full(now, self.running_max)
+                    || load.running >= self.running_max
                     || !awaits(ticket, cell));
             if is_released {
-                load.running -= weight;
+                load.running -= 1;
             }
             !is_released
         });
-    }
-}
-
-impl Load {
-    fn is_full(&self, now: Time, running_max: usize) -> bool {
-        self.running >= running_max || !self.window.has_room(now, self.running)
     }
 }
 
@@ -256,14 +179,13 @@ mod tests {
             ticket: Ticket(ticket),
             begins_by: Time::NEVER,
             cells,
-            weight: 1,
             operation: (),
         };
         let cell = |number: u64| CellId(number as u16 % 4);
         let mut running = [0, 1, 2, 3].map(Ticket);
-        assert!(running.iter().all(|&it| turns.try_begin(now, it, &[cell(it.0)], 1)));
-        turns.line_up(now, turn(4, (0..4).map(cell).collect()));
-        (5..100).for_each(|ticket| turns.line_up(now, turn(ticket, vec![cell(ticket)])));
+        assert!(running.iter().all(|&it| turns.try_begin(now, it, &[cell(it.0)])));
+        turns.line_up(turn(4, (0..4).map(cell).collect()));
+        (5..100).for_each(|ticket| turns.line_up(turn(ticket, vec![cell(ticket)])));
         let has_begun = (0..8).any(|step| {
             turns.finish(running[step % 4], true);
             turns.sweep(now, |_, _| true);

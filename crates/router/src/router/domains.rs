@@ -28,7 +28,7 @@ impl Router {
         let domain_of = |id| map.server(id).map(|it| &it.domain).filter(|it| !it.is_empty());
         let Some(domain) = domain_of(server) else { return };
         let inside = found.iter().filter(|&&it| domain_of(it) == Some(domain));
-        if inside.count() < SILENT_SERVERS || cluster.is_starved(now) {
+        if inside.count() < SILENT_SERVERS {
             return;
         }
         probe::hit("router: a domain was doubted");

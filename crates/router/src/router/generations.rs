@@ -34,7 +34,9 @@ impl Router {
             }
             self.end(now, ticket, operation);
         }
-        while let Some(turn) = self.turns.take_most_urgent() {
+        while let Some(turn) =
+            self.turns.take_any().or_else(|| self.unsent.take_oldest_if(|_| true))
+        {
             self.end(now, turn.ticket, turn.operation);
         }
         self.held = Default::default();

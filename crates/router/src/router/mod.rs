@@ -29,10 +29,8 @@ use crate::{Counters, Options, Output, Ticket};
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
-/// While all servers are slow, it is one part in this many of the patience with them, up to this. The router
-/// may share their cores. Guessed.
-const SWEEPS_PER_PATIENCE: u32 = 4;
-const SWEEP_INTERVAL_MAX: Duration = Duration::from_millis(50);
+/// A router that hasn't advanced for longer than this, though it has operations, was paused. Guessed.
+const PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// The most commits that run in one cell. Guessed: even a slow cell answers so many in the last third of a deadline.
 const COMMITS_MAX: usize = 1024;
@@ -161,22 +159,16 @@ impl Router {
         let sweeping = self.sweep_at <= now;
         if sweeping {
             self.shared.outages.note_sweep(now);
-            self.shared.in_flight.patience = self.shared.cluster.patience(now);
-            self.shared.cluster.has_queues = !(self.admission.are_all_windows_open(now)
-                && self.turns.are_all_open(now)
-                && self.shared.cluster.cutoffs.are_all_open(now));
+            self.shared.cluster.has_queues = self.admission.are_servers_full();
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
             if !self.woke_late {
                 self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
-                let in_flight = &self.shared.in_flight;
-                let sent =
-                    in_flight.older_than(now, Duration::ZERO).map(|(_, it)| (it.ticket, it.cell));
-                self.admission.sweep(now, in_flight.read_timeout(), sent);
+                self.admission.release_late(now, self.shared.in_flight.read_timeout());
                 self.turns.sweep(now, |ticket, cell| {
- matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(cell))
+matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(cell))
  });
             }
             self.shared.guard.sweep();
@@ -205,9 +197,7 @@ impl Router {
                 && self.admission.waiting_queries() + self.turns.waiting() + self.unsent.len() == 0
                 && !self.shared.write_windows.has_sent()
                 && self.shared.closings.is_empty();
-            let interval = (self.shared.in_flight.patience / SWEEPS_PER_PATIENCE)
-                .clamp(SWEEP_INTERVAL, SWEEP_INTERVAL_MAX);
-            self.sweep_at = if idle { Time::NEVER } else { now + interval };
+            self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
         }
         let has_errands = self.shared.leave_errands();
         match &mut self.background {
@@ -219,7 +209,7 @@ impl Router {
 
     fn make_up_for_pause(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.advanced_at, now);
-        if gap > 2 * SWEEP_INTERVAL_MAX {
+        if gap > PAUSE_MIN {
             for operation in self.operations.values_mut() {
                 if let Operation::Commit(commit) = operation {
                     commit.note_pause(now, gap, &self.shared);
@@ -293,7 +283,8 @@ impl Router {
         self.shared.guard.end(ticket);
         self.held.forget(ticket);
         if let Operation::Query(query) = &operation {
-            self.admission.finish(now, ticket, query.sample(&self.shared));
+            self.admission.finish(now, ticket, query.sample());
+            self.admission.note_wait(query.ranking.has_waited);
         }
         let output = operation.end(now, &mut self.shared);
         if let Output::Committed(_, result, _) = &output {
@@ -344,6 +335,11 @@ impl Router {
         self.shared.value_bytes
     }
 
+    /// As in [`Counters::is_full`].
+    pub fn is_full(&self) -> bool {
+        self.admission.is_limit_reached() || self.admission.are_servers_full()
+    }
+
     /// The newest map seen.
     pub fn map(&self) -> &Arc<Map> {
         self.shared.cluster.map()
@@ -354,7 +350,7 @@ impl Router {
         let mut counters = Counters {
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
-            servers_have_queues: self.shared.cluster.has_queues,
+            is_full: self.is_full(),
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
         };

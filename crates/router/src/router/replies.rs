@@ -3,8 +3,6 @@
 //! Each first corrects what the router believes of the server and of its cell's leader, and then
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
-use std::time::Duration;
-
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::data::{COLD_BIT, Refusal, Reply, ReplyBody};
@@ -15,9 +13,7 @@ use super::Router;
 use super::sweep::SIGN_OF_LIFE;
 use crate::fresh::user_news::HUMOURED_FOR;
 use crate::health::in_flight::{Purpose, SentRequest};
-use crate::health::server::Link;
 use crate::operation::{Failure, Operation};
-use crate::overload::{Rule, WAIT_JAM};
 use crate::shared::Shared;
 use crate::{Port, Ticket};
 
@@ -26,9 +22,6 @@ impl Router {
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
         let cluster = &mut self.shared.cluster;
         if port == Port::Data {
-            if let Link::Opening { since } = cluster.server(server).link {
-                cluster.note_answer(now, since, server);
-            }
             cluster.server(server).opened();
             self.sweep_at = now;
         } else if let Some(background) = &mut self.background {
@@ -100,7 +93,7 @@ impl Router {
         if common.enrolment.note_floor(reply.floor) {
             common.background.wake();
         }
-        reply.cutoffs.into_iter().for_each(|it| cluster.cutoffs.hear(now, server, it));
+        cluster.cutoffs.hear(now, server, reply.cutoffs, cluster.routers());
         if reply.body == ReplyBody::Refused(Refusal::OverCutoff) {
             return self.handle_over_cutoff(now, server, reply.id);
         }
@@ -110,20 +103,6 @@ impl Router {
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };
-        if sent.is_read() {
-            cluster.note_answer(now, sent.sent_at, server);
-        }
-        let mut waited = reply.waited().min(now - sent.sent_at);
-        cluster.note_wait(now, server, sent.sent_at, waited);
-        if matches!(reply.body, ReplyBody::Refused(Refusal::Overloaded)) {
-            waited = waited.max(WAIT_JAM);
-        }
-        let request = (sent.cell, sent.sent_at);
-        match sent.is_read() {
-            _ if cluster.cutoffs.are_in_use() => {}
-            true => self.admission.note_wait(now, request, waited, Rule::QUERIES),
-            false => self.turns.observe(now, request, waited, 0, Rule::COMMITS),
-        }
         if let ReplyBody::Refused(Refusal::HasUsers { map_version }) = reply.body {
             common.user_news.hear(map_version);
             if map_version <= cluster.map().version && !common.user_news.are_ignored() {
@@ -155,7 +134,6 @@ impl Router {
                 cluster.server(server).note_refused_read();
             }
             if sent.is_read() && refusal == Refusal::Overloaded {
-                cluster.note_refusal(server);
                 self.shared.holders.note_overloaded(now, server);
                 self.admission.note_overloaded_server(now);
             }
@@ -209,10 +187,11 @@ impl Router {
         if sent.is_read() {
             let (cluster, latency) = (&mut self.shared.cluster, now - sent.sent_at);
             self.shared.in_flight.measure(latency);
-            let patience = self.shared.in_flight.patience.max(self.admission.patience(now));
+            let patience = self.admission.patience(now);
             let was_slow =
                 cluster.median_latency.observe(latency, sent.positions.len()) && latency > patience;
             let server = cluster.server(server);
+            server.latency = Some((latency, now));
             server.slowness.record_reply(now, sent.sent_at, was_slow);
             self.shared.holders.note_reply(sent.server, server, latency);
             server.served_read();
@@ -238,6 +217,7 @@ impl Router {
             && let Some(Operation::Query(query)) = self.operations.get_mut(&sent.ticket)
         {
             probe::hit("router: a read was over its server's cutoff");
+            self.shared.cluster.server(server).latency = Some((now - sent.sent_at, now));
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);
             query.handle_over_cutoff(id, &sent, &self.shared);
@@ -305,9 +285,7 @@ impl Router {
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);
             operation.handle_failure(now, id, &sent, failure, &mut self.shared);
-            if let (Operation::Query(query), Failure::Refused) = (operation, failure)
-                && self.shared.holders.must_wait(Duration::ZERO)
-            {
+            if let (Operation::Query(query), Failure::Refused) = (operation, failure) {
                 query.return_to_holder(&sent, &self.shared);
             }
         }

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::{Commit, Lock};
+use huddle_wire::cutoff::Rank;
 use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
 use super::{Router, SWEEP_INTERVAL};
 use crate::health::cluster::Target;
 use crate::operation::{Committing, Listing, Locking, Operation, Query};
-use crate::overload::{Held, Ranking, Turn, WaitingQuery};
+use crate::overload::{Held, Turn, WaitingQuery};
 use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Terms, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
@@ -37,13 +38,8 @@ impl Router {
         if self.map().places_by_tag {
             keyspace::mark_tags(&mut request.keys);
         }
-        self.admission.push(WaitingQuery {
-            ticket,
-            arrived_at: now,
-            request,
-            is_hasty: false,
-            ranking: None,
-        });
+        let ranking = self.shared.cluster.cutoffs.draw_ranking(now);
+        self.admission.push(WaitingQuery { ticket, request, is_hasty: false, ranking });
         self.begin_waiting_queries(now);
         Ok(ticket)
     }
@@ -98,64 +94,43 @@ impl Router {
 
     /// Refuses the queries that have waited too long, and begins those for which there is room.
     pub(super) fn begin_waiting_queries(&mut self, now: Time) {
-        for query in self.admission.rank_held(now, &mut self.shared.cluster) {
+        for query in self.admission.review_held(now, &self.shared.cluster) {
             probe::hit("router: refused a query that stayed over a cutoff");
-            self.refuse(query.ticket, query.request.keys.len());
+            self.refuse(query);
         }
         while let Some(query) = self.admission.pop_refused(now) {
             probe::hit("router: refused a query that had waited");
-            self.refuse(query.ticket, query.request.keys.len());
-        }
-        while let Some(waiting) = self.admission.pop_due(now) {
-            self.begin_query(now, waiting, false);
+            self.refuse(query);
         }
         while let Some(waiting) = self.admission.pop_admitted(now) {
-            self.begin_query(now, waiting, !self.admission.are_all_windows_open(now));
+            self.begin_query(now, waiting);
         }
     }
 
-    /// Only its plan shows which cells a query needs. If it must wait for one, it is planned again later.
-    fn begin_query(&mut self, now: Time, waiting: WaitingQuery, needs_turn: bool) {
-        let WaitingQuery { ticket, arrived_at, request, is_hasty, ranking } = waiting;
+    /// Only its plan shows which servers a query needs. If it must wait for one, it is planned again later.
+    fn begin_query(&mut self, now: Time, waiting: WaitingQuery) {
+        let WaitingQuery { ticket, request, is_hasty, ranking } = waiting;
         let (shared, ends_by) = (&mut self.shared, request.ends_by);
-        if !shared.cluster.admits_query(now) {
-            probe::hit("router: refused a query, for the sake of starved servers");
-            self.admission.finish(now, ticket, None);
-            return self.refuse(ticket, request.keys.len());
-        }
         let mut query = Query::new(now, ticket, request, shared);
-        if let Some(ranking) = ranking {
-            query.set_ranking(ranking);
-        } else if !shared.cluster.cutoffs.are_all_open(now) {
+        query.ranking = ranking;
+        if !shared.cluster.cutoffs.are_all_open(now) {
             let targets = query.first_targets(now, shared);
-            match shared.cluster.draw_rank(now, &targets) {
-                Ok(rank) => query.set_ranking(Ranking::drawn(now, rank, targets.len())),
-                Err(cell) => {
-                    probe::hit("router: a query waits for a cutoff");
-                    let request = QueryRequest { ends_by, ..query.put_off(shared) };
-                    let waiting = WaitingQuery { ticket, arrived_at, request, is_hasty, ranking };
-                    if let Some(refused) = self.admission.hold(now, waiting, targets, cell) {
-                        self.refuse(ticket, refused.request.keys.len());
-                    }
-                    self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
-                    return;
-                }
-            }
-        } else if needs_turn {
-            let cells = query.first_cells(now, shared);
-            if !self.admission.try_turn(now, ticket, &cells, query.len()) {
-                probe::hit("router: a query waits for a cell's window");
+            let rank = ranking.rank(now, targets.len());
+            if let Some((wait, awaited)) = shared.cluster.longest_wait(now, Rank::LAST, &targets)
+                && (rank > Rank::LAST.after(wait) || !self.admission.set_aside(ticket))
+            {
+                probe::hit("router: a query waits for a cutoff");
+                shared.counters.held_by_cutoffs += u64::from(!ranking.has_waited);
                 let request = QueryRequest { ends_by, ..query.put_off(shared) };
-                self.admission.line_up(
-                    now,
-                    WaitingQuery { ticket, arrived_at, request, is_hasty, ranking },
-                    cells,
-                );
+                let waiting = WaitingQuery { ticket, request, is_hasty, ranking };
+                for refused in self.admission.hold(now, waiting, targets, awaited) {
+                    self.refuse(refused);
+                }
                 self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
                 return;
             }
         }
-        query.backdate(arrived_at, shared);
+        query.backdate(ranking.arrived_at(), shared);
         self.begin(now, ticket, Operation::Query(query.into()));
         self.end_by(ticket, ends_by);
         if is_hasty {
@@ -163,8 +138,9 @@ impl Router {
         }
     }
 
-    fn refuse(&mut self, ticket: Ticket, keys: usize) {
-        self.keys_in_flight -= keys;
+    fn refuse(&mut self, WaitingQuery { ticket, request, ranking, .. }: WaitingQuery) {
+        self.keys_in_flight -= request.keys.len();
+        self.admission.note_wait(ranking.has_waited);
         self.shared.counters.overloaded += 1;
         self.shared.cluster.outputs.push_back(Output::Refused(ticket));
     }
@@ -193,50 +169,40 @@ impl Router {
         let ticket = self.take_ticket(commit.len(), is_full || self.shared.closings.is_full())?;
         self.write_bytes = bytes;
         let (begins_by, cells) = (commit.begins_by(), commit.cells());
-        let turn = Turn {
-            ticket,
-            begins_by,
-            cells,
-            weight: 1,
-            operation: Operation::Commit(commit.into()),
-        };
-        match self.shared.cluster.cutoffs.are_all_open(now) {
-            true => self.seek_turn(now, turn),
-            false => self.rank_commit(now, turn),
-        }
+        let turn = Turn { ticket, begins_by, cells, operation: Operation::Commit(commit.into()) };
+        self.rank_commit(now, turn);
         Ok(ticket)
     }
 
     fn rank_commit(&mut self, now: Time, turn: Turn<Operation>) {
         let targets = Vec::from_iter(turn.cells.iter().copied().map(Target::Log));
-        let Err(cell) = self.shared.cluster.draw_rank(now, &targets) else {
-            return self.seek_turn(now, turn);
-        };
+        let ranking = self.shared.cluster.cutoffs.draw_ranking(now);
+        let rank = ranking.rank(now, targets.len());
+        let wait = self.shared.cluster.longest_wait(now, rank, &targets);
+        self.admission.note_wait(wait.is_some());
+        let Some((_, awaited)) = wait else { return self.seek_turn(now, turn) };
         probe::hit("router: a commit waits for a cutoff");
-        let Turn { ticket, begins_by, .. } = turn;
-        let held = Held { targets, cell, keys: turn.operation.len(), begins_by, operation: turn };
-        if let Some(turn) = self.unsent.hold(ticket, held) {
-            self.end(now, ticket, turn.operation);
+        self.shared.counters.held_by_cutoffs += 1;
+        let (ticket, begins_by, keys) = (turn.ticket, turn.begins_by, turn.operation.len());
+        let held = Held { ranking, targets, awaited, keys, begins_by, operation: turn };
+        for turn in self.unsent.hold(ticket, held) {
+            self.end(now, turn.ticket, turn.operation);
         }
         self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
     }
 
     fn seek_turn(&mut self, now: Time, turn: Turn<Operation>) {
-        match now > turn.begins_by
-            || self.turns.try_begin(now, turn.ticket, &turn.cells, turn.weight)
-        {
+        match now > turn.begins_by || self.turns.try_begin(now, turn.ticket, &turn.cells) {
             true => self.take_turn(now, turn),
-            false => self.turns.line_up(now, turn),
+            false => self.turns.line_up(turn),
         }
     }
 
     pub(super) fn begin_waiting_commits(&mut self, now: Time) {
-        for (ticket, rank, Held { operation: turn, .. }) in
-            self.unsent.draw(now, &mut self.shared.cluster)
-        {
-            match rank {
-                Some(_) => self.seek_turn(now, turn),
-                None => self.end(now, ticket, turn.operation),
+        for due in self.unsent.take_due(now, &self.shared.cluster) {
+            match due {
+                Ok(turn) => self.seek_turn(now, turn),
+                Err(turn) => self.end(now, turn.ticket, turn.operation),
             }
         }
         while let Some(turn) = self.turns.take_due(now) {

@@ -9,7 +9,7 @@ use huddle_wire::data::{Read, RequestBody};
 use super::Router;
 use crate::health::in_flight::Purpose;
 use crate::health::silence::REPORTED_SILENCE;
-use crate::operation::Failure;
+use crate::operation::{Failure, Operation};
 use crate::shared::Shared;
 use crate::{Output, Port};
 
@@ -22,9 +22,6 @@ const ASK_AFTER: Duration = Duration::from_secs(1);
 /// While queries wait for their turn, a hedge costs the budget this many requests. Measured
 /// (`journal/overload.md`).
 const CROWDED_HEDGE_PRICE: usize = 8;
-/// Starved servers may be silent for this many deadlines, since new connections would only add to
-/// their work. Guessed.
-const STARVED_PATIENCE: u32 = 4;
 /// The id with which a leader is asked for a sign of life. No request in flight has it.
 pub(super) const SIGN_OF_LIFE: RequestId = RequestId(0);
 
@@ -39,11 +36,9 @@ impl Router {
             if let Some(sent) = self.shared.in_flight.get(id)
                 && let Some(operation) = self.operations.get_mut(&sent.ticket)
             {
-                let (holders, cluster) = (&self.shared.holders, &mut self.shared.cluster);
-                let silence = now - sent.sent_at.max(cluster.server(sent.server).heard_at());
-                if matches!(sent.purpose, Purpose::Read { borrows: true, .. })
-                    && holders.must_wait(silence)
-                    && cluster.silent_in_one_domain.is_empty()
+                if let (Purpose::Read { borrows: true, .. }, Operation::Query(query)) =
+                    (&sent.purpose, &*operation)
+                    && query.waits_for_holder(now, sent, &self.shared.holders, &self.shared.cluster)
                 {
                     awaited.extend(self.unhedged.pop_front());
                     continue;
@@ -63,7 +58,7 @@ impl Router {
     fn note_late_requests(&mut self, now: Time) {
         let Shared { cluster, in_flight, holders, .. } = &mut self.shared;
         let mut silent = Vec::new();
-        for id in in_flight.newly_late(now, |server| cluster.server(server).progressed_at) {
+        for id in in_flight.newly_late(now, cluster) {
             let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
             if cluster.server(sent.server).heard_at() <= sent.sent_at {
@@ -71,7 +66,7 @@ impl Router {
                 // stalled.
                 if sent.is_read() {
                     cluster.server(sent.server).stall(now);
-                    cluster.server(sent.server).missed_read = true;
+                    cluster.server(sent.server).missed_read.get_or_insert(sent.sent_at);
                     silent.extend(
                         matches!(sent.purpose, Purpose::Read { .. }).then_some(sent.server),
                     );
@@ -99,7 +94,9 @@ impl Router {
             let (cell, server) = (sent.cell, sent.server);
             let leader = cluster.leader(cell);
             let silent_since = cluster.server(server).heard_at().max(sent.sent_at);
-            if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
+            let is_silent =
+                now - silent_since >= REPORTED_SILENCE.max(2 * cluster.patience(now, cell));
+            if leader == Some(server) && is_silent {
                 cluster.silences.miss(now, cell, server, silent_since);
                 cluster.suspect_leader(cell);
                 let is_in_doubt = !sent.is_read() && now - silent_since >= ASK_AFTER;
@@ -123,9 +120,7 @@ impl Router {
     /// Forgets requests that have outlived their deadline, and closes a connection that has been
     /// silent all that time.
     pub(super) fn abandon_old_requests(&mut self, now: Time) {
-        let factor = if self.shared.cluster.is_starved(now) { STARVED_PATIENCE } else { 1 };
-        let timeout =
-            self.shared.options.deadline.max(Duration::from_secs(1)).saturating_mul(factor);
+        let timeout = self.shared.options.deadline.max(Duration::from_secs(1));
         while let Some((id, sent)) = self.shared.in_flight.oldest()
             && now - sent.sent_at > timeout
         {

@@ -12,6 +12,7 @@ use huddle_wire::signs::SignKind;
 use huddle_wire::snapshot::Age;
 use huddle_wire::{CellId, ServerId};
 
+use crate::cutoffs::{cut, delaying};
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::{assert_whole, reading};
 
@@ -212,17 +213,21 @@ fn while_a_queue_holds_queries_back_a_busy_holders_reads_are_not_scattered() {
 }
 
 #[test]
-fn a_crowd_goes_round_a_slow_holder_only_within_a_budget_but_always_round_a_silent_one() {
+fn a_slow_holder_is_passed_over_only_while_its_owners_have_room_but_a_silent_one_always() {
     let (mut cluster, set) = bundled();
     cluster.notify(CellId(0), Notice::Subscribers(400));
     let others = keys("b", 3);
     cluster.put(&others, None);
     cluster.delays.insert(HOLDER, millis(150));
+    assert!((0..20).map(|_| fanout(&mut cluster, &set)).last() > Some(1));
+    cut(&mut cluster, (0..CELLS).flat_map(|it| seats(CellId(it))), delaying(200));
     let mut visits = || fanout(&mut cluster, &set) + fanout(&mut cluster, &others);
     let visits: u32 = (0..400).map(|_| visits()).sum();
     assert!(visits < 400 * 4 * 2, "{visits} visits");
 
     cluster.paused.insert(HOLDER);
+    assert!(fanout(&mut cluster, &set) > 1);
+    cluster.cutoffs.clear();
     let began = cluster.now;
     assert!((0..50).all(|_| fanout(&mut cluster, &set) > 1));
     assert!(cluster.now - began < millis(600), "{:?}", cluster.now - began);

@@ -5,8 +5,10 @@ use std::time::Duration;
 use huddle_commands::changes::Change;
 use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::cutoff::Rank;
 use huddle_wire::{CellId, ServerId};
 
+use crate::cutoffs::{cut, delaying};
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::overload::stream;
 
@@ -45,14 +47,19 @@ fn a_router_asks_little_of_a_starved_cluster_and_everything_once_that_has_recove
     for (cells, keys_each) in [(CELLS, 100), (CELLS, 10), (16, 100)] {
         let mut cluster = crowd_on(cells);
         offer(&mut cluster, keys_each, 5);
-        cluster.delays.extend(all_servers().map(|it| (it, Duration::from_secs(2))));
+        cluster.queues.extend(all_servers().map(|it| (it, Duration::from_secs(2))));
+        cut(&mut cluster, all_servers(), Rank::FIRST);
         offer(&mut cluster, keys_each, 20);
         offer(&mut cluster, keys_each, 30);
         let requests = cluster.requests.len();
-        assert!(requests < 30 * 20, "{requests} requests in 30 s");
+        assert!(
+            requests < 30 * 20,
+            "{requests} requests in 30 s, of {keys_each} keys on {cells} cells"
+        );
 
-        cluster.delays.clear();
-        offer(&mut cluster, keys_each, 30);
+        cluster.queues.clear();
+        cluster.cutoffs.clear();
+        offer(&mut cluster, keys_each, 4);
         assert_eq!(offer(&mut cluster, keys_each, 10), 0);
     }
 }
@@ -69,14 +76,17 @@ pub fn flood(cluster: &mut FakeCluster, delay_millis: u64, seconds: usize) -> us
 }
 
 #[test]
-fn after_a_jam_it_keeps_the_queue_short_and_is_back_within_five_seconds() {
+fn in_a_jam_it_sends_little_and_is_back_within_three_seconds() {
     let mut cluster = crowd_on(16);
     assert_eq!(flood(&mut cluster, 0, 1), 0);
+    cut(&mut cluster, all_servers(), delaying(2500));
     flood(&mut cluster, 300, 2);
     let hedges = cluster.router.counters().hedges;
-    assert!(flood(&mut cluster, 150, 10) > 950);
+    let refused = flood(&mut cluster, 150, 10);
+    assert!(refused > 950, "{refused} were refused");
     assert_eq!(cluster.router.counters().hedges, hedges, "no server is later than the others");
-    flood(&mut cluster, 0, 5);
+    cluster.cutoffs.clear();
+    flood(&mut cluster, 0, 3);
     assert_eq!(flood(&mut cluster, 0, 2), 0);
 }
 
@@ -85,7 +95,7 @@ fn a_jam_is_noticed_though_most_servers_are_far_less_late() {
     let mut cluster = crowd_on(16);
     flood(&mut cluster, 0, 1);
     let delay = |server: ServerId| millis(if server.0 < 12 { 400 } else { 80 });
-    cluster.delays.extend(all_servers().map(|it| (it, delay(it))));
+    cluster.queues.extend(all_servers().map(|it| (it, delay(it))));
     stream(&mut cluster, &keys("key", 100), 1, 1500);
     assert!(cluster.refused.len() > 1000, "{} were refused", cluster.refused.len());
 }
@@ -94,8 +104,8 @@ fn a_jam_is_noticed_though_most_servers_are_far_less_late() {
 fn it_refuses_nothing_for_distance_or_for_one_stall() {
     let mut distant = crowd_on(16);
     assert_eq!(flood(&mut distant, 80, 5), 0);
-    assert!(flood(&mut distant, 300, 2) > 0);
-    flood(&mut distant, 80, 40);
+    flood(&mut distant, 300, 2);
+    flood(&mut distant, 80, 2);
     assert_eq!(flood(&mut distant, 80, 2), 0);
 
     let mut cluster = crowd_on(16);
@@ -204,7 +214,6 @@ fn it_refuses_nothing_for_a_few_dead_cells() {
 }
 
 #[test]
-#[should_panic(expected = "distance passed for a jam")]
 fn it_refuses_nothing_for_distant_servers_that_report_no_wait() {
     let mut cluster = crowd_on(16);
     flood(&mut cluster, 0, 1);
@@ -212,13 +221,14 @@ fn it_refuses_nothing_for_distant_servers_that_report_no_wait() {
     assert_eq!(offer(&mut cluster, 100, 20), 0, "distance passed for a jam");
 }
 
-/// What is left of bug 75: the pacing that a cold start's jam begins outlasts that jam.
+/// Bug 75.
 #[test]
-#[should_panic(expected = "idle servers were spared")]
 fn it_refuses_nothing_a_second_after_a_jam_has_ended() {
     let mut cluster = crowd();
     flood(&mut cluster, 0, 1);
-    flood(&mut cluster, 400, 5);
+    cluster.queues.extend(all_servers().map(|it| (it, millis(400))));
+    assert!(flood(&mut cluster, 400, 5) > 0);
+    cluster.queues.clear();
     flood(&mut cluster, 0, 1);
     assert_eq!(flood(&mut cluster, 0, 1), 0, "idle servers were spared");
 }

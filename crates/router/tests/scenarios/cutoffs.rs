@@ -1,8 +1,7 @@
 //! A router beside servers that report cutoffs.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Options, Reads, Want};
 use huddle_wire::control::Notice;
@@ -10,33 +9,25 @@ use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::signs::SignKind;
 use huddle_wire::{CellId, ServerId};
 
-use crate::crowds::{all_servers, flood, offer};
+use crate::crowds::all_servers;
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::overload::{known_set, stream};
 use crate::{assert_whole, reading};
 
 const FULL: CellId = CellId(1);
 
-fn with_cutoffs(cells: u16, options: Options) -> FakeCluster {
-    let mut cluster = FakeCluster::warm(cells, options);
-    cluster.cutoffs = Some(BTreeMap::new());
-    cluster
-}
-
 fn small() -> FakeCluster {
-    with_cutoffs(16, reading(Reads::AnyReplica))
+    FakeCluster::warm(16, reading(Reads::AnyReplica))
 }
 
-fn crowd(cells: u16) -> FakeCluster {
-    let mut cluster = with_cutoffs(cells, Options::default());
-    cluster.notify(CellId(0), Notice::Subscribers(240));
-    cluster.put(&keys("key", 100), None);
-    cluster
-}
-
-fn cut(cluster: &mut FakeCluster, servers: impl IntoIterator<Item = ServerId>, reads: Rank) {
+pub fn cut(cluster: &mut FakeCluster, servers: impl IntoIterator<Item = ServerId>, reads: Rank) {
     let cutoffs = servers.into_iter().map(|it| (it, Cutoffs { reads, ..Cutoffs::OPEN }));
-    cluster.cutoffs.as_mut().unwrap().extend(cutoffs);
+    cluster.cutoffs.extend(cutoffs);
+}
+
+/// The cutoff that the narrowest work passes after so long at most.
+pub fn delaying(wait_millis: u64) -> Rank {
+    Rank::ONE.after(millis(wait_millis))
 }
 
 fn keys_at_home(cluster: &FakeCluster, cell: CellId) -> Vec<Bytes> {
@@ -49,7 +40,7 @@ fn a_query_stays_unsent_while_one_of_its_cells_is_full_and_then_is_answered() {
     let (wide, own) = (keys("key", 100), keys_at_home(&cluster, FULL));
     cluster.put(&[&wide[..], &own].concat(), None);
     assert_whole(&cluster.read(&wide));
-    cut(&mut cluster, seats(FULL), Rank::FIRST);
+    cut(&mut cluster, seats(FULL), delaying(1500));
     cluster.begin_read(&own, Want::Values);
     cluster.wait(millis(20));
     cluster.requests.clear();
@@ -99,9 +90,10 @@ fn narrow_queries_pass_before_wide_ones_and_a_querys_requests_have_one_rank() {
 #[test]
 fn a_backlog_for_a_full_cell_takes_a_part_of_the_memory_and_delays_no_other_query() {
     let options = Options { keys_in_flight_max: 4000, ..reading(Reads::AnyReplica) };
-    let mut cluster = with_cutoffs(16, options);
+    let mut cluster = FakeCluster::warm(16, options);
+    cluster.notify(CellId(0), Notice::Subscribers(240));
     let sets = [("a", FULL), ("b", CellId(2))].map(|it| known_set(&mut cluster, it.0, it.1));
-    cut(&mut cluster, seats(FULL), Rank::FIRST);
+    cut(&mut cluster, seats(FULL), delaying(1500));
     stream(&mut cluster, &sets[0], 1, 1);
     cluster.wait(millis(20));
     for _ in 0..200 {
@@ -120,8 +112,12 @@ fn a_refusal_by_a_holder_causes_no_detour_but_its_death_does_and_that_is_ranked_
     cluster.copy(holder, &set);
     cluster.announce(holder, &set[..6], SignKind::Set);
     assert_eq!(cluster.read(&set).fanout, 1);
-    cut(&mut cluster, all_servers(), Rank::ONE.times(0.1));
-    (0..20).for_each(|_| assert_eq!(cluster.read(&set).fanout, 1));
+    cut(&mut cluster, all_servers(), delaying(230));
+    for _ in 0..20 {
+        // Other queries tell it that the owners are full too.
+        cluster.read(&keys("b", 100));
+        assert_eq!(cluster.read(&set).fanout, 1);
+    }
 
     cut(&mut cluster, all_servers(), Rank::LAST);
     let is_wide = |_: &u32| {
@@ -138,11 +134,11 @@ fn a_refusal_by_a_holder_causes_no_detour_but_its_death_does_and_that_is_ranked_
 
 #[test]
 fn a_write_over_its_leaders_cutoff_ends_unsent_and_reads_go_on() {
-    let mut cluster = with_cutoffs(4, crate::plain());
+    let mut cluster = FakeCluster::warm(4, crate::plain());
     let own = keys_at_home(&cluster, FULL);
     cluster.put(&own, None);
     let full = (cluster.leader(FULL), Cutoffs { commits: Rank::FIRST, ..Cutoffs::OPEN });
-    cluster.cutoffs = Some([full].into());
+    cluster.cutoffs = [full].into();
     assert_whole(&cluster.read(&own));
     let ticket = cluster.begin_write(vec![Change::set(own[0].clone(), "new")]);
     for _ in 0..30 {
@@ -153,28 +149,30 @@ fn a_write_over_its_leaders_cutoff_ends_unsent_and_reads_go_on() {
     assert_eq!(cluster.end_write(ticket), [Written::NotApplied]);
     assert_eq!(cluster.router.counters().keys_in_flight, 0);
 
+    cluster.wait(millis(2000));
+    cluster.cutoffs.insert(full.0, Cutoffs { commits: delaying(1500), ..Cutoffs::OPEN });
+    assert_whole(&cluster.read(&own));
     let ticket = cluster.begin_write(vec![Change::set(own[0].clone(), "new")]);
-    cluster.cutoffs = Some(BTreeMap::new());
+    cluster.cutoffs.clear();
     cluster.end_write(ticket);
     assert_eq!(cluster.items[&own[0]].value, "new");
 }
 
-/// The older control fails this and the next: see `crowds`.
-#[test]
-fn it_refuses_nothing_for_distant_servers_that_report_no_wait() {
-    let mut cluster = crowd(16);
-    flood(&mut cluster, 0, 1);
-    cluster.delays.extend(all_servers().map(|it| (it, millis(300))));
-    assert_eq!(offer(&mut cluster, 100, 20), 0);
+/// Whether all of twenty wide queries are answered beside cutoffs that stand still.
+fn answers_wide_queries(bug: Option<Bug>) -> bool {
+    planted::plant(bug);
+    let (mut cluster, wide) = (small(), keys("key", 100));
+    cut(&mut cluster, all_servers(), delaying(100));
+    (0..20).all(|_| {
+        let ticket = cluster.begin_read(&wide, Want::Values);
+        cluster.wait(millis(600));
+        cluster.has_answered(ticket)
+    })
 }
 
+/// Bug 433.
 #[test]
-fn it_refuses_nothing_a_second_after_a_jam_has_ended() {
-    let mut cluster = crowd(60);
-    flood(&mut cluster, 0, 1);
-    cut(&mut cluster, all_servers(), Rank::ONE.times(0.01));
-    assert!(flood(&mut cluster, 400, 5) > 0);
-    cluster.cutoffs = Some(BTreeMap::new());
-    flood(&mut cluster, 0, 1);
-    assert_eq!(flood(&mut cluster, 0, 1), 0);
+fn a_wide_query_gets_its_turn_by_waiting() {
+    assert!(answers_wide_queries(None));
+    assert!(!answers_wide_queries(Some(Bug::RankNeverAges)) || !cfg!(debug_assertions));
 }

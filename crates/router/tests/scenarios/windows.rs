@@ -1,5 +1,6 @@
 //! Cells whose servers report that requests wait.
 
+use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::Change;
 use huddle_router::Want;
 use huddle_wire::CellId;
@@ -30,9 +31,8 @@ fn a_full_cell_costs_only_the_queries_that_need_it() {
     }
 }
 
-/// What is left of bug 213: so long a wait also cuts the limit that all queries share.
+/// Bug 213: so long a wait also cut the limit that all queries share.
 #[test]
-#[should_panic(expected = "a read of another cell was refused")]
 fn so_does_one_that_is_jammed() {
     let mut cluster = FakeCluster::warm(2, plain());
     let hot = known_set(&mut cluster, "a", CellId(0));
@@ -48,7 +48,7 @@ fn so_does_one_that_is_jammed() {
 }
 
 #[test]
-fn one_server_with_a_queue_narrows_no_window() {
+fn one_server_with_a_queue_costs_no_query() {
     let mut cluster = FakeCluster::warm(1, plain());
     let set = known_set(&mut cluster, "a", CellId(0));
     cluster.queues.insert(seats(CellId(0))[0], millis(150));
@@ -72,24 +72,43 @@ fn flood_with_writes(cluster: &mut FakeCluster, prefix: &str) -> (usize, usize) 
 #[test]
 fn writes_that_a_full_leader_has_no_room_for_end_unsent_and_a_distant_one_gets_all() {
     let mut cluster = FakeCluster::warm(1, plain());
-    queue_cell(&mut cluster, CellId(0), 200);
+    cluster.service_times.insert(cluster.leader(CellId(0)), millis(2));
     let (sent, applied) = flood_with_writes(&mut cluster, "a");
     assert!(
         (1000..3000).contains(&applied) && sent < applied + 10,
         "{sent} sent, {applied} applied"
     );
 
-    cluster.delays = std::mem::take(&mut cluster.queues);
+    cluster.service_times.clear();
+    delay_cell(&mut cluster, CellId(0), 200);
     cluster.wait(millis(5000));
     assert_eq!(flood_with_writes(&mut cluster, "b").1, 6000);
 }
 
 #[test]
-fn a_query_that_waits_for_a_window_ends_by_its_callers_deadline() {
+fn twice_a_leaders_capacity_makes_only_a_short_queue_there() {
+    assert!(writes_at_the_leader(None) < 100);
+    assert!(writes_at_the_leader(Some(Bug::NeverLowerCutoff)) > 400 || !cfg!(debug_assertions));
+}
+
+/// How many writes are left for the leader, a second into a surge.
+fn writes_at_the_leader(bug: Option<Bug>) -> usize {
+    planted::plant(bug);
+    let mut cluster = FakeCluster::warm(1, plain());
+    cluster.service_times.insert(cluster.leader(CellId(0)), millis(2));
+    keys("a", 1000).iter().for_each(|key| {
+        cluster.begin_write(vec![Change::set(key.clone(), "")]);
+        cluster.wait(millis(1));
+    });
+    cluster.requests_in_transit()
+}
+
+#[test]
+fn a_query_that_waits_for_a_cutoff_ends_by_its_callers_deadline() {
     let mut cluster = FakeCluster::warm(1, plain());
     let set = known_set(&mut cluster, "a", CellId(0));
-    queue_cell(&mut cluster, CellId(0), 40);
-    stream(&mut cluster, &set, 1, 500);
+    queue_cell(&mut cluster, CellId(0), 80);
+    stream(&mut cluster, &set, 1, 700);
     let ticket = cluster.begin_read(&set, Want::Values);
     cluster.router.end_by(ticket, cluster.now + millis(100));
     let in_flight = cluster.router.counters().queries_waiting;

@@ -24,9 +24,8 @@ const RELAYED_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// After this many misses at one replica the router tries the next, since this one may be cut off
 /// from its group. Guessed.
 const MISSES_PER_SEAT: u32 = 5;
-/// In a crowd, while the cluster is starved or most of its leaders are being searched for, all the
+/// In a crowd, while most of the leaders are being searched for, all the
 /// router's steps share one pace. Otherwise they keep servers too busy to elect any. Guessed.
-const STARVED_STEP_INTERVAL: Duration = Duration::from_millis(250);
 const PACED_STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// When that ends, the steps that wait are taken this many times as fast. Guessed.
 const UNPACED_SPEEDUP: u32 = 4;
@@ -299,10 +298,7 @@ impl Subscriptions {
         }
         self.due = Time::NEVER;
         let searches = || self.subscriptions.iter().filter(|it| it.is_searching()).count();
-        let is_paced = cluster.is_starved(now)
-            || (cluster.is_in_crowd() && searches() > self.subscriptions.len() / 2);
-        let interval =
-            if cluster.is_starved(now) { STARVED_STEP_INTERVAL } else { PACED_STEP_INTERVAL };
+        let is_paced = cluster.is_in_crowd() && searches() > self.subscriptions.len() / 2;
         let was_paced = std::mem::replace(&mut self.is_paced, is_paced);
         for (cell, subscription) in (0..=u16::MAX).map(CellId).zip(&mut self.subscriptions) {
             if was_paced && !is_paced && subscription.has_turn {
@@ -313,7 +309,7 @@ impl Subscriptions {
             while subscription.due <= now {
                 // Giving up on an answer is a step too, so slow servers get more time.
                 if !std::mem::take(&mut subscription.has_turn) && is_paced {
-                    self.last_turn = self.last_turn.max(now) + interval;
+                    self.last_turn = self.last_turn.max(now) + PACED_STEP_INTERVAL;
                     (subscription.due, subscription.has_turn) = (self.last_turn, true);
                     break;
                 }

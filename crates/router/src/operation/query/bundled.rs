@@ -23,7 +23,7 @@ use crate::shared::Shared;
 
 impl Query {
     pub(super) fn ask_holder(&mut self, now: Time, (seat, positions): Visit, shared: &mut Shared) {
-        let (server, is_trial) = match shared.holders.fitness(now, seat, &mut shared.cluster) {
+        let (server, is_trial) = match self.fitness_for(now, (seat, &positions), shared) {
             None => return self.pass_over_holder(&positions),
             Some((_, Fitness::Soon)) => return self.plan.unsent.push((seat, positions)),
             Some((server, fitness)) => (server, fitness == Fitness::OnTrial),
@@ -139,17 +139,12 @@ impl Query {
         if misses > 0 {
             shared.counters.bundle_misses += misses;
             self.plan.note_misses();
-            self.leave_holder(&sent.positions);
+            self.pass_over_holder(&sent.positions);
         }
     }
 
-    pub(super) fn pass_over_holder(&mut self, positions: &[u32]) {
-        self.plan.is_detour |= !positions.is_empty();
-        self.leave_holder(positions);
-    }
-
     /// Lets those of the keys go on that still wait for a holder.
-    fn leave_holder(&mut self, positions: &[u32]) {
+    pub(super) fn pass_over_holder(&mut self, positions: &[u32]) {
         for &position in positions {
             let key_search = &mut self.search.per_key[position as usize];
             if key_search.stage == Stage::AtHolder {
@@ -171,7 +166,7 @@ impl Query {
     /// The same for a request that was refused unread.
     pub(super) fn ask_holder_again(&mut self, sent: &SentRequest, shared: &Shared) {
         if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
-            self.leave_holder(&sent.positions);
+            self.pass_over_holder(&sent.positions);
             self.return_to_holder(sent, shared);
         }
     }

@@ -170,10 +170,7 @@ impl Query {
         drop_repeats(&mut loan.owners);
         // The owner must still have time to answer.
         let spare = (self.search.deadline - now).saturating_sub(shared.options.deadline / 2);
-        let until = now
-            + (shared.in_flight.read_timeout() * WAITED_READS)
-                .min(WAIT_MAX + shared.in_flight.patience)
-                .min(spare);
+        let until = now + (shared.in_flight.read_timeout() * WAITED_READS).min(WAIT_MAX).min(spare);
         self.loans.push(OpenLoan { loan, mark: None, round, until });
     }
 

@@ -44,7 +44,7 @@ use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
 use crate::operation::search::Search;
 use crate::operation::waits::WaitRecord;
-use crate::overload::Sample;
+use crate::overload::{Ranking, Sample};
 use crate::shared::Shared;
 use crate::{Answered, Found, Output, QueryRequest, Ticket, Want};
 
@@ -77,8 +77,7 @@ pub(crate) struct Query {
     repeating: Repeating,
     attempts: Attempts,
     has_awaited_refill: bool,
-    /// The latest round of which a step has been ranked.
-    ranked_round: rounds::Round,
+    pub ranking: Ranking,
     hashed_fanout: u32,
     /// The memory of its values.
     value_bytes: usize,
@@ -91,8 +90,8 @@ pub(crate) struct Query {
     redirects: Redirects,
     waits: WaitRecord,
     pub cost: Cost,
-    /// The longest wait that a server has reported to it.
-    waited: Duration,
+    /// What its fastest request took, and the wait that the server reported.
+    fastest: Option<(Duration, Duration)>,
     plan: Plan,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
@@ -136,7 +135,7 @@ impl Query {
             repeating: Repeating::new(now, shared.lanes.clock()),
             attempts: Attempts::default(),
             has_awaited_refill: false,
-            ranked_round: 0,
+            ranking: Ranking::default(),
             hashed_fanout,
             value_bytes: 0,
             value_bytes_max,
@@ -146,7 +145,7 @@ impl Query {
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
             cost: Cost::default(),
-            waited: Duration::ZERO,
+            fastest: None,
             summarized_to,
             slow,
         };
@@ -178,15 +177,10 @@ impl Query {
     }
 
     /// None if it failed, needed no server, or waited for a copy: it then says nothing of the load.
-    pub fn sample(&self, shared: &Shared) -> Option<Sample> {
+    pub fn sample(&self) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
-        let latency = self.waits.longest().filter(|_| shows_load)?;
-        Some(Sample {
-            latency,
-            waited: self.waited,
-            has_cutoffs: shared.cluster.cutoffs.are_in_use(),
-            mean_value_bytes: self.value_bytes / self.keys.len(),
-        })
+        let (latency, waited) = self.fastest.filter(|_| shows_load)?;
+        Some(Sample { latency, waited, mean_value_bytes: self.value_bytes / self.keys.len() })
     }
 
     pub fn awaits_a_reply(&self) -> bool {

@@ -14,7 +14,7 @@ use huddle_wire::signs::SignKind;
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::Rng;
 
-use super::{Query, needs_leader};
+use super::{Query, needs_leader, ranking};
 use crate::health::cluster::Cluster;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::sampling::{Clues, Sampling};
@@ -33,8 +33,6 @@ pub(super) struct Plan {
     route: Option<Route>,
     is_complete: bool,
     pub lacks_hints: bool,
-    /// Whether a holder has been passed over.
-    pub is_detour: bool,
     /// Those of bundles. Their items are positions in the query, in order.
     pub signs: Vec<SignAt>,
     /// Those of gathered sets, each after its position.
@@ -125,7 +123,10 @@ impl Query {
     pub(super) fn follow_signs(&mut self, now: Time, shared: &mut Shared) {
         loop {
             if !self.plan.unsent.is_empty() && !self.is_step_admitted(now, shared) {
-                return;
+                self.leave_unfit_holders(now, shared);
+                if !self.plan.unsent.is_empty() {
+                    return;
+                }
             }
             for visit in std::mem::take(&mut self.plan.unsent) {
                 self.ask_holder(now, visit, shared);
@@ -136,17 +137,6 @@ impl Query {
             }
             self.plan_step(now, shared);
         }
-    }
-
-    /// Plans its first step, and gives the cells that it will ask then.
-    pub fn first_cells(&mut self, now: Time, shared: &mut Shared) -> Vec<CellId> {
-        self.plan_step(now, shared);
-        let asked = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW);
-        let holders = self.plan.unsent.iter().map(|(seat, _)| seat.cell());
-        let mut cells = Vec::from_iter(asked.map(|it| it.cell).chain(holders));
-        cells.sort_unstable();
-        cells.dedup();
-        cells
     }
 
     pub(super) fn plan_step(&mut self, now: Time, shared: &mut Shared) {
@@ -170,8 +160,7 @@ impl Query {
 
     /// Says whether it chose any.
     fn choose_holders(&mut self, now: Time, step: Step, shared: &mut Shared) -> bool {
-        let Plan { route: Some(route), signs, summary, unsent, is_detour, .. } = &mut self.plan
-        else {
+        let Plan { route: Some(route), signs, summary, unsent, .. } = &mut self.plan else {
             return false;
         };
         if step == Step::Cover && signs.is_empty() {
@@ -203,10 +192,18 @@ impl Query {
         };
         // Nearly always all are fit, and a look at each of a best-seller's holders would be dear.
         let mut chosen = choose(route, &signs, cluster);
-        if chosen.0.iter().any(|&(seat, _)| holders.fitness(now, seat, cluster).is_none()) {
+        let is_unfit = |(seat, items): &Visit| {
+            let owners = items.iter().map(|&item| keys[item as usize].1);
+            ranking::fitness(now, (*seat, owners), self.ranking, holders, cluster).is_none()
+        };
+        if chosen.0.iter().any(is_unfit) {
             probe::hit("router: a holder was passed over");
-            (*is_detour, route.is_detour) = (true, true);
-            signs.retain(|sign| holders.may_be_fit(now, sign.seat, cluster));
+            route.is_detour = true;
+            signs.retain(|sign| {
+                let id = cluster.seats(sign.seat.cell()).map(|seats| seats[sign.seat.seat()]);
+                id.is_some_and(|id| holders.fitness(now, id, cluster.server(id)).is_some())
+                    && !ranking::is_full(now, sign.seat, self.ranking, cluster)
+            });
             chosen = choose(route, &signs, cluster);
         }
         let mut visits;

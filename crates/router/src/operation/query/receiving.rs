@@ -34,8 +34,9 @@ impl Query {
             return locking.handle_reply(now, sent, reply, shared);
         }
         self.waits.note_ended(now, &sent);
-        self.search.ranking.note_answer();
-        self.waited = self.waited.max(reply.waited());
+        self.ranking.has_head_start = true;
+        let took = (now - sent.sent_at, reply.waited());
+        self.fastest = Some(self.fastest.map_or(took, |it| it.min(took)));
         let bytes = reply.body.value_bytes() as u64;
         shared.counters.read_bytes += bytes;
         shared.counters.read_bytes_from_other_domains +=

@@ -109,7 +109,7 @@ impl Query {
         };
         let may_choose = need != Need::Leader && slow.is_none();
         let answerer = may_choose.then(|| self.take_answerer(cell, shared)).flatten();
-        let rank = self.search.ranking.rank();
+        let rank = self.search.rank;
         let pick = || {
             let best = shared.cluster.pick_for(now, cell, need, slow, rank)?;
             let hashes = positions.iter().map(|&at| self.search.per_key[at as usize].hash);
@@ -123,9 +123,6 @@ impl Query {
         }
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
-        }
-        if self.plan.is_detour && shared.cluster.is_in_crowd() {
-            shared.holders.note_detour();
         }
         shared.counters.hedges += u64::from(slow.is_some());
         self.slow.retain(|slow| slow.0 != cell);

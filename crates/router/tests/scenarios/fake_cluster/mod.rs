@@ -65,8 +65,12 @@ pub struct FakeCluster {
     pub delays: BTreeMap<ServerId, Duration>,
     /// The same, for time that they measure as a wait.
     pub queues: BTreeMap<ServerId, Duration>,
-    /// None if servers have no cutoffs. Those that aren't listed are open.
-    pub cutoffs: Option<BTreeMap<ServerId, Cutoffs>>,
+    /// These servers take so long over each request, one after another.
+    pub service_times: BTreeMap<ServerId, Duration>,
+    free_at: BTreeMap<ServerId, Time>,
+    /// These servers refuse all that is over them. The others' cutoffs follow their waits, as real ones do.
+    pub cutoffs: BTreeMap<ServerId, Cutoffs>,
+    controls_of_cutoffs: BTreeMap<ServerId, huddle_node::CutoffControl>,
     /// Leaders that refuse every write as overloaded.
     pub busy: BTreeSet<ServerId>,
     /// Servers whose sockets take nothing.
@@ -163,7 +167,10 @@ impl FakeCluster {
             delays: BTreeMap::new(),
             queues: BTreeMap::new(),
             requested_at: BTreeMap::new(),
-            cutoffs: None,
+            service_times: BTreeMap::new(),
+            free_at: BTreeMap::new(),
+            cutoffs: BTreeMap::new(),
+            controls_of_cutoffs: BTreeMap::new(),
             busy: BTreeSet::new(),
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),
@@ -299,6 +306,10 @@ impl FakeCluster {
         answered
     }
 
+    pub fn requests_in_transit(&self) -> usize {
+        self.in_transit.iter().filter(|it| matches!(it, Output::Request(..))).count()
+    }
+
     pub fn data_connections(&self) -> usize {
         self.open.iter().filter(|(_, port)| *port == Port::Data).count()
     }
@@ -430,7 +441,12 @@ impl FakeCluster {
                 self.in_transit.push(output);
                 return None;
             }
+            Output::Request(..) if self.free_at.get(&server).is_some_and(|&at| now < at) => {
+                self.in_transit.push(output);
+                return None;
+            }
             Output::Request(_, request) => {
+                self.free_at.extend(self.service_times.get(&server).map(|&it| (server, now + it)));
                 let reply = self.serve(server, request);
                 self.router.handle_reply(now, server, reply);
             }

@@ -43,11 +43,17 @@ impl FakeCluster {
         let is_deposed = self.deposed.contains_key(&server);
         let has_missed_recovery = self.given_up.contains(&cell)
             || is_deposed && matches!(request.body, RequestBody::Commit(_));
-        let cutoffs = self.cutoffs.as_ref().map(|all| *all.get(&server).unwrap_or(&Cutoffs::OPEN));
+        let waited = match self.service_times.contains_key(&server) {
+            true => self.now - self.requested_at[&request.id],
+            false => self.queues.get(&server).copied().unwrap_or_default(),
+        };
+        let control = self.controls_of_cutoffs.entry(server).or_default();
+        let (is_admitted, cutoffs) = match self.cutoffs.get(&server) {
+            Some(&fixed) => (request.rank <= fixed.reads, Some(fixed)),
+            None => (control.admits(self.now, request.rank, waited), control.cutoffs()),
+        };
         let body = match request.body {
-            _ if cutoffs.is_some_and(|it| request.rank > it.reads) => {
-                ReplyBody::Refused(Refusal::OverCutoff)
-            }
+            _ if !is_admitted => ReplyBody::Refused(Refusal::OverCutoff),
             _ if request.history != self.map.history() && !has_missed_recovery => {
                 ReplyBody::Refused(Refusal::WrongCell)
             }
@@ -94,7 +100,7 @@ impl FakeCluster {
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
-        let waited_millis = self.queues.get(&server).map_or(0, |it| it.as_millis() as u32);
+        let waited_millis = waited.as_millis() as u32;
         Reply {
             id: request.id,
             term,
