@@ -97,6 +97,8 @@ It checks each stamp against real time: when it was issued, the entry was commit
 Such a seed gives only about ten earlier versions. With `--hot-keys` it has six routers, a write every 2.5 ms and requests that are up to 20 ms late. It then gives about 50, and a few queries lock their keys, in under a second of CPU. A holder still lends only about one.
 Its first 24 seeds missed `OverlookGap`, so every third server now remembers only two changes.
 
+With the locks above, 2,280 new seeds from 3,000,000 on broke no promise, at 0.6 s of CPU each in a development build. Half had hot keys, and all had bundles. They were of `transactions`, `overwrites` and `expiries`.
+
 | the model's condition | planted bug | caught by |
 |---|---|---|
 | counters aren't compared | `CompareCounters` | the simulation |
@@ -121,7 +123,7 @@ Of our own conditions, the simulation catches `TakePastForLatest`. Scripted test
 
 ## The convoys test
 
-These rows are from before the locks above. `cargo test -p huddle-node --test cluster convoys -- --include-ignored --nocapture`. The counts are from 8 to 10 s after the slow spell.
+With the locks above, all six seeds answer every query, in 3.3 to 3.6 visits. These rows are from before them. `cargo test -p huddle-node --test cluster convoys -- --include-ignored --nocapture`. The counts are from 8 to 10 s after the slow spell.
 
 | | seeds | answered | visits an answer | seeds that pass |
 |---|---|---|---|---|
@@ -186,6 +188,34 @@ The counter's silence delays the slowest write by between 0.2 and 0.3 s, once. I
 |---|---|
 | the stamps ride on the word to apply | 2 of 6 messages, also with one cell. That word is now sent even beside a ping. |
 | a prepared share gets no stamp | 4 messages for each share of a commit across cells, and 4 of its 8 added hops |
+
+### On real processes
+
+`scripts/stamps.py PROGRAM --seconds 4 --scale 0.15 --writes 1500` ran three times in turn, on `6244ca95` and on that with stamps alone. The machine had 32 virtual cores, which waited 90 to 550 s for their host in runs of 70 s.
+**That noise is larger than most differences.** Each cell has the three runs in order.
+
+| | without stamps | with |
+|---|---|---|
+| a lone `SET`: p50, in ms | 2.2, 1.8, 2.6 | 2.1, 4.4, 2.6 |
+| the cells' CPU for it, idle work included, in ms | 2.9, 2.3, 3.3 | 2.5, 4.8, 3.1 |
+| a lone `MSET` of ten keys: p50, in ms | 9.7, 5.5, 9.1 | 5.4, 6.7, 6.8 |
+| 50 clients: `SET`s a second | 5,000, 12,300, 4,800 | 10,800, 10,400, 7,400 |
+| the cells' CPU for each, in µs | 1,002, 665, 1,031 | 825, 841, 923 |
+| pipelines of 2 KB values: the cells' CPU for each, in µs | 209, 165, 200 | 234, 234, 214 |
+| a server's memory after those, in MiB | 34, 32, 32 | 80, 75, 78 |
+| the counter's CPU for a lone write, in µs | | 69, 125, 86 |
+| and for each of 50 clients' | | 24, 25, 26 |
+| `tallow` on 48 servers: the peak of a cold cluster | 10,600, 15,000, 8,600 | 8,400, 11,700, 13,400 |
+| queries that failed at half of that | 15,370, 0, 6,208 | 0, 0, 0 |
+| `bazaar`: the same peak | 4,000, 7,500, 2,500 | 9,700, 10,200, 11,500 |
+| queries that failed at half of that | 0, 138, 0 | 0, 0, 0 |
+| queries that held or locked keys then, in both workloads | 306, 237, 147 | 0, 0, 0 |
+
+Against the calmest run without stamps, they cost a write about a quarter more CPU, and 0.3 to 0.8 ms. The failures without stamps came while the host took the most.
+With stamps, some queries failed in two of the six warm-ups, which are closed loops on a cold cluster. We didn't trace those. No answer was wrong.
+
+**The counter isn't shown to bear 30,000 writes a second.** At 25 µs they would take three quarters of a core, but there six leaders batched their entries, and 133 would batch far less.
+A lone request's cost is mostly the waking of an idle process. These runs were before a request for stamps [stopped costing a turn](a-writes-wake-ups.md).
 
 ### Ideas to make it smaller
 

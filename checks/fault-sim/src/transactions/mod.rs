@@ -258,7 +258,7 @@ impl World {
         let Some(number) = u16::try_from(number).ok().filter(|_| open < open_max) else {
             return Ok(());
         };
-        if self.has_hot_keys && self.random.random_bool(0.7) {
+        if self.has_hot_keys && !self.transactions().has_twins && self.random.random_bool(0.7) {
             let list = self.random.random_range(LISTS);
             let append =
                 step("append", &self.clients.keys[list], Some(number.to_le_bytes().into()));
