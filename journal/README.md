@@ -72,6 +72,8 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [held-out](held-out.md) | Does the policy hold on traffic that it wasn't tuned on, and what is left to win? |
 | [query-logs](query-logs.md) | How is a user's log read without guessing? |
 | [real-proportions](real-proportions.md) | What does placement reach with a real cluster's memory, and how much should that be? |
+| [crowded-rents](crowded-rents.md) | How do groups gather when they outnumber the evidence, and what do the rules for shared items cost? |
+| [zones](zones.md) | How do gathered reads stay in their zone, and outlive another? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
 | [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |

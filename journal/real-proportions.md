@@ -157,10 +157,9 @@ These are single runs of a debug build, on four cores of a busy machine. They fo
 
 ## What is left
 
-- That workload needs more than 64 MiB, which a leader can't fill in one go, or a table of rents that samples when it is crowded. The status is silent about it, since no setting helps.
-- `features`, `chain` and `tiles` lost 8 to 18% of fan-out and gained little. Staying may be needed only for items that are written, or among the most read.
+- [A later page](crowded-rents.md) takes up that workload, and the losses of `features`, `chain` and `tiles`.
+- A cell's own limit under `Nx` or `N` still counts only items. That page has a try that failed.
 - Shopping baskets gather far less at real proportions. `online-retail`, padded tenfold and with a write after every tenth query, touches 4.0 servers for unseen baskets with a real
   cluster's defaults, and 15.2 if it stands for 2 billion items, where hashing touches 22.5. Those runs have `--passes 20 --unseen-every 5`. The report blames the capacity and the read limit.
-- A cell's own limit under `Nx` or `N` still counts only items, as the manual says. Only a server's load as a holder counts all work.
 - Sections 3 and 4 are measured only in the model. A hot key that is read at its holders also costs messages without keys, which the model lacks.
 - Signs and bundle memory that an operator has fixed change only with a restart.

@@ -13,6 +13,8 @@
 
 **Fix.** The model has a real cluster's memory, copies and limit on holders, and its gateways know how busy the servers are. [Three workloads](../real-proportions.md#against-live-clusters) are then within 3% of live clusters with the same price and read limit, and within 10% with the defaults of each.
 
-**Why the rest stays.** The first and the last depend on the machines and on chance, of which a capture says nothing. So no single figure can always be within 10%. The report gives the range over the prices where that matters. The second could be modelled, and nobody has tried.
+[With three zones](../zones.md#against-live-clusters), two are within 6%.
+
+**Why the rest stays.** The first and the last depend on the machines and on chance, of which a capture says nothing. So no single figure can always be within 10%. The report gives the range over the prices where that matters. The second could be modelled, and nobody has tried. Bundles don't remove the first: on 24 servers those pages give 1.01, 1.00, 1.15 and 1.93 at prices of 2, 5, 8 and 12. Only a cluster that ignored its measured price would.
 
 **Test.** `the_prediction_holds_at_every_price_that_clusters_have_measured`, in `huddle/tests/cluster/what_if.rs`, is expected to fail. It shows the first cause, with the model in place of the cluster so that chance has no part.

@@ -117,6 +117,7 @@ impl Planner {
             others: std::array::from_fn(|_| others.next()),
             first_rank_max: if is_found { 0 } else { route.first_rank_max },
             sketch: route.sketch,
+            draw: (256.0 * route.draw(u64::MAX - 3)) as u8,
         }
     }
 

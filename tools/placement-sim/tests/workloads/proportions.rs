@@ -51,3 +51,9 @@ fn shared_items_that_are_often_written_make_no_server_busier_than_with_hashing()
     let holds = run.outcome.busiest_server_work <= hashing;
     run.check(holds, "they have gathered");
 }
+
+/// Without sampling, the table of rents forgot each set before its second read, and a query touched over 7 servers.
+#[test]
+fn sets_that_outnumber_the_evidence_gather_in_turn() {
+    real("feed", "--servers 60 --evidence-bytes 2MiB --move-price 5").touches_at_most(6.6);
+}

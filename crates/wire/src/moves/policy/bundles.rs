@@ -69,6 +69,8 @@ pub struct Targets {
     pub first_rank_max: u16,
     /// Tells its set from others while it is scattered.
     pub sketch: Sketch,
+    /// A random number, by which all its owners agree whether to begin counting its rent.
+    pub draw: u8,
 }
 
 /// One byte of the first key in each quarter of all keys. Two readings of a set nearly always agree on
