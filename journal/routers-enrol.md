@@ -42,7 +42,7 @@ since their answers come by the peer port and show no floor.
 ## The model
 
 [`rosters.rs`](runs/routers-enrol/rosters.rs) has one router, two epochs, a ban, an added cell, a drain, and every recovery that asks for nothing. It has no clocks, and assumes Raft. It was written before the code, and replaces the first design's model.
-[No state is wrong,](runs/routers-enrol/rosters.txt) among 4.3 million in four clusters of three to five cells, and leaving out any one of 16 conditions gives a wrong answer within 12 steps. That takes about three minutes.
+[No state is wrong,](runs/routers-enrol/rosters.txt) among 4.3 million in four clusters of three to five cells, and leaving out any one of 16 conditions gives a wrong answer within 12 steps. That takes a minute.
 
 It doesn't have unapplied entries, several recoveries, siblings, or a cluster that both grows and drains from four cells.
 
@@ -76,5 +76,5 @@ It doesn't have unapplied entries, several recoveries, siblings, or a cluster th
 `enrolments.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`, and `guard.rs` among the router's. Four plots of the simulation's `--wide --recoveries` freeze a router beside a cell that is given up.
 
 Each condition has a planted bug. With `--freezes`, the simulation catches `StandBelowFloor`, `RecoverPastRouters` and `TrustOneCell` in about one seed of 160. It caught `StandAfterWithdrawing` once in about 600 seeds, and
-`ForgetByOwnFloor` in none of 600. Scripted tests catch those two and the rest. A plot for them must have three cells or more, and give up one without the coordinator, which few seeds draw.
+`ForgetByOwnFloor` in none of 600. Scripted tests catch those two and the rest. We guess that few seeds draw all that they need, and didn't find out.
 `CountUnloggedCommit` has gone with its rule: the guard no longer counts any answer to a commit.

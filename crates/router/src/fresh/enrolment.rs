@@ -124,3 +124,43 @@ impl Enrolment {
         self.half_called_at.store(at.map_or(0, |it| it.micros + 1), SeqCst);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether session 5 may be used, at each of five lenders. Only the first is sound.
+    fn verdicts() -> [bool; 5] {
+        let (enrolment, owner) = (Enrolment::default(), CellId(0));
+        let bans =
+            [(3, 4), (4, 5)].map(|(holder, through)| Ban { holder: ServerId(holder), through });
+        enrolment.note_enrolled(owner, Standing { epoch: 2, cells: 3 }, bans.into());
+        let lenders = [
+            (1, 3, 2, false),
+            (1, 4, 2, false),
+            (1, 3, 3, false),
+            (3, 9, 2, false),
+            (1, 3, 2, true),
+        ];
+        lenders.map(|(cell, server, epoch, is_sealed)| {
+            let floor = Floor { epoch, is_sealed };
+            let lender = Lender { cell: CellId(cell), server: ServerId(server), floor };
+            enrolment.may_borrow(lender, 5)(owner)
+        })
+    }
+
+    #[test]
+    fn no_copy_is_used_from_a_banned_session_a_higher_floor_an_added_cell_or_a_drained_one() {
+        assert_eq!(verdicts(), [true, false, false, false, false]);
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    fn each_planted_bug_lets_one_of_them_through() {
+        let bugs = [Bug::StandBelowFloor, Bug::StandForAddedCell, Bug::BorrowFromSealedCell];
+        for (lender, bug) in (2..).zip(bugs) {
+            planted::plant(Some(bug));
+            assert!(verdicts()[lender], "{bug:?}");
+        }
+    }
+}
