@@ -10,6 +10,7 @@
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
 pub mod codec;
+mod commit_id;
 pub mod control;
 pub mod copies;
 pub mod data;
@@ -21,6 +22,7 @@ pub mod moves;
 pub mod peer;
 mod read;
 pub mod replica;
+mod stamp;
 pub mod version;
 mod write;
 

@@ -239,7 +239,7 @@ pub enum Body {
     /// offset that differs in each incarnation.
     Pong { sent: Time, last: Position, asked: Option<Time>, promises: bool },
     /// The leader has applied this entry, so followers may. A cell adds the stamps of the entries since the last.
-    Applied(Position, Option<Box<crate::stamps::StampNews>>),
+    Applied(Position, Option<Box<crate::stamp::StampNews>>),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
     /// From a replica whose exclusion records the receiver may lack.

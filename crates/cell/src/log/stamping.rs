@@ -55,7 +55,8 @@ impl Context {
 
     /// Call it before entries are applied.
     pub fn advance_stamps(&mut self, now: Time, pending: &Pending) {
-        let (terms, log) = ((&*self.map, self.config.seed), (&mut self.replica, pending));
+        let log = (&mut self.replica, |index| pending.needs_stamp(index));
+        let terms = (&*self.map, self.config.seed);
         for (counter, request) in self.stamps.advance(now, terms, log) {
             self.send_to_server(counter, PeerMessage::AskStamps(request));
         }

@@ -15,7 +15,6 @@ use huddle_wire::stamps::{AskStamps, Issued, Stamp, StampedEntries};
 use huddle_wire::{KeyHash, Map, ServerId};
 
 use super::counters::Counters;
-use crate::log::pending::Pending;
 
 /// Guessed: as long as a write waits for a silent holder.
 const WAIT_MAX: Duration = Duration::from_millis(200);
@@ -94,7 +93,7 @@ impl Asking {
         now: Time,
         map: &Map,
         replica: &mut Replica,
-        pending: &Pending,
+        needs_stamp: impl Fn(u64) -> bool,
     ) -> Vec<Output> {
         let mut outputs = Vec::from_iter(self.end_request(now, replica).map(Output::Stamped));
         let last_index = match planted::is_on(Bug::StampBeforeQuorum) {
@@ -104,9 +103,7 @@ impl Asking {
         // Its entries have waited already.
         let until =
             self.request.take_if(|it| it.counter.is_none()).map_or(now + WAIT_MAX, |it| it.until);
-        while self.request.is_none()
-            && self.cleared < last_index
-            && !pending.needs_stamp(self.cleared + 1)
+        while self.request.is_none() && self.cleared < last_index && !needs_stamp(self.cleared + 1)
         {
             self.cleared += 1;
         }

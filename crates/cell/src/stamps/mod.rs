@@ -35,7 +35,6 @@ use self::entries::EntryStamps;
 pub use self::history::HISTORY_BYTES_DEFAULT;
 use self::history::History;
 pub(crate) use self::history::{Gap, PastVersion};
-use crate::log::pending::Pending;
 
 /// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
 const DECISIONS_MAX: usize = 4096;
@@ -90,7 +89,7 @@ impl Stamps {
         &mut self,
         now: Time,
         (map, seed): (&Map, u64),
-        (replica, pending): (&mut Replica, &Pending),
+        (replica, needs_stamp): (&mut Replica, impl Fn(u64) -> bool),
     ) -> Vec<(ServerId, AskStamps)> {
         if self.recent.read().history.has_old(now) {
             self.recent.write().history.forget_old(now);
@@ -102,7 +101,7 @@ impl Stamps {
         }
         let Some(asking) = &mut self.asking else { return Vec::new() };
         let mut requests = Vec::new();
-        for output in asking.advance(now, map, replica, pending) {
+        for output in asking.advance(now, map, replica, needs_stamp) {
             match output {
                 Output::Ask(counter, request) => requests.push((counter, request)),
                 Output::Stamped(entries) => {

@@ -10,57 +10,12 @@
 //!
 //! No clock is involved, and nothing is stored. A missing stamp costs a query a round, and never makes it wrong.
 
-use std::num::NonZeroU64;
-
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_base::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
-use crate::commit::shares::CommitId;
 use crate::snapshot::Entry;
-
-/// One number of a counter, which stands for the instant at which it was issued. It has no `Ord`, because two
-/// counters' stamps can't be compared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    /// Random, and different in each process.
-    pub counter: NonZeroU64,
-    /// It only rises.
-    pub count: u64,
-}
-
-impl Stamp {
-    /// Whether it was surely issued no later than `other`.
-    #[inline]
-    pub fn is_at_most(self, other: Self) -> bool {
-        (self.counter == other.counter || planted::is_on(Bug::CompareCounters))
-            && self.count <= other.count
-    }
-
-    /// The highest of those that can be compared with the first.
-    pub fn highest(all: impl Iterator<Item = Self>) -> Option<Self> {
-        all.reduce(|highest, it| if it.is_after(highest) { it } else { highest })
-    }
-
-    /// Whether it was surely issued later.
-    #[inline]
-    pub fn is_after(self, other: Self) -> bool {
-        other.is_at_most(self) && self.count != other.count
-    }
-
-    /// The one that its counter issues so many later.
-    #[must_use]
-    pub fn plus(self, more: u64) -> Self {
-        Self { count: self.count.saturating_add(more), ..self }
-    }
-
-    /// The one that its counter issued just before.
-    #[must_use]
-    pub fn previous(self) -> Self {
-        Self { count: self.count.saturating_sub(1), ..self }
-    }
-}
+pub use crate::stamp::{Effect, Stamp, StampNews, StampedEntries};
 
 /// From a leader to a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,35 +38,6 @@ pub struct Issued {
     pub number: u64,
     /// The others follow it. None if the counter's server is stopping.
     pub first: Option<Stamp>,
-}
-
-/// The stamps of some consecutive entries of one log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StampedEntries {
-    /// The first entry.
-    pub first_index: u64,
-    /// The last.
-    pub last_index: u64,
-    /// The first entry's.
-    pub first: Stamp,
-}
-
-/// From a leader to its followers, with the word to apply the entries.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StampNews {
-    /// Those that have got stamps since its last news.
-    pub entries: Vec<StampedEntries>,
-    /// The decisions that it has heard of since then. Entries are about to settle their shares.
-    pub decisions: Vec<(CommitId, Effect)>,
-}
-
-/// When a change took effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effect {
-    /// That of its entry, or of its decision's.
-    pub stamp: Stamp,
-    /// Its commit relies on nothing that expires before this.
-    pub relied: UnixMillis,
 }
 
 /// What one entry did to one key.

@@ -19,10 +19,11 @@ use serde::{Deserialize, Serialize};
 pub use super::verdict::Verdict;
 use super::{Commit, Committed, Rank, Seen, Times};
 use crate::channels::Era;
+pub use crate::commit_id::{CommitId, Lane, Writer};
 use crate::policy::Summary;
 use crate::stamps::Effect;
 use crate::step::Limit;
-use crate::{CellId, MoveId, Redirect, RouterId};
+use crate::{CellId, MoveId, Redirect};
 
 /// A router puts no more keys in one share. Derived: applying so many takes a few milliseconds.
 pub const SHARE_KEYS_MAX: usize = 1024;
@@ -37,29 +38,6 @@ pub const MARK_LIFETIME: Duration = Duration::from_secs(60);
 /// A router holds no key in a cell that has had no request from it for this long. Derived: an election
 /// takes less, and whoever waits for a router that has stalled keeps half of a deadline.
 pub const SILENCE_MAX: Duration = Duration::from_millis(1500);
-
-/// Whoever numbers a series of commits: a router, and its place among its siblings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Writer(pub RouterId, pub u64);
-
-/// One of a writer's series of commits in one deciding cell. It carries one at a time, so the cell
-/// need only keep the outcome of the latest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Lane(pub Writer, pub u32);
-
-/// Names one attempt at a commit. An attempt has one outcome, however often it is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CommitId {
-    /// The cell that decides it.
-    pub decider: CellId,
-    /// Its lane there.
-    pub lane: Lane,
-    /// Above that of every earlier attempt in its lane.
-    pub number: u64,
-    /// An entry that the cell had applied before the attempt began, its *mark*. A cell that has
-    /// forgotten no later outcome knows whether it has met this attempt.
-    pub since: u64,
-}
 
 /// Names a share that is prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
