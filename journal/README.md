@@ -186,7 +186,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [cold-cells](cold-cells.md) | How does a cell serve, restart and rebuild with more data than memory? |
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [a-writes-wake-ups](a-writes-wake-ups.md) | How cheap can a write be, and what does a node's turn cost? |
-| [one-sync](one-sync.md) | How is a damaged last record told from a torn one without a second sync? |
+| [one-sync](one-sync.md) | Can a damaged last record be told from a torn one without a second sync? |
 | [calm-servers](calm-servers.md) | What may an idle server leave unsaid? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 

@@ -24,7 +24,7 @@ This is one profile of lone `SET`s of 2 KB, at 100 a second in each of four cell
 
 ## What changed
 
-1. **A short append takes [one sync](one-sync.md).**
+1. **A short append took [one sync](one-sync.md).** That was taken back, and **the figures below still include it.** Without it, a lone write is about 20% cheaper than before, and a busy cell's about 5% (*estimated* from those tables).
 2. **The node's thread has a timer of the kernel's** (`net/src/alarm.rs`). A trace of its system calls showed wake-ups in which nothing happened. Tokio keeps timers in a wheel, and wakes once more for each level that one descends. So each of a leader's pings took two wake-ups.
 3. **Some messages get no turn** (`node/src/node/sparing.rs`): greetings, keepers' words, requests for stamps, clocks' messages, pongs, and an acknowledgement that commits nothing.
 4. **Fewer keepers are told,** 5. **fewer clocks are asked,** and 6. **keepers save more cheaply:** see [calm servers](calm-servers.md).

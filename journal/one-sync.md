@@ -1,5 +1,7 @@
 # One sync for a short append
 
+**It was built, and [taken back](#why-it-was-taken-back).** `runs/one-sync.patch` has it, and the rest of this page describes that patch.
+
 **The problem.** Each append to a log took two syncs in a row: its own, and that of a *seal* which says that it was synced. The second made 10% of a write's CPU, six of its wake-ups, and half of its wait for the disk.
 It was there for one case of [bug 11](bugs/11-flipped-bit-in-the-log.md). After a power cut, damage to the very last record looked like a write that the cut had torn. The disk then passed for sound, though it lacked a write that it had acknowledged.
 That is harmless while the cell's other two disks are sound, as the promises assume. Beside a lost disk it gave an old value, where the cell should wait.
@@ -11,7 +13,7 @@ That is harmless while the cell's other two disks are sound, as the promises ass
 | Sync the seal later, on a timer or at the close. | The test would have passed, because it stops cleanly before it cuts the power. The case would have been open all the same. |
 | Write each record twice, and sync once. | A start would have to repair from the second copy, which must lie in another page and outlast the next append. That is a second log format. Not built. |
 | Write both files, and flush the disk once. | The seal could then be ahead of the truth, so that a crash would pass for damage. |
-| **Tell torn from damaged by the record itself.** | Chosen. etcd's log does the same. |
+| **Tell torn from damaged by the record itself.** | Built. etcd's log does the same. |
 
 ## The rule
 
@@ -36,3 +38,17 @@ Our first version noted the verdict in a file, and then cut the log. `fuzz_logs`
 We also excused a blank first sector of up to five bytes, since a short record's length begins with as many zeroes. But a long record that has lost that sector then looks short and whole.
 
 [A write's wake-ups](a-writes-wake-ups.md) has the figures.
+
+## Why it was taken back
+
+Another model tried to break it. It found no promise broken, since a loss needs two bad disks in one cell, and no crash that passes for damage. But it [reopened bug 11](bugs/515-zeroed-sector-passes-for-a-torn-write.md)
+for zeroes, which are what a lost or trimmed block reads as: beside one lost disk the cell serves an old value, where 0.7 waits for an operator. The leader doesn't sync, so a write often has just two copies.
+
+No rule can mend that. After one sync, "the last sector never arrived" and "it arrived, was acknowledged, and is gone" leave the same bytes.
+
+| mend | why not |
+|---|---|
+| Sync the seal just after the acknowledgement. | It narrows the case to the last millisecond before the cut, and keeps the shorter wait. But a lone write costs as much CPU as before. Not built. |
+| A disk whose log was cut counts as old beside an empty one. | Any power cut may tear a write, or take all of it back. So a cell with one bad disk would then wait, which is promised not to happen. |
+
+The second sync is 5 to 10% of a write's CPU, and half of its wait for the disk. We pay that for the slack.

@@ -28,4 +28,4 @@ Each append has about 35 more bytes. A disk has one more file, and the log one m
 with kills under writes, in 14 rounds each. No write was lost, and no disk was called damaged.
 A second review checked the bound of 2 s beside the second sync. One server with slow syncs stopped its cell for 0.07 s.
 
-**In 0.8.** A short record [shows by itself](../one-sync.md) whether it was torn, so it takes one sync again.
+**In 0.8.** We tried to let a short record [show by itself](../one-sync.md) whether it was torn. That missed zeroed sectors, so the second sync stays.

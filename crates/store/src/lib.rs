@@ -22,7 +22,6 @@ mod log;
 mod log_files;
 mod log_io;
 mod log_seal;
-mod log_tears;
 mod manifest;
 pub mod memory_disk;
 mod salvage;

@@ -7,7 +7,6 @@
 //! see `log_seal`.
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,7 +20,6 @@ use crate::context::{Commits, Context, decode_numbers, encode_numbers};
 use crate::error::{damaged, require};
 use crate::log_io::{PlainFiles, report_panics_to};
 use crate::log_seal::{SealFile, Sealer};
-use crate::log_tears::{SMALL_APPEND_BYTES_MAX, may_blank_a_sector};
 use crate::worker::Worker;
 use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket, log_files};
 
@@ -61,8 +59,6 @@ struct Writer {
     context: Arc<Context>,
     batch: LogBatch,
     sealer: Sealer,
-    /// Whether a record has been added since the last seal, in which damage could pass for a torn write.
-    needs_synced_seal: bool,
     /// How many appends there have been, synced or not, over all incarnations.
     appends: u64,
     first_index: u64,
@@ -124,8 +120,8 @@ impl OpenedLog {
         let Self { mut writer, recovered } = self;
         log_files::sync(writer.engine.path().as_ref())?;
         writer.commit()?;
-        let mut seal_file = SealFile::open(&writer.context.current)?;
-        seal_file.write(&writer.seal(), true)?;
+        let seal_file = SealFile::open(&writer.context.current)?;
+        seal_file.write(&writer.seal())?;
         let synced = Arc::new(AtomicU64::new(0));
         let progress = synced.clone();
         let mut written = 0;
@@ -137,7 +133,7 @@ impl OpenedLog {
                 return writer.append(false);
             }
             writer.commit()?;
-            seal_file.write(&writer.seal(), std::mem::take(&mut writer.needs_synced_seal))?;
+            seal_file.write(&writer.seal())?;
             progress.store(written, Ordering::Release);
             (writer.context.options.on_progress)();
             writer.purge()
@@ -182,24 +178,17 @@ impl Writer {
             enable_log_recycle: false,
             ..Config::default()
         };
-        let files =
-            PlainFiles { cuts_damage: recovery_mode == RecoveryMode::TolerateAnyCorruption };
-        let engine =
-            Engine::open_with_file_system(config, Arc::new(files)).map_err(
-                |error| match error {
-                    raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
-                        damaged(&format!("the log: {error}"))
-                    }
-                    raft_engine::Error::Io(error) if error.kind() == ErrorKind::InvalidData => {
-                        damaged(&format!("the log: {error}"))
-                    }
-                    other => other.into(),
-                },
-            )?;
+        let engine = Engine::open_with_file_system(config, Arc::new(PlainFiles)).map_err(
+            |error| match error {
+                raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
+                    damaged(&format!("the log: {error}"))
+                }
+                other => other.into(),
+            },
+        )?;
         let batch = LogBatch::default();
         Ok(Self {
             sealer: Sealer::after(engine.get(GROUP, SEAL_KEY).as_deref()),
-            needs_synced_seal: false,
             appends: context.commits().log,
             engine,
             context,
@@ -263,7 +252,6 @@ impl Writer {
             assert_eq!(entry.index, self.indexes().end, "a gap in the log");
             let record = [&entry.term.to_le_bytes()[..], &entry.command].concat();
             self.count_in(entry.index, &record);
-            self.needs_synced_seal = self.needs_synced_seal || may_blank_a_sector(&record);
             self.batch.put(GROUP, entry.index.to_be_bytes().to_vec(), record)?;
         }
         self.state = write.state.or(self.state.take());
@@ -320,7 +308,7 @@ impl Writer {
         let mut batch = std::mem::take(&mut self.batch);
         batch.put(GROUP, SUMMARY_KEY.to_vec(), summary)?;
         batch.put(GROUP, SEAL_KEY.to_vec(), self.seal())?;
-        self.needs_synced_seal |= self.engine.write(&mut batch, syncs)? > SMALL_APPEND_BYTES_MAX;
+        self.engine.write(&mut batch, syncs)?;
         Ok(())
     }
 

@@ -20,12 +20,14 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::DiskError;
 use crate::context::{Context, sync_folder};
-use crate::log_tears::{SMALL_APPEND_BYTES_MAX, is_whole};
 
 /// Holds the bytes that a recovery last cut from the end of a file.
 pub(crate) const CUT_FILE: &str = "last-cut";
-/// The first write to each allocated block makes its sync write the file system's own records too. So a short append
-/// writes so many zeroes ahead of itself. Derived: a disk writes this about as fast as one page.
+/// The first write to each allocated block makes its sync write the file system's own records too. So
+/// an append up to this size writes zeroes ahead of itself. Guessed: for a larger one, writing every byte
+/// twice would cost more.
+const SMALL_APPEND_BYTES_MAX: usize = 16 << 10;
+/// Derived: a disk writes this about as fast as one page.
 const ZEROED_AHEAD_BYTES: u64 = 64 << 10;
 
 thread_local! {
@@ -64,15 +66,11 @@ fn failure_of(panic: &PanicHookInfo<'_>) -> DiskError {
     })
 }
 
-pub(crate) struct PlainFiles {
-    /// Whether a recovery may cut off a record that no crash has torn. Otherwise it fails with `InvalidData`.
-    pub cuts_damage: bool,
-}
+pub(crate) struct PlainFiles;
 
 pub(crate) struct OpenFile {
     file: File,
     path: PathBuf,
-    cuts_damage: bool,
 }
 
 /// A reader or a writer, with a position of its own.
@@ -97,13 +95,13 @@ impl FileSystem for PlainFiles {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<OpenFile> {
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
-        Ok(OpenFile { file, path: path.as_ref().to_owned(), cuts_damage: self.cuts_damage })
+        Ok(OpenFile { file, path: path.as_ref().to_owned() })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<OpenFile> {
         let is_writable = permission == Permission::ReadWrite;
         let file = File::options().read(true).write(is_writable).open(&path)?;
-        Ok(OpenFile { file, path: path.as_ref().to_owned(), cuts_damage: self.cuts_damage })
+        Ok(OpenFile { file, path: path.as_ref().to_owned() })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -135,9 +133,6 @@ impl Handle for OpenFile {
             copy.sync_all()?;
             // Its seals may be the only sign of damage, so its name must outlast the cut.
             self.path.parent().map_or(Ok(()), sync_folder)?;
-        }
-        if !self.cuts_damage && is_whole(cut, offset) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a whole record is corrupt"));
         }
         self.file.set_len(offset as u64)
     }

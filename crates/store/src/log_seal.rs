@@ -4,12 +4,10 @@
 //! if the record was never synced. A *seal* says how many appends had been synced, so it may be
 //! behind the truth, but never ahead. A log that opens with fewer than any seal says is damaged.
 //!
-//! Seals are in two places. Each append holds one, which is looked for in what was cut off. And after
-//! each sync one goes to a small file, which outlasts the process.
-//!
-//! After a power cut, neither may cover the last record. A short one speaks for itself (`log_tears`).
-//! For any other record the small file is synced too, before anything is acknowledged.
-//! Earlier releases ignore both seals, and their logs have none.
+//! Seals are in two places. After each sync one goes to a small file, which is synced in turn before
+//! anything is acknowledged: nothing else tells a damaged last record from a torn one. In case that
+//! file is damaged too, each append holds one, which is looked for in what was cut off.
+//! Earlier releases ignore both, and their logs have none.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -26,9 +24,6 @@ use crate::log_io::CUT_FILE;
 const FILE: &str = "log-synced";
 /// Derived: a secret, a count and a checksum.
 const SEAL_BYTES: usize = 3 * 8;
-/// The file is synced at least with one in so many syncs of the log, in case a power cut also shortens the log.
-/// Guessed: that costs little.
-const SYNCS_BETWEEN_MAX: u32 = 16;
 
 /// Makes and finds the seals of one log.
 #[derive(Clone, Copy)]
@@ -63,29 +58,20 @@ impl Sealer {
 }
 
 /// The file with the latest seal.
-pub(crate) struct SealFile {
-    file: File,
-    /// How many seals it has taken since its last sync.
-    unsynced: u32,
-}
+pub(crate) struct SealFile(File);
 
 impl SealFile {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false).mode(0o600);
         let file = options.open(folder.join(FILE))?;
-        sync_folder(folder).map(|()| Self { file, unsynced: 0 })
+        sync_folder(folder).map(|()| Self(file))
     }
 
-    /// With `must_sync`, it returns once that is durable.
-    pub fn write(&mut self, seal: &[u8], must_sync: bool) -> io::Result<()> {
-        self.file.write_all_at(seal, 0)?;
-        self.unsynced += 1;
-        if must_sync || self.unsynced >= SYNCS_BETWEEN_MAX {
-            self.unsynced = 0;
-            self.file.sync_data()?;
-        }
-        Ok(())
+    /// Returns once it is synced.
+    pub fn write(&self, seal: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(seal, 0)?;
+        self.0.sync_data()
     }
 }
 
