@@ -511,3 +511,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [511](511-salvaged-tail-outranks-a-whole-cell.md) | An item that a salvaged disk never committed replaces one in a whole cell | fixed |
 | [512](512-uncommitted-release-makes-two-owners.md) | A release that a salvaged disk never committed can replace an item in a whole cell | fixed |
 | [513](513-a-drain-ends-bundles.md) | One drain can end bundles for good, while the status says healthy | fixed |
+| [515](515-zeroed-sector-passes-for-a-torn-write.md) | After a power cut, a zeroed sector at the log's end passes for a torn write | fixed |
+| [516](516-old-pack-is-given-to-a-peer.md) | A rebuild passes on a pack from before a crash | fixed |

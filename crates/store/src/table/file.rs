@@ -91,6 +91,7 @@ impl TableFile {
         let tree = file.view_of(&pages, earlier, Deferred::default())?;
         let deferred =
             Arc::new(with_threads(&file.file, || replay(&runs, &tree, &mut file.contents))?);
+        file.contents.packs.skip_numbers();
         file.view = Some(View { deferred, keys: file.contents.keys.clone(), ..tree });
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;

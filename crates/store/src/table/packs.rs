@@ -7,6 +7,7 @@
 //! None of this is stored. Opening a table counts it from the locators.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
 
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,8 @@ const HOLES_PERCENT_MAX: u64 = 30;
 const HOLES_BYTES_MIN: u64 = 256 << 10;
 /// Derived: while there are too many holes, some pack is emptier than this. Few are listed so.
 const SPARSE_PERCENT: u64 = 100 * 100 / (100 + HOLES_PERCENT_MAX) + 1;
+/// Derived: the numbers last for two billion starts.
+const SKIPPED_NUMBERS_MAX: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -51,6 +54,12 @@ impl Packs {
     pub fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
+    }
+
+    /// A crash may have taken packs back, whose pages are still in the file. If a later pack got the number of one, and
+    /// its write was lost, the earlier would pass for it. So each opening of a file numbers its packs from a random place.
+    pub fn skip_numbers(&mut self) {
+        self.last_number += RandomState::new().hash_one(()) % SKIPPED_NUMBERS_MAX;
     }
 
     pub fn note_stored(&mut self, pack: u64, disk_bytes: usize) {

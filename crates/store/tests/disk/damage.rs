@@ -211,6 +211,34 @@ fn a_large_table_is_served_before_its_last_pack_is_found_damaged_but_never_salva
     assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
 }
 
+/// A crash takes a commit back, and the next start writes another pack to the same pages. The disk loses that write.
+#[test]
+fn a_pack_from_before_a_crash_is_not_given_to_a_peer_in_place_of_a_later_one() {
+    let before = used_disk(0).0;
+    let [earlier, mut later] = [0xa1, 0xa2].map(|byte| {
+        let folder = before.write();
+        let mut disk = open(folder.path()).unwrap();
+        disk.table.put(b"key", vec![byte; 50_000]);
+        checkpoint(&mut disk);
+        drop(disk);
+        Files::read(folder.path())
+    });
+    let (earlier, table) =
+        (&earlier.0[Path::new(TABLE)], later.0.get_mut(Path::new(TABLE)).unwrap());
+    let pages = table.chunks_mut(PAGE_BYTES).zip(earlier.chunks(PAGE_BYTES));
+    let has = |page: &[u8], byte| page.windows(100).any(|it| it == [byte; 100]);
+    let lost = pages.filter(|(later, earlier)| has(later, 0xa2) && has(earlier, 0xa1));
+    assert_eq!(lost.map(|(later, earlier)| later.copy_from_slice(earlier)).count(), 13);
+
+    let (folder, failures) = (later.write(), Failures::default());
+    let mut disk = open_as_large(folder.path(), failures.clone()).unwrap();
+    let snapshot = disk.table.snapshot();
+    let send = || snapshot.packs(0..=snapshot.last_pack(), usize::MAX);
+    assert!(catch_unwind(AssertUnwindSafe(send)).is_err(), "it was sent");
+    // The pass after the start may report it too.
+    assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_), ..]));
+}
+
 #[test]
 fn the_log_or_the_table_going_back_alone_is_damage() {
     let (old, ..) = used_disk(3);
