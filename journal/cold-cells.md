@@ -76,3 +76,54 @@ All are single runs of `scripts/target_cell.py`, with values of 2 KB and each se
 - A repack was limited to 200 ms, which a slow disk turned into the smallest commits. It now has 500 ms and 16 MiB, and a cold table pauses for only a quarter of that time.
 
 Nearly all faults of a node's thread (273 of 277 sampled) came from looking up the keys of an ordered move, which are now fetched first. Moves that placement begins still look their keys up on that thread.
+
+### The result
+
+These runs had 800,000 items and 750 queries a second, on the crowded machine. It was quieter during the second, so the p99s don't compare. The count of reads is the whole disk's, which others used too.
+
+    sudo scripts/target_cell.py --items 800000 --rate 750 --learn 365 --seconds 30 --death-seconds 20 --rebuild-seconds 20 --backup-seconds 20
+
+| | before | after |
+|---|---|---|
+| disk reads for a query, in each minute of learning | 58 | 52, 40, 31, 3.3, 5.9, 3.4 |
+| then: disk reads; KB read; CPU, µs | 52; 309; 2,750 | **3.2; 107; 1,310** |
+| p99, ms; faults a second on the nodes' threads | 123; 51 | 10.5; 0.8 |
+| with a follower killed: disk reads; p99, ms; errors | 43; 5,000; 1,156 | **3.5; 10.4; 0** |
+| cold start, s | 7.0 | 1.4 |
+| rebuild of about 2 GB under that load, s; errors | 68; 0 | 22; **287** |
+| backup of 1.65 GB under that load, s; errors; faults a second | 47; 1,437; 342 | 32; 0; 68 |
+| a server's own memory, MB | 187 | 298 |
+
+**Missed:** at most 2 disk reads, a p99 of 10 ms, 3 s for each GB of a rebuild (11), and a backup at 100 MB/s (52) that at most doubles the p99 (five times). The target's rate and size were not run with the final code. A sixth of these partial reads go to another replica, so each caches half of the items and not a third, and at this size a server's own memory takes a third of its limit. We don't know why the rebuild had errors; another table was being loaded on the same disk. Repeated at 400 queries a second in a cell that was still learning, it took 14 s for each GB, with no error, and the p99 went from 26 to 40 ms. That run had 10 errors in the four seconds around its death.
+
+The changes were not measured one by one here. The trials on 0.7, with 2.5 million items and whole groups, gave: the index alone, 1,000 to 430 µs for a cached query; the usual replica alone, 49 to 32 disk reads; both with the learner, 0.45; the same without advice after a death, 16; and skipping packs, a start of 5.9 s for 10.0.
+
+| other figures, crowded machine | before | after |
+|---|---|---|
+| opening a cold table of 15 million values of 100 bytes (3.9 GB) on four cores, s | 14.3, for a whole start | 4.4, 4.4, 5.8 |
+| a small checkpoint before and after deleting all of those, median ms | | 6.7; 8.4 |
+| the same for 1.5 million values of 2 KB | | 4.7; 8.5 |
+| the longest checkpoint of each deletion, of 100,000 keys, s | | 1.1; 1.2 |
+| `DBSIZE` of 130,000 keys, s | 0.6 to 1.0 | 0.07 to 0.12 |
+| the longest turns of two leaders in a drain with a slot of 30,000 keys, ms of CPU | 110; 65 | **72; 61** |
+| the same with `GLIBC_TUNABLES=glibc.malloc.mxfast=0` | | 14; 9.6 |
+
+So parsing the free list costs little after those flushes, and was left alone. A flush of 35 GB should add about 40 ms to each checkpoint (*estimated*). **The long turns that remain are the allocator's.** In the four longest, nearly every sample was in glibc's `malloc_consolidate` and its helpers. We think that the thread which frees a large layer fills the fast bins of the node's arena, and the node's next large allocation then merges them all. Turning those bins off cured most of it. That isn't built in, because its cost to the path of reads hasn't been measured.
+
+## Mutations
+
+The simulated disk has no packs, so each rule was broken by hand instead of by a planted bug. Each mutation failed the test named.
+
+| mutation | test |
+|---|---|
+| an earlier view gets a changed key's new place | `packing::batches_and_frozen_tables_stay_right…` |
+| an earlier view teaches the cache an old place | the same |
+| an earlier view gets a place in a leaf | the same |
+| a commit keeps the place of a value that has left its pack | the same, and the crash test `packing_what_a_peer_advises` |
+| the pass skips a pack's checksum, or ends after one step | `damage::a_large_table_is_served_before…` |
+| a salvage skips the packs | the same |
+| the pass skips a pack's header | `damage::random_damage_to_a_table_that_is_served_at_once…` |
+| a rebuild locates a value in a pack that it never sent | `transfer::tests::a_copy_is_exact…` |
+| its receiver cleans packs before their locators come | `transfer::tests::a_copy_keeps_together…` |
+
+The rules of `DBSIZE` about expiries, flushes and unknown cells have no such test.

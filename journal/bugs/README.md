@@ -341,7 +341,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [334](334-salvage-knows-only-its-disk.md) | A salvage can bring deleted keys back, apply a failed write, and leave half a transaction | fixed in part; the rest is outside the promises |
 | [335](335-dead-panel-stops-sound-cells.md) | A dead panel and one silent holder stop writes in sound cells | fixed |
 | [336](336-lost-events.md) | Events of expiry and eviction are lost, and their subscribers stay open | fixed |
-| [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | **open** |
+| [337](337-small-items-restart-slowly.md) | With small items, a restart takes ten times the promised time | fixed, and the guide now counts items |
 | [338](338-second-follow-mirrors-a-restart.md) | A second `--follow` mirrors a Redis that restarts from an old file | fixed |
 | [339](339-last-pass-undoes-writes.md) | From Redis 6, the last pass of `--follow --replace` undoes clients' writes | fixed |
 | [340](340-stall-lengthens-expiries.md) | From Redis 6, a stall of Huddle is added to keys' lives | fixed |

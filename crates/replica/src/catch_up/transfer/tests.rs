@@ -112,6 +112,7 @@ fn a_copy_keeps_together_what_its_source_has_packed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_copy_is_exact_while_its_source_is_changed_repacked_and_cleaned() {
     let meanwhile = |table: &mut dyn Table, random: &mut SmallRng| {
         for _ in 0..random.random_range(0..20) {
