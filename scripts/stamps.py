@@ -29,7 +29,8 @@ def writes(cluster: lab.Huddle, name: str, count: int, words: str) -> None:
     status = (Path(f"/proc/{it['pid']}/status").read_text() for it in cluster.servers.values())
     memory = max(int(it.split("RssAnon:")[1].split()[0]) for it in status) >> 10
     print(
-        f"{name}: {float(row[1]):.0f}/s, p50 {row[4]} p99 {row[6]} ms, cells {sum(seated):.1f}, spare {spare:.1f}, {memory} MiB"
+        f"{name}: {float(row[1]):.0f}/s, p50 {row[4]} p99 {row[6]} ms,",
+        f"cells {sum(seated):.1f}, spare {spare:.1f}, {memory} MiB",
     )
 
 
@@ -50,7 +51,8 @@ def queries(options: argparse.Namespace, workload: str) -> None:
     for name, run in ("peak", peak), ("half", half):
         waits = " ".join(f"{run[it]:.2f}" for it in ("p50_ms", "p99_ms", "write_p50_ms", "write_p99_ms"))
         print(
-            f"{workload} {name}: {run['queries_per_second']:.0f}/s, {waits} ms, {run['errors']} errors, {run['wrong_answers']} wrong"
+            f"{workload} {name}: {run['queries_per_second']:.0f}/s, {waits} ms,",
+            f"{run['errors']} errors, {run['wrong_answers']} wrong",
         )
     print(f"{workload} half: {again[0]} repeated, {again[1]} locked")
 

@@ -145,12 +145,14 @@ class Cell:
             queries = rate * took
             print(
                 f"  to {last} s: median p99 {statistics.median(p99s[first:last]):.1f} ms;",
-                f"a query {1e6 * cpu / queries:.0f} us, {reads / queries:.2f} reads, {read_bytes / queries / 1e3:.0f} KB;",
+                f"a query {1e6 * cpu / queries:.0f} us, {reads / queries:.2f} reads,",
+                f"{read_bytes / queries / 1e3:.0f} KB;",
                 f"a second {moves / took:.0f} moves, {faults / took:.1f} faults",
             )
         errors = run["errors"]
         print(
-            f"{name}: {run['queries_per_second']:.0f} queries a second, p50 {run['p50_ms']:.1f}, p99 {run['p99_ms']:.1f},",
+            f"{name}: {run['queries_per_second']:.0f} queries a second,",
+            f"p50 {run['p50_ms']:.1f}, p99 {run['p99_ms']:.1f},",
             f"writes' p99 {run['write_p99_ms']:.0f} ms; {errors} errors, {run['wrong_answers']} wrong",
             flush=True,
         )

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """After a drain, read groups that share their items are no longer gathered, though the status says healthy.
 
-Each product is on three pages, so only bundles can gather them. The drain leaves two cells of three. `--wide` leaves nine of ten.
+Each product is on three pages, so only bundles can gather them.
+The drain leaves two cells of three. `--wide` leaves nine of ten.
 """
 
 import random
