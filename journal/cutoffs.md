@@ -1,6 +1,7 @@
 # Can servers decide what to refuse?
 
-**Yes. Each server has a *cutoff*, work has a *rank* that falls with its age, and what is over a cutoff waits in its router.** That has replaced the routers' windows, pacing and debts.
+**Each server has a *cutoff*, work has a *rank* that falls with its age, and what is over a cutoff waits in its router.** That has replaced the routers' windows, pacing and debts.
+**It passes the simulation's surges, but [misses its aims on real processes and at the full size](#where-it-misses).**
 
 **The problem.** Routers guessed at overload from delays, with [windows](measured-waits.md), [a limit and pacing](overload.md). One of hundreds sends each server a few requests a second,
 which is too few to steer by. Offered twice its peak, a cluster whose servers were full answered under half of it, and took many seconds to come back.
@@ -58,6 +59,34 @@ The convoys test passes its six seeds when the counter dies, unchanged. Its serv
 With 36 servers and 36 gateways at the default prices, and `--gateway-packet 8`, nothing failed up to about 8,000 queries a second, and a climb still answered 15,600 of 17,500. The first to fill was the slow machine of four gateways.
 Offered 24,000 for 5 s, it answered 12,800 a second. **From 2 to 4 s afterwards, 91 of 14,000 queries still failed.** That was before detours needed room in the router too.
 An earlier build answered about 7,500 of 59,500, and failed 2,800 of 22,000 writes. One half-speed leader was then full of commits and revocations, and a query took 19 visits.
+
+## Where it misses
+
+These are of `e6f606e9`, built without LTO, on a quiet machine of 32 cores. Each ran once, and nothing ran with the older control beside them. Neither miss has been traced.
+
+    TMPDIR=/dev/shm scripts/overload.py many --verbose
+
+A closed loop of 1,120 got 11,157 queries a second from 48 servers and 70 gateways. No answer was wrong, and the surge caused no election.
+
+| offered | answered a second | reads that failed | fan-out; requests for each query |
+|---|---|---|---|
+| 70% of that | all 7,810 | 0 | 1.9; 2.8 |
+| twice it, for 6 s | **42%** of it, where the aim is 80 | | 4.2 to 5.7; 9.6 |
+| 70% again, for 8 s | 4,988, rising to 7,518, **and falling to 4,208** | **3,408** of those due from 2 s after | 2.7 to 3.8; 5.7 to 9.5 |
+| then a leader is killed | **3,600 to 5,000** | **23,377** | 3.1; 7.5 |
+
+So a query costs three times the requests in the surge, and stays dear afterwards. The death came before it had recovered, so it says nothing of a death alone. Detours, lost copies and later rounds are the suspects.
+The first thing to try is to forbid detours round a holder that is only busy: where all share cores, one server's open cutoff shows no spare room.
+
+    huddle-large-run --rates 4:45000,22:45000 --surge 14+4 --surge-times 2.86 --step 2      # and 7.1
+
+Both ran out of time before their surges, at about 200 s of CPU for each virtual second. So they show only two cold starts of 399 servers, which reach 45,000 a second in 4 s.
+
+| from second | answered a second, in each run | elections |
+|---|---|---|
+| 4 | 18,631; 25,493 | 3; 4 |
+| 6 | 10,837; 24,172 | 4; 0 |
+| 8 | 20,438; 43,080 | 5; 1 |
 
 ## What is left
 
