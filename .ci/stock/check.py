@@ -32,7 +32,7 @@ class PhpRedis(ClusterTest):
 
 
 class Clients(ClusterTest):
-    may_copy = True  # a set that is all the traffic is loud, if the servers are busy enough
+    may_copy = True  # to a bundle, or to the gateway if the servers are busy enough
 
     def test_redis_cli(self):
         for protocol in [], ["-3"]:
@@ -112,7 +112,7 @@ class Clients(ClusterTest):
                         pipeline.get(key)
                     self.assertEqual(pipeline.execute(), list(items.values()))
                 fanout = client.execute_command("HUDDLE.LAST")
-                if fanout == 0 and self.may_copy:
+                if fanout <= 1 and self.may_copy:
                     return True
                 return fanout == 1 and len(set(client.execute_command("HUDDLE.LOCATE", *items))) == 1
 
@@ -166,7 +166,7 @@ class ClientsWithoutCopies(ClusterTest):
 
     @classmethod
     def options(cls):
-        return ["--copies", 0]
+        return ["--copies", 0, "--server-arg=--bundle-memory=0"]
 
     test_ioredis = Clients.test_ioredis
     test_redis_py_pipelines_are_gathered = Clients.test_redis_py_pipelines_are_gathered

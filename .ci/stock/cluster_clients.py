@@ -19,7 +19,7 @@ class ClusterClients(ClusterTest):
 
     @classmethod
     def options(cls):
-        return ["--gateway-arg=--cluster-mode", "--copies", 0]
+        return ["--gateway-arg=--cluster-mode", "--copies", 0, "--server-arg=--bundle-memory=0"]
 
     def assert_gathered(self, items, read):
         """Reads until all the keys are on one cell, and each read is one query of one server."""

@@ -27,7 +27,7 @@ def test():
     fanouts = []
     while len(fanouts) < 200 or statistics.fmean(fanouts[-200:]) > FANOUT_MAX and len(fanouts) < READS_MAX:
         page = chance.choice(pages)
-        assert client("MGET", *page) == page
+        assert client("MGET", *page) == [key.encode() for key in page]
         fanouts.append(client("HUDDLE.LAST"))
     fanout = statistics.fmean(fanouts[-200:])
     return fanout > FANOUT_MAX, f"the fan-out is {fanout:.1f} after {len(fanouts)} reads"
