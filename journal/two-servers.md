@@ -62,3 +62,17 @@ a session back onto a roster with an earlier one.
 | and only once the owner has logged it | `CountPeerBeforeLogged`, for `HideRetirement` | 3 |
 | a router obeys a ban, and a write waits for that | `IgnoreBan`, `BanWithoutRouters` | 3 and 1 |
 | the other five | `TakeMisnamedGrant`, `AnswerForOtherFolder`, `IgnorePeersClock`, `JoinLateCopy`, `JoinLateOwnItem` | scripts in the node's `vouching.rs`, and not the simulation |
+
+## What it costs
+
+[A script](runs/two-servers/count.py) counts the kernel's data segments, beyond the idle ones and the client's, with 48 servers and 70 quiet gateways. These are single runs of a debug build on a busy machine.
+
+| | 0.7 | now | the aim |
+|---|---|---|---|
+| a gathered read | 19 | 4.4, of which 2.0 are its check | 4.5 |
+| a `SET` of a key without copies | 33 | **21.4**, of which 2.0 are a check, and none a ping | 16 |
+
+The figures for 0.7 are an earlier count's, and not this script's. No gathered read of the 1,200 asked again, but nothing was written beside them. Our first counts of a read were 7.9 and 7.0, with connections still opening, and before
+other changes of that morning. We didn't trace the `SET`'s messages.
+
+Each server now sends six greetings a second. Small clusters now gather by copies, which in one simulated capture on 18 servers took the fan-out from 1.0 to 1.1.

@@ -8,12 +8,13 @@ The drain leaves two cells of three. `--wide` leaves nine of ten.
 import random
 import statistics
 import sys
+import time
 
 from bundle_cluster import Cluster
 from case_rig import ok, run, status, until
 
-PRODUCTS = [f"product:{number}" for number in range(1000)]
-PAGE_ITEMS, READS_MAX, FANOUT_MAX = 100, 12_000, 1.5
+PRODUCTS = [f"product:{number}" for number in range(6000)]
+PAGE_ITEMS, RATE, READS_MAX, FANOUT_MAX = 100, 400, 30_000, 1.5
 
 
 def test():
@@ -24,11 +25,12 @@ def test():
     ok(client, "MSET", *(word for key in PRODUCTS for word in (key, key)))
     orders = [chance.sample(PRODUCTS, len(PRODUCTS)) for _ in range(3)]
     pages = [order[start : start + PAGE_ITEMS] for order in orders for start in range(0, len(order), PAGE_ITEMS)]
-    fanouts = []
+    fanouts, began = [], time.monotonic()
     while len(fanouts) < 200 or statistics.fmean(fanouts[-200:]) > FANOUT_MAX and len(fanouts) < READS_MAX:
         page = chance.choice(pages)
         assert client("MGET", *page) == [key.encode() for key in page]
         fanouts.append(client("HUDDLE.LAST"))
+        time.sleep(max(0, began + len(fanouts) / RATE - time.monotonic()))
     fanout = statistics.fmean(fanouts[-200:])
     return fanout > FANOUT_MAX, f"the fan-out is {fanout:.1f} after {len(fanouts)} reads"
 
