@@ -13,7 +13,7 @@ MAXMEMORY = 10_000_000
 
 
 def case(cluster):
-    client = cluster.found(9)
+    client = cluster.found(9, "--bundle-memory=0")  # Only moves may gather.
     ok(client, "CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", MAXMEMORY)
     if CONTROL:
         ok(client, "HUDDLE.ADMIN", "PAUSE")

@@ -18,7 +18,7 @@ REPLY = b"*100\r\n" + b"$10\r\n0123456789\r\n" * 100
 
 
 def case(cluster):
-    client = cluster.found(9)
+    client = cluster.found(9, "--bundle-memory=0")  # Only moves may gather.
     groups = [[f"g{g}:{i}" for i in range(100)] for g in range(50)]
     client.fill([key for group in groups for key in group], "0123456789")
     commands = [encode([("MGET", *group)]) for group in groups]
