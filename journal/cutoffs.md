@@ -76,7 +76,8 @@ A closed loop of 1,120 got 11,157 queries a second from 48 servers and 70 gatewa
 | then a leader is killed | **3,600 to 5,000** | **23,377** | 3.1; 7.5 |
 
 So a query costs three times the requests in the surge, and stays dear afterwards. The death came before it had recovered, so it says nothing of a death alone. Detours, lost copies and later rounds are the suspects.
-The first thing to try is to forbid detours round a holder that is only busy: where all share cores, one server's open cutoff shows no spare room.
+Where all share cores, one server's open cutoff shows no spare room. So a crowd now waits for a slow holder that still answers. **That hasn't run on real processes.**
+In the convoys test with a dead counter, it took the last phase from 6.2 to 8.3 visits an answer, which failed one seed, to 5.3 to 6.4.
 
     huddle-large-run --rates 4:45000,22:45000 --surge 14+4 --surge-times 2.86 --step 2      # and 7.1
 

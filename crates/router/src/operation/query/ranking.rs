@@ -100,7 +100,9 @@ impl Query {
     ) -> bool {
         let owners = sent.positions.iter().map(|&at| self.search.per_key[at as usize].cell);
         cluster.known(sent.server).is_some_and(|it| holders.may_be_busy(now, sent.server, it))
-            && !has_room_for_detour(now, owners, self.ranking, cluster)
+            && (cluster.is_in_crowd()
+                && cluster.known(sent.server).is_some_and(|it| !it.is_silent())
+                || !has_room_for_detour(now, owners, self.ranking, cluster))
     }
 
     /// A request was over its server's cutoff. Its keys haven't failed, so they go on as if it had never been sent.
@@ -125,8 +127,10 @@ pub(super) fn fitness(
     if matches!(usual, Some(Fitness::Fit | Fitness::Soon)) && !is_full {
         return usual.map(|it| (id, it));
     }
+    // A crowd's detours would use all the room up before any cutoff fell. So it waits for a holder that still answers.
+    let is_awaited = cluster.is_in_crowd() && !is_full && !cluster.server(id).is_silent();
     let stays = holders.may_be_busy(now, id, cluster.server(id))
-        && !has_room_for_detour(now, owners, ranking, cluster);
+        && (is_awaited || !has_room_for_detour(now, owners, ranking, cluster));
     if stays {
         probe::hit("router: a query stayed with a busy holder");
         return Some((id, Fitness::of_busy(cluster.server(id))));
