@@ -76,3 +76,15 @@ The figures for 0.7 are an earlier count's, and not this script's. No gathered r
 other changes of that morning. We didn't trace the `SET`'s messages.
 
 Each server now sends six greetings a second. Small clusters now gather by copies, which in one simulated capture on 18 servers took the fan-out from 1.0 to 1.1.
+
+### One busy gateway is slower
+
+These are three alternating runs of 4 s on 32 quiet cores, against the commit before: 48 servers, one gateway of 8 threads, 64 waiting clients, and `builtin:tallow,scale=0.1,hours=9`. No answer was wrong.
+
+| | thousand a second | servers waited for | requests | keyless messages |
+|---|---|---|---|---|
+| panels | 16.6, 17.2, 17.2 | 10.5 to 10.7 | 2.3 | 1.5 to 1.6 |
+| peers | 15.1, 14.6, 15.0 | 17.5 to 17.9 | 2.5, 3.2, 3.2 | 3.9, 5.5, 5.5 |
+
+**That is 13% fewer, and the aim was none.** We see two causes, and didn't measure them apart. A read of a bundle always has a check, where a witness did. And the gateway's own copies now wait for each of their owners, which
+is why it waits for more servers than before. The next step is the same run with `--copies 0`. If that leaves a gap, build witnesses for bundles: a word would carry its server's voucher, and such a reply's answers wouldn't count as one part.
