@@ -64,3 +64,11 @@ A leader pings every 100 ms, and a lease lasts 600. These were worked out, and n
 | Send heartbeats and greetings with a ping. | about a tenth of what is left | It is 0.1 core on 399 servers. |
 
 A quarter needs the second. But no cell of a cluster in use is quiet: Tallow's take 225 writes a second each, and 10 in our benchmark on 399 servers. So it would buy slower failovers for a saving that only an unused cluster has.
+
+## What another model tried
+
+It read the keepers' and clocks' changes, the kernel's timer and the spared turns, and found no hang and no weaker promise. It tried no wrong clocks.
+On 12 real servers, it killed a cell just after a lone write, with one of its two keeping cells, and restored all three disks from before that write. The cell served nothing, whichever keeping cell was dead.
+
+Some slack is gone. For up to a second after a lone write, two keepers have its trace, where six had. If both are down when all three disks go back, the cell serves the old value. The last write of a run always had only one.
+A server's synced map is overwritten in place too. A disk that tears a sector would leave it failing its checksum, and so missing.

@@ -127,3 +127,14 @@ The simulated disk has no packs, so each rule was broken by hand instead of by a
 | its receiver cleans packs before their locators come | `transfer::tests::a_copy_keeps_together…` |
 
 The rules of `DBSIZE` about expiries, flushes and unknown cells have no such test.
+
+## What another model tried
+
+It read the changes, and found no stale place in the location cache, and no entry of format 9 that does anything new. These runs were on real processes of a debug build, and no answer was wrong.
+
+- **Rebuilds.** Each server of a cell with 320 MiB was emptied in turn beside overwrites and reads of groups, so that copies were made of copies. All 150,000 keys were then compared.
+- **Damage.** A stopped server's packs got 20 wrong bytes. It started, found them within 4 s with or without reads, and was rebuilt.
+- **A recovery from a disk with damage that it hadn't found,** while the third server was away. The plan called that disk sound. The cell stopped, and a second recovery took the third server's older disk whole.
+- **`DBSIZE`.** Over 1,200 counts of 40,000 keys were exact beside 22,000 moves, transactions, a killed leader, a new cell and a drain. So were those of another database after 15 flushes and 15 expiries. Most took 0.1 s, where a scan took 0.7.
+
+It found bugs [516](bugs/516-old-pack-is-given-to-a-peer.md) and [524](bugs/524-a-rebuild-outgrows-its-room.md). It ran no table that was larger than memory, and no handover in short parts on real processes.

@@ -513,3 +513,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [513](513-a-drain-ends-bundles.md) | One drain can end bundles for good, while the status says healthy | fixed |
 | [515](515-zeroed-sector-passes-for-a-torn-write.md) | After a power cut, a zeroed sector at the log's end passes for a torn write | fixed |
 | [516](516-old-pack-is-given-to-a-peer.md) | A rebuild passes on a pack from before a crash | fixed |
+| [524](524-a-rebuild-outgrows-its-room.md) | A rebuild beside overwrites can need more disk than is kept for it | **open** |

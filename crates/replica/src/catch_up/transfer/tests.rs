@@ -54,7 +54,12 @@ fn pairs(table: &dyn Table) -> Vec<(Vec<u8>, Vec<u8>)> {
 }
 
 /// Copies a table in which each group is packed. Every page is read from a new view, after a call of `meanwhile`.
-fn copy(seed: u64, meanwhile: impl Fn(&mut dyn Table, &mut SmallRng), check: impl Fn(&dyn Table)) {
+/// Returns the lengths of the source's file and of the copy's.
+fn copy(
+    seed: u64,
+    meanwhile: impl Fn(&mut dyn Table, &mut SmallRng),
+    check: impl Fn(&dyn Table),
+) -> [u64; 2] {
     let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir());
     let folders = [(); 2].map(|()| scratch().unwrap());
     let [mut source, mut copy] = folders.each_ref().map(|folder| open(folder.path()));
@@ -94,6 +99,8 @@ fn copy(seed: u64, meanwhile: impl Fn(&mut dyn Table, &mut SmallRng), check: imp
     let copy = open(folders[1].path());
     assert!(pairs(&*copy.table) == expected, "seed {seed}");
     check(&*copy.table);
+    let file = |side: usize| folders[side].path().join(format!("current/table-{}", side + 1));
+    [0, 1].map(|side| file(side).metadata().unwrap().len())
 }
 
 #[test]
@@ -125,5 +132,17 @@ fn a_copy_is_exact_while_its_source_is_changed_repacked_and_cleaned() {
             wait(table, |it| it.checkpoint());
         }
     };
-    (0..3).for_each(|seed| copy(seed, meanwhile, |_| {}));
+    (0..3).for_each(|seed| _ = copy(seed, meanwhile, |_| {}));
+}
+
+// Expected to fail: bug 524.
+#[test]
+#[should_panic(expected = "the copy takes")]
+fn a_copy_needs_no_more_room_than_its_source_while_that_is_overwritten() {
+    let overwrite = |table: &mut dyn Table, random: &mut SmallRng| {
+        (0..20).for_each(|_| table.put(&key(random.random_range(0..ITEMS)), value(random)));
+        wait(table, |it| it.checkpoint());
+    };
+    let [source, copy] = copy(1, overwrite, |_| {});
+    assert!(copy <= source * 9 / 8, "the copy takes {copy} bytes, and its source {source}");
 }
