@@ -90,6 +90,12 @@ The fault simulation's `commands` and `collections` workloads run with bundles, 
 It catches a copy that counts down a life, and a holder that runs a command on a later version than it names. No simulated script has two keys, so the tests of `attempt` catch the other two planted bugs:
 keeping items from an earlier query, and showing the gateway's time.
 
+## A review
+
+Another model compared 49 forms of read with Redis, by pipelines, transactions and scripts, on 16 keys of all types. Between the reads, keys changed type, grew pages, expired, and were renamed, copied and flushed.
+All 22,352 replies agreed, and 488 of the last 800 queries took one visit. It then had a script that bundles were answering write, fail, read the time or a `PTTL`, choose at random, and use undeclared keys.
+That script also ran under `WATCH`, behind writes in a pipeline, and as a user who lacked rights. It found nothing. Eviction wasn't tried. [The review of stamps](stamps.md#a-review-with-stamps-on) added faults.
+
 ## What is left
 
 - A commit still revokes the copies of keys that it only reads. So a transaction that reads a page beside a write disturbs that page's bundle for other readers. Sparing them needs care with items that the entry finds expired.

@@ -71,7 +71,7 @@ So the faster cell must stop deleting until the slower has caught up, which is w
 - **Queries share it.** Each wide query of expiring keys needs it, and they would otherwise take turns.
 - **It passes the commits' gate.** A younger query doesn't join those for which a write is waiting, so no write starves, and 0.7's rule that ended all holds after 0.75 s is gone. One that is older than a present holder does join, or two queries could each wait behind a write for the other.
 - **It takes all of the query's keys,** since the next key to change or expire needn't be one that has.
-- **Its rank is taken at the second round.** One from the query's start let slow queries keep a commit out ([bug 80](bugs/80-loud-write-timed-out.md)). With one from the moment of locking, commits that are under way would be older, and take the lock away.
+- **Its rank is taken at the second round.** One from the query's start let slow queries keep a commit out ([bug 80](bugs/80-loud-write-timed-out.md)). With one from the moment of locking, commits that are under way would be older, and pass the lock.
 
 It needs three rounds: one finds the latest cell's time, the next has all cells reach it, and the last confirms that.
 
@@ -80,7 +80,7 @@ It needs three rounds: one finds the latest cell's time, the next has all cells 
 | before the fifth round | the keys that expire in every millisecond |
 | before the fourth if an answer has just expired | the same, with clocks 0.2 s apart: the third round had only waited for the slower |
 | before the fourth if any answer ever has | three rate limiters, when a window ended in the fifth round |
-| **always before the fourth** | nothing that we have tried |
+| **always before the fourth** | older commits, until [bug 514](bugs/514-older-commit-ends-a-querys-lock.md) was fixed |
 
 So a part of the holds lives on. What has gone is their place in an overload: hot strings and small collections never reach them, and a query makes no round after its sixth.
 
@@ -240,11 +240,21 @@ But it adds a round trip to every write, and a second server whose death stalls 
 A model that didn't write this read the changes to the router, cells, replicas and copies. It found the rule for snapshots the same as 0.7's while there are no stamps, and no stored byte changed. It found one flaw, in a read that no router sends ([bug 508](bugs/508-contradictory-read-gets-part-of-a-value.md)).
 Three runs of 80 to 100 s on 24 real servers then recorded four million answers, beside bundles, moves, transactions, expiry, new and drained cells, kills, pauses and emptied disks. All fitted one order in real time. In the run with the hottest keys, on an overloaded machine, 36 of 14,879 reads got an error, which we didn't trace.
 
+## A review with stamps on
+
+Another model read the rule, the history and the locks, and found no wrong answer. It found two ways in which a healthy cluster failed queries that 0.7 answers: [bug 514](bugs/514-older-commit-ends-a-querys-lock.md) and [bug 517](bugs/517-prepared-share-passes-for-a-silent-counter.md).
+Both needed commits across cells on keys that a query must lock.
+
+On 13 real servers, one client wrote ten hashes in turn, and two made transfers among ten more. Four read all of them by transactions and by scripts, and checked the order, the sum and what had been confirmed.
+Meanwhile the hashes were bundled, moved, renamed, given expiries, and grown to pages and back. In three runs of 30 to 45 s, all 28,734 reads were answered and right.
+The counter's server was killed three times, paused twice, and cut off from half of the servers three times. Members were killed twice and paused 24 times, for up to 2 s.
+A fourth run, with both fixes and with orderly stops too, answered 2,691 more.
+
 ## What is left
 
 1. **Nothing limits a query's requests to one server to ten.** Its rounds are bounded, and each retry after the second pauses, for up to 20 ms or 320 ms in a crowd. So only the deadline bounds those. A limit of ten would fail the queries that wait out an election.
 2. Keys that are written constantly, by commits that rely on an expiry within 2 s, can't be told as of a stamp. So a query of two such rate limiters takes locks, and five or six rounds.
-3. A lock ends after 0.8 s, so keys that keep expiring can't be read if cells' clocks are further apart. An older commit may take it away, and the query isn't told.
+3. A lock ends after 0.8 s, so keys that keep expiring can't be read if cells' clocks are further apart. Older commits may pass it after 50 ms, so several of them can overtake slow rounds.
 4. When the first candidate restarts, leaders return to it within 0.25 s of each other, and overtaken queries may pause meanwhile. Nothing tells an operator which counter is in use, or that entries go without stamps.
 5. The simulation: 20,000 seeds, and the three bugs of our own conditions that only scripted and unit tests catch. `PastOverlooksExpiry` needs a checker that orders a write after an expiry which its client has seen.
 6. The study's model doesn't cover the departures above, and the counter hasn't served 133 real leaders.

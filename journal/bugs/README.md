@@ -514,3 +514,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [515](515-zeroed-sector-passes-for-a-torn-write.md) | After a power cut, a zeroed sector at the log's end passes for a torn write | fixed |
 | [516](516-old-pack-is-given-to-a-peer.md) | A rebuild passes on a pack from before a crash | fixed |
 | [524](524-a-rebuild-outgrows-its-room.md) | A rebuild beside overwrites can need more disk than is kept for it | **open** |
+| [514](514-older-commit-ends-a-querys-lock.md) | Queries fail and writes stall once an older commit has ended a query's lock | fixed |
+| [517](517-prepared-share-passes-for-a-silent-counter.md) | A query pauses, and may fail, after a prepared share has deleted an expired key | fixed |

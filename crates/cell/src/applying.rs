@@ -107,7 +107,8 @@ impl Cell {
                 self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
-            self.context.remember_changes(now, (entry.index, settled), &applied);
+            let needed_stamp = self.pending.needs_stamp(entry.index);
+            self.context.remember_changes(now, (entry.index, needed_stamp), (settled, &applied));
             self.pending.applied(entry.index);
             self.context
                 .reached

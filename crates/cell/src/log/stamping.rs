@@ -24,10 +24,14 @@ impl Context {
     pub fn remember_changes(
         &mut self,
         now: Time,
-        (index, settled): (u64, Option<CommitId>),
-        applied: &Applied,
+        (index, needed_stamp): (u64, bool),
+        (settled, applied): (Option<CommitId>, &Applied),
     ) {
         if let Some(written) = &mut self.state.written {
+            // It can only have deleted expired items. Queries would take a change without a stamp for the counter's silence.
+            if !needed_stamp {
+                return written.clear();
+            }
             self.stamps.remember(
                 now,
                 (self.state.id, index),

@@ -174,7 +174,7 @@ impl Reading<'_> {
     /// to date.
     pub fn advance(&mut self, now: Time) {
         let has_reviewed_pause = self.context.pause.review(now);
-        let has_unlocked = self.context.read_locks.end(now, |_, _, _| false);
+        let has_unlocked = self.context.read_locks.end(now, None);
         if let Some(committing) = self.committing.as_deref_mut() {
             match has_reviewed_pause {
                 true if self.context.pause.is_on() => committing.yield_to_backup(now),
@@ -220,7 +220,7 @@ impl Reading<'_> {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
         if let Some(&Repeat { lock: Some(rank), time: Some(time), .. }) = read.repeat.as_deref() {
-            self.context.read_locks.set_time(rank, time);
+            self.context.read_locks.set_time(now, rank, time);
         }
         if read.as_of.is_some() && planted::is_on(Bug::GoBackWithoutCheck) {
             read.mode = ReadMode::Checked;

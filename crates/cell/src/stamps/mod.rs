@@ -187,7 +187,7 @@ impl Stamps {
     }
 }
 
-/// The steps of a commit across cells change no key, but for its decision and what settles that. A proof may have an
+/// The steps of a commit across cells change no live key, but for its decision and what settles that. A proof may have an
 /// item adopted.
 pub(crate) fn needs_stamp(command: &Command) -> bool {
     match command {

@@ -115,7 +115,7 @@ impl Writing<'_> {
                 context.rank_clock = context.rank_clock.max(rank.clock);
                 if hold.is_zero() {
                     committing.holders.end_turn(rank);
-                    if context.read_locks.end(now, |it, _, _| it == rank) {
+                    if context.read_locks.end(now, Some(rank)) {
                         committing.gate.note_cancelled();
                     }
                 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::Time;
+use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::{CommitReply, CommitRequest, Outcome, SHARE_KEYS_MAX};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Lock, Locked, Rank, Seen};
 use huddle_wire::data::{Reply, ReplyBody, RequestBody};
@@ -19,6 +19,11 @@ use crate::health::server::Link;
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
+/// A query asks for its locks at most so many times. Guessed: an older commit passes between any two.
+const PASSES_MAX: u32 = 16;
+/// No commit has passed locks that came this quickly. Derived: a cell's grace for a lock that is in an older commit's way.
+const QUICK_PASS: Duration = Duration::from_millis(10);
+
 pub(crate) struct Locking {
     pub(super) search: Search,
     lock: Lock,
@@ -29,6 +34,10 @@ pub(crate) struct Locking {
     /// What their records take. No commit could write more back, so it ends beyond a commit's limit.
     bytes: usize,
     has_failed: bool,
+    passes_left: u32,
+    pass_began_at: Time,
+    /// Whether this pass has found a version that the one before it hadn't.
+    has_news: bool,
 }
 
 impl Locking {
@@ -37,7 +46,18 @@ impl Locking {
         search.consult_hints(shared);
         let rank = lock.rank.unwrap_or_else(|| shared.lanes.next_rank());
         let seen = vec![None; lock.keys.len()];
-        Self { search, seen, lock, rank, is_shared: false, bytes: 0, has_failed: false }
+        Self {
+            search,
+            seen,
+            lock,
+            rank,
+            is_shared: false,
+            bytes: 0,
+            has_failed: false,
+            passes_left: PASSES_MAX - 1,
+            pass_began_at: now,
+            has_news: true,
+        }
     }
 
     /// One that a query shares with other queries.
@@ -53,6 +73,22 @@ impl Locking {
         self.has_failed
             || self.search.deadline <= now
             || !self.search.per_key.iter().any(KeySearch::is_under_way)
+    }
+
+    /// Older commits may have passed a query's first locks while it waited for its last, and others may follow. So once it has
+    /// all, it asks for them again, until it finds nothing written meanwhile.
+    pub fn repeat_unless_still(&mut self, now: Time) {
+        if self.passes_left == 0 || self.search.deadline <= now || !self.has_ended(now) {
+            return;
+        }
+        let took = now - std::mem::replace(&mut self.pass_began_at, now);
+        if !std::mem::take(&mut self.has_news) || took < QUICK_PASS {
+            return self.passes_left = 0;
+        }
+        probe::hit("router: a query asked for its locks again");
+        self.passes_left -= 1;
+        let locked = self.search.per_key.iter_mut().zip(&self.seen).filter(|it| it.1.is_some());
+        locked.for_each(|(key_search, _)| key_search.ask_again());
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
@@ -109,7 +145,10 @@ impl Locking {
                     key_search.note_answer(sent.cell, shared);
                     key_search.stage = Stage::Done;
                     self.bytes += seen.stored.as_ref().map_or(0, Bytes::len);
-                    self.seen[position as usize] = Some(seen);
+                    let (version, before) =
+                        (seen.version, self.seen[position as usize].replace(seen));
+                    self.has_news |=
+                        version.exists && before.is_none_or(|it| it.version != version);
                 }
             }
         }

@@ -159,7 +159,8 @@ impl Gate {
         let (rank, holding) = (wish.rank(), wish.holding());
         wish.any_key(|key| {
             holders.exclude(key, rank, holding.unwrap_or(Sharing::Nobody))
-                || matches!(wish, Wish::Share(_)) && context.keeps_still(key)
+                || matches!(wish, Wish::Share(_))
+                    && (context.pause.is_on() || context.read_locks.keeps_out(key, rank))
                 || match context.read_locks.youngest_on(key).filter(|_| wish.is_shared()) {
                     // Or two queries could each wait, behind a write, for the other.
                     Some(youngest) if rank <= youngest => false,
@@ -197,10 +198,8 @@ impl Gate {
             self.older_waiters(key, rank).any(|older| !is_turn || !patient.contains(&older))
         };
         holders.wound(now, oldest, is_wanted);
-        self.has_changed |= context.read_locks.end(now, |rank, keys, since| {
-            oldest < rank
-                && now - since >= GRACE
-                && keys.iter().any(|key| is_wanted(key, rank, true))
+        self.has_changed |= context.read_locks.make_yield(now, |rank, keys| {
+            oldest < rank && keys.iter().any(|key| is_wanted(key, rank, true))
         });
     }
 

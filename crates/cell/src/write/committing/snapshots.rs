@@ -16,6 +16,7 @@ use huddle_wire::data::Refusal;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::{MoveId, Redirect};
 
+use super::holders::GRACE;
 use super::{Committing, reply};
 use crate::log::context::Context;
 use crate::log::fetching::Awaited;
@@ -74,7 +75,7 @@ impl Committing {
         self.hold(now, requester, &lock, HOLD_MAX);
         if lock.is_shared && !planted::is_on(Bug::IgnoreReadLock) {
             let (keys, until) = (lock.keys.iter().map(|it| &it.0), now + lock.hold.min(HOLD_MAX));
-            context.read_locks.add(now, lock.rank, keys, until);
+            context.read_locks.add(lock.rank, keys, (now + GRACE, until));
         }
         let keys = lock.keys.iter().map(|(key, _)| &key[..]);
         let fetch = context.fetching.fetch(context.replica.table(), keys);

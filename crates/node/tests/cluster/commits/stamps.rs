@@ -8,7 +8,7 @@ use huddle_node::counter_candidates;
 use huddle_router::{Answered, Found, Options, Output, QueryRequest, Reads, Ticket, Want};
 use huddle_wire::ConnectionId;
 use huddle_wire::commit::Commit;
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::{ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::step::Action;
 
@@ -159,50 +159,93 @@ fn rate_limiters_that_are_written_constantly_are_answered() {
     }
 }
 
-/// Each connection has its own delays, so the cells let queries and writes take turns at different times.
+/// Bug 517. A share that is only prepared has no stamp, but deletes the items that it finds expired.
+#[test]
+fn no_query_lacks_stamps_beside_commits_across_cells_that_find_keys_expired() {
+    let (mut shop, keys) = open(3);
+    shop.loses = Box::new(|packet| {
+        if let Packet::Reply(_, reply) = packet
+            && let ReplyBody::Read { stamps: Some(stamps), .. } = &reply.body
+        {
+            assert!(!stamps.lacks_stamp, "a server lacked a stamp");
+        }
+        false
+    });
+    let mut writes = vec![on_all("incr", &keys[..2], &[])];
+    writes.extend(each("set", &keys[..2], &["0", "px", "10"]));
+    writes.extend(each("incr", &keys[2..], &[]));
+    let all = query_beside(&mut shop, &writes, values_of(&keys));
+    assert!(all.iter().all(|it| !it.found.contains(&Found::Unreachable)), "{all:?}");
+}
+
+/// Twenty clients repeat the `writes`, and others read the lists. Each connection has its own delays, so the cells let queries
+/// and writes take turns at different times.
+fn read_lists_in_crowd(
+    (shop, seed): (&mut Shop, u64),
+    (keys, readers): (&[Bytes], usize),
+    (writes, write_max): (&[Commit], Duration),
+) {
+    use rand::{Rng, SeedableRng};
+    let (mut random, mut delayed) = (rand::rngs::SmallRng::seed_from_u64(seed), Vec::new());
+    let mut last_due = std::collections::BTreeMap::new();
+    let (end, mut clients) = (shop.now + seconds(4), vec![None::<(Ticket, _)>; 20 + readers]);
+    while shop.now < end {
+        let now = shop.now;
+        for (number, client) in clients.iter_mut().enumerate() {
+            match client.map(|(it, began)| (shop.finished.remove(&it), now - began)) {
+                Some((None, _)) => continue,
+                Some((Some(Output::Answered(_, answered)), _)) => {
+                    assert!(!answered.found.contains(&Found::Unreachable), "{answered:?}")
+                }
+                Some((Some(Output::Committed(_, ended, _)), took)) => {
+                    assert!(ended.is_ok() && took < write_max, "{ended:?} after {took:?}")
+                }
+                other => assert!(other.is_none(), "{other:?}"),
+            }
+            let ticket = match number {
+                0..20 => shop.begin(writes[number % writes.len()].clone()),
+                _ => shop.router().query(now, lengths_of(keys)()).unwrap(),
+            };
+            *client = Some((ticket, now));
+        }
+        for packet in std::mem::take(&mut shop.network) {
+            let mut due = now;
+            if let Packet::Request(connection, _) = packet {
+                let last = last_due.entry(connection).or_insert(now);
+                *last = (*last).max(now + seconds(random.random_range(0..4)) / 1000);
+                due = *last;
+            }
+            delayed.push((due, packet));
+        }
+        shop.network.extend(delayed.extract_if(.., |it| it.0 <= now).map(|it| it.1));
+        shop.step();
+    }
+}
+
 #[test]
 fn many_queries_share_their_locks_and_keep_no_write_out() {
-    use rand::{Rng, SeedableRng};
     for spans_cells in [false, true] {
         let ((mut shop, keys), item) = (open(3), "x".repeat(100));
         shop.commit(on_all("rpush", &keys, &vec![&item[..]; 2000])).unwrap();
         let mut writes = [each("rpush", &keys, &[&item]), each("lpop", &keys, &[])].concat();
         writes.extend(spans_cells.then(|| on_all("lset", &keys, &["0", &item])));
-        let (mut random, mut delayed) = (rand::rngs::SmallRng::seed_from_u64(1), Vec::new());
-        let mut last_due = std::collections::BTreeMap::new();
-        let (end, mut clients) = (shop.now + seconds(4), [None::<(Ticket, _)>; 60]);
-        while shop.now < end {
-            let now = shop.now;
-            for (number, client) in clients.iter_mut().enumerate() {
-                match client.map(|(it, began)| (shop.finished.remove(&it), now - began)) {
-                    Some((None, _)) => continue,
-                    Some((Some(Output::Answered(_, answered)), _)) => {
-                        assert!(!answered.found.contains(&Found::Unreachable), "{answered:?}")
-                    }
-                    Some((Some(Output::Committed(_, ended, _)), took)) => {
-                        assert!(ended.is_ok() && took < seconds(1), "{ended:?} after {took:?}")
-                    }
-                    other => assert!(other.is_none(), "{other:?}"),
-                }
-                let ticket = match number {
-                    0..20 => shop.begin(writes[number % writes.len()].clone()),
-                    _ => shop.router().query(now, lengths_of(&keys)()).unwrap(),
-                };
-                *client = Some((ticket, now));
-            }
-            for packet in std::mem::take(&mut shop.network) {
-                let mut due = now;
-                if let Packet::Request(connection, _) = packet {
-                    let last = last_due.entry(connection).or_insert(now);
-                    *last = (*last).max(now + seconds(random.random_range(0..4)) / 1000);
-                    due = *last;
-                }
-                delayed.push((due, packet));
-            }
-            shop.network.extend(delayed.extract_if(.., |it| it.0 <= now).map(|it| it.1));
-            shop.step();
-        }
+        read_lists_in_crowd((&mut shop, 1), (&keys, 40), (&writes, seconds(1)));
         assert!(shop.router().counters().queries_held > 100);
+    }
+}
+
+/// Bug 514. An older commit took a lock away for good. Younger ones then changed the keys, or waited in a circle with the query.
+#[test]
+fn a_query_outlasts_the_older_commits_that_pass_its_locks() {
+    for seed in 1..=2 {
+        let ((mut shop, _), item) = (open(4), "x".repeat(100));
+        let keys = Vec::from_iter((0..4).flat_map(|cell| shop.keys_of(cell, 2)));
+        shop.commit(on_all("rpush", &keys, &vec![&item[..]; 400])).unwrap();
+        let pair = |at: usize| [at % 8, (at + 3 + at / 8) % 8].map(|it| keys[it].clone());
+        let mut writes = each("lset", &keys, &["0", &item]);
+        writes.extend((0..12).map(|at| on_all("lset", &pair(at), &["1", &item])));
+        read_lists_in_crowd((&mut shop, seed), (&keys, 2), (&writes, seconds(3) / 4));
+        assert!(shop.router().counters().queries_held > 5);
     }
 }
 

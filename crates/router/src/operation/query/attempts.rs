@@ -13,6 +13,7 @@
 //!
 //! What is still in doubt after the sixth round has no answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,7 +54,7 @@ enum Preparation {
         until: Time,
     },
     /// With the servers that have been asked for them.
-    Locks(Box<Locking>, Vec<ServerId>),
+    Locks(Box<Locking>, BTreeSet<ServerId>),
 }
 
 impl Attempts {
@@ -74,6 +75,7 @@ impl Query {
             None => false,
             Some((Preparation::Pause { until }, _)) => now < *until,
             Some((Preparation::Locks(locking, servers), _)) => {
+                locking.repeat_unless_still(now);
                 locking.advance(now, shared);
                 let asked = locking.search.take_servers();
                 self.search.count_also(&asked);
@@ -100,7 +102,7 @@ impl Query {
         let keys = self.standing().map(|at| Bytes::copy_from_slice(&self.keys[at])).collect();
         let lock = Lock { keys, rank: self.attempts.rank, hold: LOCK_SPAN, is_bare: true };
         let locking = Locking::for_query(now, self.search.ticket, lock, shared);
-        Some(Preparation::Locks(locking.into(), Vec::new()))
+        Some(Preparation::Locks(locking.into(), BTreeSet::new()))
     }
 
     fn standing(&self) -> impl Iterator<Item = usize> {
