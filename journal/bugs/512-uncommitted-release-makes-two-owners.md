@@ -21,4 +21,7 @@ Those were only argued.
 
 **Cost.** Such items wait for the mend, as the salvaged cell's others do. If that cell has no room for them, the recovery stays at the step "settle" until the capacity is raised.
 
-**Tests.** `salvaged_tails.rs`, with the planted bug `TrustSalvagedRelease`. No scripted test has an uncommitted handover.
+**Tests.** `salvaged_tails.rs`, with the planted bug `TrustSalvagedRelease`. The simulation's `--wide --recoveries --tails` catches that in 4 seeds of 60.
+
+**What another model tried.** It found bugs [518](518-salvage-loses-an-item-that-was-moving-out.md) and [519](519-earlier-move-is-taken-back.md). Its tests of an uncommitted handover, a full cell, a lost target, and a second recovery at each
+of five steps passed. On real processes, a salvaged cell took 58 of 60 items back with their expiries, and the target kept the two that clients had changed there. Flushes, prepared shares and slots in parts were only read.

@@ -186,8 +186,8 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
     write!(
         formatter,
         "SALVAGED  cell {cell}: it goes on from the disk of server {from}. Writes and deletes {since} \
-         may be lost, and so may items that moved into the cell later. The disk had {} items at its last \
-         checkpoint; those in its log are kept too, as far as that can be read.",
+         may be lost, and so may items that moved into the cell later, or were moving out of it. The disk had \
+         {} items at its last checkpoint; those in its log are kept too, as far as that can be read.",
         items.unwrap_or(0)
     )?;
     if sound_disks >= 2 {

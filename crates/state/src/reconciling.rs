@@ -217,8 +217,9 @@ impl Applier<'_> {
         let mut new_bytes = 0;
         items.retain(|item| {
             let old = State::header(self.table, ItemKey::new(&item.key));
-            let is_taken =
-                old.and_then(Header::owned).is_none() && released.remove(&item.key).is_some();
+            // A salvaged target may have given back an earlier move of it.
+            let is_later = old.and_then(Header::owned).is_none_or(|it| it.epoch + 1 < item.epoch);
+            let is_taken = is_later && released.remove(&item.key).is_some();
             let old_bytes = old.map_or(0, |it| it.charge_bytes(&item.key));
             new_bytes += u64::from(is_taken) * offered_bytes(item).saturating_sub(old_bytes);
             is_taken

@@ -2,15 +2,18 @@
 
 use std::ops::Range;
 
-use huddle_commands::changes::Change;
+use huddle_commands::changes::{Change, Written};
 use huddle_router::Options;
 use huddle_wire::control::Control;
-use huddle_wire::{CellId, RequestId};
+use huddle_wire::coordination::Order;
+use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::harness::Packet;
+use crate::recovery::order;
 use crate::seconds;
-use crate::shop::{Shop, key};
-use crate::tool::{recover, wait_until_mended};
+use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::tool::{Judge, recover, wait_until_mended};
 
 #[test]
 fn an_item_that_only_a_deposed_leader_made_again_replaces_none_in_a_whole_cell() {
@@ -57,10 +60,7 @@ fn salvage_a_release_that_was_never_committed(route: &[u16], change: fn(&mut Sho
     let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
     let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
     shop.gather(other..other + 1, CellId(0));
-    shop.loses = Box::new(move |it| {
-        matches!(it, Packet::Peer { from, to, .. }
-            if from.0 / 3 == 1 && to.0 / 3 == 1 && (from.0 == deposed || to.0 == deposed))
-    });
+    isolate(&mut shop, deposed);
     let keys = vec![key(item)];
     shop.tell(deposed, Control::Move { id: RequestId(1), target: CellId(2), keys });
     shop.run(seconds(1) / 5);
@@ -126,4 +126,176 @@ fn and_it_is_kept_if_it_never_moved() {
 fn trusting_that_release_is_caught() {
     huddle_base::planted::plant(Some(huddle_base::planted::Bug::TrustSalvagedRelease));
     nor_one_that_has_moved_once();
+}
+
+fn says(packet: &Packet, words: &str) -> bool {
+    matches!(packet, Packet::Peer { message, .. } if format!("{message:?}").contains(words))
+}
+
+/// Loses what passes between the servers of cell 1 and `deposed`, which leads it.
+fn isolate(shop: &mut Shop, deposed: u32) {
+    shop.loses = Box::new(move |it| {
+        matches!(it, Packet::Peer { from, to, .. }
+            if from.0 / 3 == 1 && to.0 / 3 == 1 && (from.0 == deposed || to.0 == deposed))
+    });
+}
+
+/// No target hears how its moves have ended.
+fn lose_decisions(shop: &mut Shop) {
+    shop.loses = Box::new(|it| says(it, "Settle {"));
+}
+
+fn order_move(shop: &mut Shop, items: Range<u32>, source: u16, target: u16) {
+    let (leader, keys) = (shop.leader_of(CellId(source)).unwrap(), items.map(key).collect());
+    shop.tell(leader, Control::Move { id: RequestId(1), target: CellId(target), keys });
+    shop.run(seconds(1) / 5);
+}
+
+/// The cell of `server` has no other disk left.
+fn keep_only(shop: &mut Shop, server: u32) {
+    let cell = server / 3 * 3..server / 3 * 3 + 3;
+    shop.kill(server);
+    cell.clone().filter(|&it| it != server).for_each(|it| shop.wipe(it));
+    cell.for_each(|it| shop.start(it));
+}
+
+/// Bug 518: the Release has deleted the source's value, and the true decision the target's.
+#[test]
+fn the_plan_names_the_loss_of_an_item_whose_move_a_later_leader_cancelled() {
+    let mut shop = Shop::open(9, 9);
+    let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
+    let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
+    shop.gather(other..other + 1, CellId(0));
+    shop.run(seconds(10));
+    isolate(&mut shop, deposed);
+    order_move(&mut shop, item..item + 1, 1, 2);
+    shop.kill(deposed);
+    shop.run(seconds(5));
+    shop.read(ITEMS);
+
+    keep_only(&mut shop, deposed);
+    shop.loses = Box::new(|_| false);
+    let plan = recover(&mut shop, &[1], &[]);
+    wait_until_mended(&mut shop);
+    shop.forget(item..item + 1);
+    shop.read(ITEMS);
+    assert!(plan.to_string().contains("or were moving out of it"), "{plan}");
+}
+
+/// Bug 519: the old disk of cell 0 still has the item staged from before it came back.
+#[test]
+fn of_two_open_moves_of_one_item_the_later_is_taken_back() {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(CellId(1));
+    lose_decisions(&mut shop);
+    order_move(&mut shop, item..item + 1, 1, 0);
+    shop.kill(0);
+    shop.run(seconds(3));
+    shop.write(item..item + 1);
+    order_move(&mut shop, item..item + 1, 0, 1);
+    shop.write(item..item + 1);
+    shop.run(seconds(3));
+    order_move(&mut shop, item..item + 1, 1, 2);
+    shop.run(seconds(3));
+    assert!(shop.status_of(CellId(2)).staged_bytes > 0, "set-up: the item has come and gone");
+
+    [0, 3].into_iter().for_each(|server| keep_only(&mut shop, server));
+    // Cell 2 answers last.
+    shop.loses = Box::new(|it| {
+        matches!(it, Packet::Peer { from, .. } if from.0 >= 6) && says(it, "Recalled {")
+    });
+    recover(&mut shop, &[0, 1], &[]);
+    shop.run(seconds(8));
+    shop.loses = Box::new(|_| false);
+    wait_until_mended(&mut shop);
+    shop.read(ITEMS);
+}
+
+/// Cell 1 has released all its items to cell 2, which has adopted none, and is then salvaged.
+fn salvage_open_move(settings: Settings, meanwhile: fn(&mut Shop)) -> Shop {
+    let mut shop = Shop::open_with(9, 9, settings);
+    lose_decisions(&mut shop);
+    order_move(&mut shop, ITEMS, 1, 2);
+    meanwhile(&mut shop);
+    shop.run(seconds(3));
+    assert!(shop.status_of(CellId(2)).staged_bytes > 0, "set-up: the move is open");
+    keep_only(&mut shop, 3);
+    shop.loses = Box::new(|_| false);
+    shop
+}
+
+#[test]
+fn a_full_cell_takes_its_move_back_once_the_capacity_is_raised() {
+    let mut shop = salvage_open_move(Settings { capacity_bytes: 30_000, ..hashed() }, |shop| {
+        let (map, keys) = (shop.map(), (1000..).map(key));
+        for key in keys.filter(|it| map.home(KeyHash::of(it)) == CellId(1)) {
+            if shop.try_change(vec![Change::set(key, "filler")]) == [Written::Full] {
+                break;
+            }
+        }
+    });
+    recover(&mut shop, &[1], &[]);
+    shop.run(seconds(20));
+    assert_eq!(shop.map().losses.step, Some(RecoveryStep::Settle));
+    order(&mut shop, Order::SetCapacity(60_000)).unwrap();
+    wait_until_mended(&mut shop);
+    shop.read(ITEMS);
+    shop.settle();
+}
+
+#[test]
+fn a_second_recovery_comes_at_any_step_of_taking_a_move_back() {
+    for lost in ["Recall {", "Recalled {", "Settle {", "Settled {", "Announce {"] {
+        for salvaged in [1, 2] {
+            let mut shop = salvage_open_move(hashed(), |_| {});
+            shop.loses = Box::new(move |it| says(it, lost));
+            recover(&mut shop, &[1], &[]);
+            shop.run(seconds(8));
+            keep_only(&mut shop, 3 * u32::from(salvaged));
+            recover(&mut shop, &[salvaged], &[]);
+            shop.loses = Box::new(|_| false);
+            wait_until_mended(&mut shop);
+            shop.read(ITEMS);
+            shop.settle();
+        }
+    }
+}
+
+#[test]
+fn the_mend_ends_if_the_target_is_lost() {
+    let mut shop = salvage_open_move(hashed(), |_| {});
+    let map = shop.map();
+    (6..9).for_each(|server| shop.kill(server));
+    recover(&mut shop, &[1], &[2]);
+    wait_until_mended(&mut shop);
+    shop.forget(ITEMS.filter(|&it| map.home(KeyHash::of(&key(it))) != CellId(0)));
+    shop.read(ITEMS);
+    shop.write(ITEMS);
+    shop.settle();
+}
+
+#[test]
+fn a_handover_that_only_a_deposed_leader_released_makes_no_second_home() {
+    let mut shop = Shop::open(9, 9);
+    let deposed = shop.leader_of(CellId(1)).unwrap();
+    let is_request = |it: &Packet| says(it, "contents: Slots");
+    order(&mut shop, Order::DrainCell(CellId(1))).unwrap();
+    shop.wait_until("a handover is staged", |it| it.network.iter().any(is_request));
+    isolate(&mut shop, deposed);
+    shop.run(seconds(1) / 5);
+    shop.kill(deposed);
+    shop.loses = Box::new(|it| {
+        // Its next leader can't cancel that, or end the drain.
+        says(it, "decision: Items([])") || says(it, "payload: Items")
+    });
+    shop.run(seconds(10));
+    shop.write(ITEMS);
+    let judge = Judge::new(&mut shop);
+
+    keep_only(&mut shop, deposed);
+    shop.loses = Box::new(|_| false);
+    let plan = recover(&mut shop, &[1], &[]);
+    shop.wait_until("it is recalled", |it| it.network.iter().any(|it| says(it, "Recalled {")));
+    judge.check(&mut shop, &plan);
+    shop.trade_until("the drain has ended", |it| it.is_removed(CellId(1)));
 }
