@@ -12,7 +12,7 @@ They rely on no clock. Timers only decide when a step begins.
 1. A router **enrols** in the log of each cell whose leader it finds. An enrolment has an *epoch*, and the number of cells in the router's map. One entry takes all that wait.
 2. It **stands** once half of the cells have enrolled it for all the cells of its map. It may then believe any one cell. Until then it uses the guard, which now asks half of the cells, with no limit of four.
 3. Every reply has its cell's **floor**: the highest in its server's log, applied or not. A router doesn't stand below a floor that it has seen.
-4. Routers call half of the cells every 3 s, and leaders report the callers. If a roster has more routers than have called in 4 s, the coordinator begins an epoch. The others enrol again, and then each cell logs that epoch as its floor.
+4. Routers call half of the cells every 3 s, and leaders report the callers. If a roster's quietest router has called no cell for 4 s, the coordinator begins an epoch. The others enrol again, and then each cell logs that epoch as its floor.
 5. A cell **forgets** an enrolment once every cell that it names has a higher floor, or has been drained. A drained cell's replies say so, and its copies aren't used.
 6. A router that stops cleanly **withdraws,** for good, and is forgotten at once.
 7. A server that a recovery locks tells routers to withdraw. If some cell could go on by itself, **no charter is written until every router on a whole cell's roster has,** or the operator has given `--others-are-off`. The plan lists those that no server has heard for 4 s.
@@ -78,3 +78,23 @@ It doesn't have unapplied entries, several recoveries, siblings, or a cluster th
 Each condition has a planted bug. With `--freezes`, the simulation catches `StandBelowFloor`, `RecoverPastRouters` and `TrustOneCell` in about one seed of 160. It caught `StandAfterWithdrawing` once in about 600 seeds, and
 `ForgetByOwnFloor` in none of 600. Scripted tests catch those two and the rest. We guess that few seeds draw all that they need, and didn't find out.
 `CountUnloggedCommit` has gone with its rule: the guard no longer counts any answer to a commit.
+
+## What another model tried
+
+It read the change, and found no way to make a router believe a given-up cell unless the plan asks for the operator's word. It did find that [short programs hid a dead gateway](bugs/520-short-programs-hide-a-dead-gateway.md).
+
+On real processes, it gave up one cell of three that was cut off together with a gateway, and then sent that gateway 16 kinds of request, among them scans, `DBSIZE`, `FLUSHALL`, a script and a change of users.
+
+| the gateway and the cell | the plan asked | answered |
+|---|---|---|
+| ran on | yes | none |
+| were paused, the gateway 11 s earlier | no | none |
+| the same, with a second recovery during the mend | no | none |
+| the same, in 0.7's folders and with an added fourth cell | no | none |
+| the same, frozen with their clocks | no | none, nor a backup |
+| were frozen with their clocks at one instant | yes, and the word was false | old values and an `OK` |
+
+In all but the last two rows the rule of 8 s is enough, so those check only the plan.
+
+By reading only, one case is left. A plan waits for no router if two holders of every cell answer with disks. If those are copies on second machines while the first ones still run, a router that is frozen with the first ones
+believes them for up to 8 s. That breaks the first assumption of the promises, but 0.7's guard would have stopped it.

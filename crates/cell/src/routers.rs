@@ -7,6 +7,7 @@
 //! Invariant: a router is told of its standing only together with every ban that the same applied state has. So it
 //! either has a ban from the start, or is on the roster when that ban is applied.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ struct Leading {
     /// Whether that may have been confirmed since the last turn.
     has_news: bool,
     callers: BTreeMap<RouterId, Option<u32>>,
+    /// When it last heard each router on the roster.
+    heard_at: BTreeMap<RouterId, Time>,
     reported_floor: u32,
 }
 
@@ -103,6 +106,7 @@ impl Routers {
         }
         let Some(leading) = &mut self.leading else { return context.notify_not_leader(to, None) };
         let known = context.state.routers.get(context.map.generation(), router);
+        leading.heard_at.extend(known.map(|_| (router, now)));
         match body {
             RouterSays::Call { epoch } => leading.note_call(router, epoch),
             RouterSays::Enrol { name, .. } if name.len() > NAME_BYTES_MAX => {}
@@ -161,7 +165,10 @@ impl Routers {
         if let Some((_, enrolled)) =
             leading.proposed.take_if(|it| it.0 <= context.replica.applied())
         {
-            leading.confirmed.retain(|&it, _| context.state.routers.get(generation, it).is_some());
+            let is_known = |&it: &RouterId| context.state.routers.get(generation, it).is_some();
+            leading.heard_at.extend(enrolled.iter().map(|&it| (it, now)));
+            leading.heard_at.retain(|it, _| is_known(it));
+            leading.confirmed.retain(|it, _| is_known(it));
             leading.has_news = true;
             for (&to, &router) in self.connections.iter().filter(|it| enrolled.contains(it.1)) {
                 leading.tell(context, to, router);
@@ -182,14 +189,11 @@ impl Routers {
 
     pub fn report(&mut self, context: &Context) -> RosterReport {
         let routers = &context.state.routers;
-        let epochs = || routers.all(context.map.generation()).map(|(_, it)| it.standing.epoch);
-        let newest = epochs().max().unwrap_or(0);
+        let heard_at = |router| self.leading.as_ref()?.heard_at.get(&router);
+        let all = routers.all(context.map.generation()).map(|(id, it)| (it.standing.epoch, id));
+        let quietest = all.max_by_key(|&(epoch, router)| (epoch, Reverse(heard_at(router))));
         let callers = self.leading.iter_mut().flat_map(|it| std::mem::take(&mut it.callers));
-        RosterReport {
-            floor: routers.floor(),
-            newest: (newest, epochs().filter(|&it| it == newest).count() as u32),
-            callers: callers.collect(),
-        }
+        RosterReport { floor: routers.floor(), quietest, callers: callers.collect() }
     }
 }
 

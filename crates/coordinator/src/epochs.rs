@@ -1,6 +1,6 @@
 //! The coordinator's side of enrolment (`huddle_wire::enrolment`). It lasts for one leader's term.
 //!
-//! It begins an epoch when a roster has more routers than are calling, and lets floors follow once the callers have
+//! It begins an epoch when a roster has a router that isn't calling, and lets floors follow once the callers have
 //! enrolled again. Either may be wrong, which only slows a router down.
 //!
 //! Invariant: every live cell of the map has reported the floor that it calls reached.
@@ -25,8 +25,8 @@ pub(crate) struct Epochs {
     began_at: Time,
     /// When each was last reported, and the highest epoch that it has named.
     callers: BTreeMap<RouterId, (Time, Option<u32>)>,
-    /// Each cell's highest floor, and its roster's latest epoch with the number of routers in that.
-    cells: BTreeMap<CellId, (u32, (u32, u32))>,
+    /// Each cell's highest floor, and its roster's latest epoch with the quietest router in that.
+    cells: BTreeMap<CellId, (u32, Option<(u32, RouterId)>)>,
 }
 
 impl Epochs {
@@ -40,7 +40,7 @@ impl Epochs {
         }
         let known = self.cells.entry(cell).or_default();
         let has_risen = known.0 < report.floor;
-        *known = (known.0.max(report.floor), report.newest);
+        *known = (known.0.max(report.floor), report.quietest);
         has_risen
     }
 
@@ -49,15 +49,14 @@ impl Epochs {
         let before = self.turnover;
         self.callers.retain(|_, (at, _)| now - *at < SILENCE);
         let cells = || map.live_cells().map(|(cell, _)| self.cells.get(&cell).copied());
-        let highest = cells().flatten().map(|(floor, newest)| floor.max(newest.0)).max();
+        let quietest = || cells().filter_map(|it| it?.1);
+        let highest = cells().flatten().map(|it| it.0).chain(quietest().map(|it| it.0)).max();
         let Turnover { epoch, floor, reached } = &mut self.turnover;
         *epoch = highest.unwrap_or(0).max(*epoch);
         // A new leader has yet to hear of the callers.
         let knows_callers = now - *self.first_at.get_or_insert(now) >= SILENCE;
-        let has_silent = |(_, (newest, count)): (u32, (u32, u32))| {
-            newest == *epoch && count as usize > self.callers.len()
-        };
-        if knows_callers && floor == epoch && cells().flatten().any(has_silent) {
+        let is_silent = |(newest, router)| newest == *epoch && !self.callers.contains_key(&router);
+        if knows_callers && floor == epoch && quietest().any(is_silent) {
             probe::hit("coordinator: began an epoch for a silent router");
             *epoch = epoch.saturating_add(1);
         }

@@ -130,6 +130,24 @@ fn a_frozen_router_is_forgotten_within_10_seconds_and_the_others_never_ping() {
     }
 }
 
+/// Bug 520.
+#[test]
+fn so_it_is_while_short_programs_come_and_go() {
+    let mut shop = settled(9, 9);
+    shop.freeze_router();
+    for router in 1000..1010 {
+        (0..3).for_each(|cell| enrol(&mut shop, CellId(cell), router));
+        shop.run(millis(100));
+        (0..3).for_each(|cell| say(&mut shop, CellId(cell), router, RouterSays::Withdrawn));
+        shop.run(millis(900));
+    }
+    assert!(all_have(&shop, 1), "{:?}", roster_sizes(&shop));
+    assert_eq!(
+        shop.node(0).reader().unwrap().refusal(RequestId(1), Refusal::NotReady).floor.epoch,
+        1
+    );
+}
+
 #[test]
 fn one_dead_server_does_not_keep_it_from_being_forgotten_but_a_dead_cell_does() {
     let mut shop = settled(9, 9);

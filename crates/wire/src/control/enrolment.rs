@@ -121,8 +121,8 @@ pub enum CellSays {
 pub struct RosterReport {
     /// The applied floor.
     pub floor: u32,
-    /// The latest epoch on the roster, and how many routers have it.
-    pub newest: (u32, u32),
+    /// The latest epoch on the roster, and the router in it that this leader has heard least lately.
+    pub quietest: Option<(u32, RouterId)>,
     /// The routers that have called since the last report, each with the epoch that it named.
     pub callers: Vec<(RouterId, Option<u32>)>,
 }
