@@ -94,7 +94,7 @@ keeping items from an earlier query, and showing the gateway's time.
 
 Another model compared 49 forms of read with Redis, by pipelines, transactions and scripts, on 16 keys of all types. Between the reads, keys changed type, grew pages, expired, and were renamed, copied and flushed.
 All 22,352 replies agreed, and 488 of the last 800 queries took one visit. It then had a script that bundles were answering write, fail, read the time or a `PTTL`, choose at random, and use undeclared keys.
-That script also ran under `WATCH`, behind writes in a pipeline, and as a user who lacked rights. It found nothing. Eviction wasn't tried. [The review of stamps](stamps.md#a-review-with-stamps-on) added faults.
+That script also ran under `WATCH`, behind writes in a pipeline, and as a user who lacked rights. It found nothing, nor did any copy outlive one of 306 evictions. [The review of stamps](stamps.md#a-review-with-stamps-on) added faults.
 
 ## What is left
 
