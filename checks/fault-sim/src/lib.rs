@@ -155,6 +155,8 @@ pub struct Options {
     pub wide: bool,
     /// Whether a wide run also has disasters, and recovers from them. Only with the workload of strings.
     pub recoveries: bool,
+    /// Whether each of those disasters salvages a disk that ends in an uncommitted release.
+    pub tails: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// Whether servers seem full now and then while there are faults. Only with the workload of strings.

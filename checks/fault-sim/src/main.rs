@@ -63,6 +63,9 @@ struct Args {
     /// Also lose disks, cells or the coordinator, and run `huddle recover` as an operator would.
     #[arg(long, requires = "wide", conflicts_with = "workload")]
     recoveries: bool,
+    /// Let each disaster salvage a disk that ends in an uncommitted release.
+    #[arg(long, requires = "recoveries")]
+    tails: bool,
     /// Let servers seem full now and then, so that their cutoffs fall.
     #[arg(long, conflicts_with = "workload")]
     full_servers: bool,
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         death: args.death,
         wide: args.wide,
         recoveries: args.recoveries,
+        tails: args.tails,
         surges: args.surges,
         full_servers: args.full_servers,
         bug: args.plant,

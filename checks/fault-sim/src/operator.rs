@@ -35,6 +35,21 @@ impl World {
         self.tell(leads, |_| Control::Move { id, target, keys })
     }
 
+    /// Tells the leader among `servers` to move all its items to some other cell.
+    pub fn order_all_away(&mut self, servers: &[usize]) -> Checked {
+        let Some(map) = self.newest_map() else { return Ok(()) };
+        let own = servers.first().and_then(|&it| map.cell_of(ServerId(it as u32)));
+        let others = map.live_cells().map(|it| it.0).filter(|&it| Some(it) != own);
+        let Some(target) = others.choose(&mut self.random) else { return Ok(()) };
+        let (id, keys) = (RequestId(self.tally.steps), self.clients.keys.clone());
+        let leads = |node: &Node| node.cell().is_some_and(|cell| cell.replica().leads());
+        let Some(leader) = self.awake(leads).into_iter().find(|it| servers.contains(it)) else {
+            return Ok(());
+        };
+        let control = Control::Move { id, target, keys };
+        self.step_server(leader, |node, now| node.handle_control(now, CONNECTION, control))
+    }
+
     pub fn order_change(&mut self) -> Checked {
         let Some(map) = self.newest_map() else { return Ok(()) };
         if self.wide.as_ref().is_some_and(|wide| wide.has_disasters) {

@@ -228,6 +228,21 @@ fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it
     }
 }
 
+/// A few of these seeds meet bug 518, so a seed counts only if it is clean without the planted bug.
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "long"]
+fn trust_in_a_release_that_only_a_salvaged_disk_has_is_caught() {
+    let sound = Options { wide: true, recoveries: true, tails: true, ..Options::default() };
+    let planted = Options { bug: Some(Bug::TrustSalvagedRelease), ..sound };
+    let is_mended = |&seed: &u64| {
+        let tally = run_all(seed..seed + 1, 1, sound);
+        tally.violations.is_empty() && tally.probes.contains_key("cell: took a move back")
+    };
+    let mut batches = (0..RECOVERY_SEEDS).step_by(32).map(|it| it..it + 32);
+    assert!(batches.any(|it| run_all(it, threads(), planted).violations.keys().any(is_mended)));
+}
+
 #[test]
 #[ignore = "long"]
 fn machines_that_are_given_up_while_they_are_frozen_give_no_old_value() {
@@ -484,7 +499,7 @@ fn every_planted_bug_is_caught() {
             | Bug::WriteUnderOldHold => continue,
             // `flushes::` in the node's tests catches this.
             Bug::UndecidedBesideMark => continue,
-            // `salvaged_tails::` in the node's tests catches these.
+            // `salvaged_tails::` in the node's tests catches these, and a test above the second.
             Bug::CompareSalvagedEpochs | Bug::TrustSalvagedRelease => continue,
             // `many_clocks::` in the node's tests catches this.
             Bug::StayCalm => continue,
@@ -575,6 +590,7 @@ fn every_planted_bug_is_caught() {
                 || matches!(bug, Bug::WitnessWithoutBond | Bug::WitnessForDeposedLeader)
                 || RECOVERY_BUGS.contains(&bug),
             recoveries: RECOVERY_BUGS.contains(&bug),
+            tails: false,
             surges: bug == Bug::AdmitEverything,
             full_servers: false,
             hot_keys: false,

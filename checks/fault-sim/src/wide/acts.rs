@@ -51,6 +51,7 @@ impl World {
                 return self.run_router(0);
             }
             Act::AddCell => return self.give(Order::AddCell),
+            Act::Move(roles) => return self.order_all_away(&self.players(roles)),
             Act::BackUp(roles) => self.players(roles).into_iter().for_each(|server| {
                 let host = &mut self.servers[server];
                 (host.backup, host.keeps_backup) = (Backup::of(&host.folder.borrow()), true);

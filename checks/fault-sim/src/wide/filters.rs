@@ -2,7 +2,8 @@
 
 use huddle_base::probe;
 use huddle_wire::founding::Sender;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::moves::{Decision, MoveMessage};
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
 
 use super::plots::Roles;
@@ -23,6 +24,8 @@ pub(super) enum Kind {
     Welcomes,
     Pongs,
     Grants,
+    /// A source's word that a move has released nothing.
+    Cancellations,
 }
 
 /// What it does with them.
@@ -55,6 +58,12 @@ impl Kind {
             | (Self::Pongs, Some(Linked { body: Body::Pong { .. }, .. })) => true,
             (Self::Grants, Some(Linked { body: Body::Ping(ping), .. })) => ping.grant.is_some(),
             (Self::Welcomes, Some(message)) => answer_in(message).is_some(),
+            (Self::Cancellations, _) => match message {
+                PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. } => messages.iter().any(
+                    |it| matches!(it, MoveMessage::Settle { decision, .. } if *decision == Decision::CANCELLED),
+                ),
+                _ => false,
+            },
             (Self::Maps, _) => matches!(message, PeerMessage::Map(_)),
             (Self::News, _) => {
                 matches!(message, PeerMessage::Map(_) | PeerMessage::HeartbeatReply(_))

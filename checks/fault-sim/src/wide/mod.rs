@@ -51,6 +51,8 @@ pub(crate) struct Wide {
     pub played: Vec<&'static str>,
     /// Whether most of its plots are disasters.
     pub has_disasters: bool,
+    /// Whether they all salvage a deposed leader's disk.
+    has_tails: bool,
     operator: Operator,
     calls: Calls,
     bad_disks: BadDisks,
@@ -78,6 +80,7 @@ impl Wide {
     pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, options: Options) -> Self {
         let cells =
             pick(random, if options.recoveries { &[1, 2, 3, 3, 4] } else { &[1, 2, 2, 2, 3] });
+        let cells = if options.tails { cells.max(3) } else { cells };
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
             scenario.hosts = [0, 1, 2];
@@ -103,7 +106,7 @@ impl Wide {
             (scenario.faults, scenario.move_crash_odds) = (Vec::new(), 0.0);
             (scenario.replaces, scenario.reshapes) = (false, false);
         }
-        Self { has_disasters: options.recoveries, ..Self::default() }
+        Self { has_disasters: options.recoveries, has_tails: options.tails, ..Self::default() }
     }
 }
 
@@ -128,7 +131,10 @@ impl World {
             self.wide_mut().cast = Some(cast);
             // The usual plots also follow a recovery, and come before one.
             let is_disaster = self.wide().has_disasters && self.random.random_bool(0.75);
-            let (name, acts) = plots::choose(&mut self.random, is_disaster);
+            let (name, acts) = match is_disaster && self.wide().has_tails {
+                true => plots::tail(&mut self.random),
+                false => plots::choose(&mut self.random, is_disaster),
+            };
             probe::hit(name);
             self.wide_mut().played.push(name);
             self.note(format_args!("{name}, with {cast:?}"));
@@ -152,7 +158,7 @@ impl World {
         self.run_until(WHOLE_WITHIN, |world| world.is_whole(group))?;
         let Some(mut holders) = self.holders_of(group) else { return Ok(None) };
         holders.shuffle(&mut self.random);
-        if self.random.random() {
+        if self.random.random() || self.wide().has_tails {
             holders.sort_by_key(|&it| !self.replica(it, group).is_some_and(|it| it.leads()));
         }
         Ok(Some(Cast { group, holders, successor: None }))

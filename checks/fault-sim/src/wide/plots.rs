@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use self::Act::*;
-use super::filters::Kind::{self, Any, Grants, Hellos, Maps, News, Pongs, Welcomes};
+use super::filters::Kind::{self, Any, Cancellations, Grants, Hellos, Maps, News, Pongs, Welcomes};
 use crate::scenario::pick;
 
 /// A set of roles.
@@ -44,6 +44,8 @@ pub(super) enum Act {
     /// It gives up its enrolment, as a locked server would have it do.
     WithdrawRouter,
     AddCell,
+    /// Whichever of them leads is told to move all its items to some other cell.
+    Move(Roles),
     BackUp(Roles),
     Restore(Roles),
     Empty(Roles),
@@ -265,6 +267,17 @@ const DISASTERS: [(&str, &[Act]); 22] = [
         Wait(12_000), Write,
     ]),
 ];
+
+/// That of `--tails`: bugs 512 and 518.
+#[rustfmt::skip]
+const TAIL: &[Act] = &[
+    Write, Cut(A, B | C), Move(A), Wait(300), Kill(A), Heal, Lose(B | C, ALL, Cancellations), Wait(2500),
+    Move(B | C), Wait(1500), Destroy(B | C), Start(A), Heal, Wait(500), Recover, Wait(12_000), Write,
+];
+
+pub(super) fn tail(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
+    ("plot: the last disk ends in a release that was never committed", retold(TAIL, random))
+}
 
 /// A plot's name, and its acts.
 pub(super) fn choose(random: &mut SmallRng, is_disaster: bool) -> (&'static str, Vec<Act>) {
