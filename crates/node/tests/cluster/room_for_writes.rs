@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::bundles::counts;
 use crate::commits::on_all;
 use crate::harness::{Cluster, Packet};
 use crate::seconds;
@@ -32,9 +33,16 @@ fn sets(items: impl Iterator<Item = u32>, value_bytes: usize) -> Vec<Change> {
     items.map(|item| Change::set(key(item), vec![7; value_bytes])).collect()
 }
 
+fn settings() -> Settings {
+    Settings { capacity_bytes: CAPACITY_BYTES, ..Settings::default() }
+}
+
 fn open() -> Shop {
-    let settings = Settings { capacity_bytes: CAPACITY_BYTES, ..Settings::default() };
-    let mut shop = Shop::empty(Cluster::new(12, 12, settings));
+    open_on(Cluster::new(12, 12, settings()))
+}
+
+fn open_on(cluster: Cluster) -> Shop {
+    let mut shop = Shop::empty(cluster);
     shop.restart_router(Options { copies: 0, ..Options::default() });
     grow(&mut shop, STOCK, VALUE_BYTES);
     shop.run(seconds(3));
@@ -81,7 +89,31 @@ fn gather_by_reading(shop: &mut Shop) {
         assert!(found.iter().all(|it| matches!(it, Found::Value(_))));
         shop.run(seconds(1) / 200);
     }
-    assert!(moved(shop) > 100, "set-up: nothing was gathered");
+}
+
+fn gathered_by_moves() -> Shop {
+    let mut shop = open_on(Cluster::with_moves_alone(12, settings()));
+    gather_by_reading(&mut shop);
+    assert!(moved(&shop) > 100, "set-up: nothing was gathered");
+    shop
+}
+
+fn gathered_by_copies() -> Shop {
+    let mut shop = open();
+    gather_by_reading(&mut shop);
+    let most_bytes = (0..12).map(|server| counts(&shop, server).bytes).max().unwrap();
+    assert!(most_bytes > CAPACITY_BYTES / 4, "set-up: the largest bundles take {most_bytes} bytes");
+    shop
+}
+
+fn assert_copies_fit(shop: &Shop) {
+    for (server, node) in shop.nodes() {
+        let cell = node.status(shop.now).cell.unwrap();
+        assert!(
+            cell.bytes + cell.bundles.bytes <= CAPACITY_BYTES,
+            "copies overfill server {server}"
+        );
+    }
 }
 
 /// Fills a cell with guests, as gathering did in 0.7. It keeps them until another bug or none is planted.
@@ -112,9 +144,7 @@ fn assert_all_are_there(shop: &mut Shop, items: Range<u32>) {
     assert!(found.iter().all(|it| matches!(it, Found::Present(_))));
 }
 
-fn gather_pause_and_grow() {
-    let shop = &mut open();
-    gather_by_reading(shop);
+fn pause_and_grow(shop: &mut Shop) {
     assert!(fullest(shop) <= 75, "reads filled the cells to {:?}", fills(shop));
     order(shop, Order::PauseMoves(true));
     grow(shop, STOCK, VALUE_BYTES * 13 / 10);
@@ -122,23 +152,39 @@ fn gather_pause_and_grow() {
 
 #[test]
 fn gathering_leaves_room_that_writes_can_use_without_any_move() {
-    gather_pause_and_grow();
+    pause_and_grow(&mut gathered_by_moves());
+}
+
+#[test]
+fn so_does_gathering_by_copies() {
+    let shop = &mut gathered_by_copies();
+    pause_and_grow(shop);
+    assert_copies_fit(shop);
 }
 
 #[test]
 #[should_panic(expected = "reads filled the cells")]
 fn it_leaves_none_if_only_the_capacity_stops_it() {
     planted::plant(Some(Bug::GatherUntilFull));
-    gather_pause_and_grow();
+    pause_and_grow(&mut gathered_by_moves());
+}
+
+fn fill_the_whole_cluster(shop: &mut Shop) {
+    grow(shop, STOCK, 1540);
+    assert!(fills(shop).iter().sum::<u64>() >= 4 * 92);
+    assert_all_are_there(shop, STOCK);
 }
 
 #[test]
 fn a_burst_of_writes_after_gathering_can_fill_the_whole_cluster() {
-    let shop = &mut open();
-    gather_by_reading(shop);
-    grow(shop, STOCK, 1540);
-    assert!(fills(shop).iter().sum::<u64>() >= 4 * 92);
-    assert_all_are_there(shop, STOCK);
+    fill_the_whole_cluster(&mut gathered_by_moves());
+}
+
+#[test]
+fn so_can_one_after_gathering_by_copies() {
+    let shop = &mut gathered_by_copies();
+    fill_the_whole_cluster(shop);
+    assert_copies_fit(shop);
 }
 
 fn give_back_unasked(bug: Option<Bug>) {
