@@ -88,3 +88,18 @@ These are three alternating runs of 4 s on 32 quiet cores, against the commit be
 
 **That is 13% fewer, and the aim was none.** We see two causes, and didn't measure them apart. A read of a bundle always has a check, where a witness did. And the gateway's own copies now wait for each of their owners, which
 is why it waits for more servers than before. The next step is the same run with `--copies 0`. If that leaves a gap, build witnesses for bundles: a word would carry its server's voucher, and such a reply's answers wouldn't count as one part.
+
+## What another model tried
+
+It read the rules against the code, and found no way to an old or torn answer. It then ran real processes, with 6 to 13 servers and three gateways.
+
+| trial | result |
+|---|---|
+| 97 faults beside 174,000 reads, 70,000 writes and 600 moves. Holders were cut off or paused, alone, with a peer, and with a gateway. Peers were restarted and emptied. One run had zones, added cells, replacements and drains. | No answer was old, torn or out of order. Copies gave 1.5 million values. With `IgnoreBan` planted, the same check failed within a minute. |
+| an expiry, a move and a write past a ban, a flush, a new gateway, and one that was paused until it was forgotten | right answers |
+| two or three servers of a cell killed or paused, in two or three cells | A write waited 0.36 to 0.52 s, with a debug build on a busy machine. |
+| a power cut with the gateway: all back, one down, one emptied | The first write waited 0.13 s at most. With new addresses for all, it waited 2 s more than reads did. |
+| 0.7's folders, with sessions and fences in their logs | No write waited, and bundles came back. |
+
+It found [bug 523](bugs/523-barred-holder-is-fenced-in-a-loop.md) by counting the fences after each fault, and [525](bugs/525-dead-cells-delay-a-write.md) by reading. The promises had also said too much of a blocked write:
+a gateway that restarts is a new router, and frees nothing, and a key that expires meanwhile can't be read. Eviction and recoveries were left to the simulation.

@@ -1,6 +1,6 @@
 # 420. A write waits about a second if over 16 holders of copies fall silent together
 
-**Fixed.** [A holder's peers](../two-servers.md) now tell the dead from the busy, which closed the rest. What follows is 0.7's part. [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
+**Fixed.** [A holder's peers](../two-servers.md) now tell the dead from the busy, which closed the rest, unless [they are dead too](525-dead-cells-delay-a-write.md). What follows is 0.7's part. [Bug 213's fix](../fence-storms.md) caused it, and the model that made that fix measured it. Under 0.5 s is promised.
 
 **How it shows.** 32 holders of a key's copies die at once. The next write of that key waits about a second, once.
 

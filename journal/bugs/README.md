@@ -519,3 +519,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [518](518-salvage-loses-an-item-that-was-moving-out.md) | A salvage loses an item that was moving out, and the plan doesn't say so | fixed in part; the rest is outside the promises |
 | [519](519-earlier-move-is-taken-back.md) | A salvaged cell takes back the earlier of two moves of one item | fixed |
 | [520](520-short-programs-hide-a-dead-gateway.md) | Short programs keep a dead gateway on the rosters | fixed |
+| [523](523-barred-holder-is-fenced-in-a-loop.md) | A holder that is often late is fenced twenty times a second | fixed |
+| [525](525-dead-cells-delay-a-write.md) | A write waits up to a second for the holders of several dead cells | **open** |

@@ -47,8 +47,13 @@ impl Grantor {
 
     /// A session without a fence has spoken.
     pub(super) fn meet(&mut self, now: Time, session: Session, wants_copies: bool) {
-        let holders = self.links.len();
+        let (holders, is_barred) = (self.links.len(), self.lateness.is_barred(now, session.holder));
         match self.links.get_mut(&session.holder) {
+            // Its peers may tell it of a fence before this cell has logged that. The later session would be fenced too.
+            Some(link) if link.session.number < session.number && is_barred => {
+                let ended = Some(link.session).filter(|_| link.stage != Stage::Leaving);
+                return ended.into_iter().for_each(|ended| self.close(now, ended));
+            }
             // The roster's entry must be replaced in any case.
             Some(link) if link.session.number < session.number => {
                 probe::hit("cell: a holder opened a later session");
@@ -62,7 +67,7 @@ impl Grantor {
                 return;
             }
             None if !wants_copies || holders >= SESSIONS_MAX => return,
-            None if self.lateness.is_barred(now, session.holder) => {
+            None if is_barred => {
                 return probe::hit("cell: a holder that is often late got no copies");
             }
             None => {}

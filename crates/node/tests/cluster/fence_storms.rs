@@ -171,6 +171,18 @@ fn many_dead_holders_delay_a_write_no_longer_than_one() {
     assert!(waited < Duration::from_millis(500), "{waited:?}");
 }
 
+// Expected to fail: no peer is left to tell the dead from the busy.
+#[test]
+#[should_panic(expected = "bug 525")]
+fn nor_do_the_holders_of_many_dead_cells() {
+    let mut shop = large_shop();
+    let (item, holders) = (shop.native_of(CellId(5)), 30..51);
+    holders.clone().for_each(|holder| assert_eq!(bundle(&mut shop, item..item + 1, holder), 1));
+    holders.for_each(|holder| shop.servers[holder as usize].node = None);
+    let waited = time_to_write(&mut shop, item..item + 1);
+    assert!(waited < Duration::from_millis(500), "bug 525: {waited:?}");
+}
+
 /// A write waits for good, since a holder has died with its cell and a router.
 fn with_blocked_write() -> Shop {
     let mut shop = large_shop();

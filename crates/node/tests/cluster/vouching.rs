@@ -520,3 +520,31 @@ catches!(
     nor_is_an_own_item_that_was_written_after_it,
     "it saw only the later write"
 );
+
+#[test]
+fn a_barred_holder_is_not_fenced_again_and_again() {
+    let Scene { mut shop, holder, item, .. } = scene();
+    // It misses every revocation, and hears of each fence well before the owner has logged that.
+    let held = hold_back(&mut shop, |packet| match between(packet) {
+        Some((.., PeerMessage::ToHolder(it))) => matches!(it.body, GrantorSays::Revoke(_)),
+        Some((.., PeerMessage::Fence(it))) => matches!(it, FenceMessage::Report { .. }),
+        _ => false,
+    });
+    let is_report = |it: &Packet| matches!(between(it), Some((.., PeerMessage::Fence(_))));
+    for _ in 0..6 {
+        let write = shop.begin_write(vec![Change::set(key(item), "new")]);
+        for _ in 0..20 {
+            let reports = Vec::from_iter(held.take().into_iter().filter(is_report));
+            shop.run(MOMENT);
+            let loses = std::mem::replace(&mut shop.loses, Box::new(|_| false));
+            reports.into_iter().for_each(|it| _ = shop.deliver(it));
+            shop.loses = loses;
+        }
+        assert!(matches!(shop.end_write(write)[..], [Written::Applied { .. }]));
+    }
+    let fences = counts(&shop, holder).fences;
+    assert!((3..=4).contains(&fences), "it was fenced {fences} times");
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(21));
+    assert_eq!(shop.query(SET, Want::Values).fanout, 1, "it has copies again");
+}
