@@ -516,7 +516,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [524](524-a-rebuild-outgrows-its-room.md) | A rebuild beside overwrites can need more disk than is kept for it | **open** |
 | [514](514-older-commit-ends-a-querys-lock.md) | Queries fail and writes stall once an older commit has ended a query's lock | fixed |
 | [517](517-prepared-share-passes-for-a-silent-counter.md) | A query pauses, and may fail, after a prepared share has deleted an expired key | fixed |
-| [518](518-salvage-loses-an-item-that-was-moving-out.md) | A salvage loses an item that was moving out, and the plan doesn't say so | fixed in part; the rest is outside the promises |
+| [518](518-salvage-loses-an-item-that-was-moving-out.md) | A salvage loses an item that was moving out, and the plan doesn't say so | **open**; the plan now warns of it |
 | [519](519-earlier-move-is-taken-back.md) | A salvaged cell takes back the earlier of two moves of one item | fixed |
 | [520](520-short-programs-hide-a-dead-gateway.md) | Short programs keep a dead gateway on the rosters | fixed |
 | [523](523-barred-holder-is-fenced-in-a-loop.md) | A holder that is often late is fenced twenty times a second | fixed |

@@ -160,8 +160,7 @@ fn keep_only(shop: &mut Shop, server: u32) {
 }
 
 /// Bug 518: the Release has deleted the source's value, and the true decision the target's.
-#[test]
-fn the_plan_names_the_loss_of_an_item_whose_move_a_later_leader_cancelled() {
+fn salvage_a_move_that_a_later_leader_cancelled() -> (Shop, u32, String) {
     let mut shop = Shop::open(9, 9);
     let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
     let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
@@ -177,9 +176,23 @@ fn the_plan_names_the_loss_of_an_item_whose_move_a_later_leader_cancelled() {
     shop.loses = Box::new(|_| false);
     let plan = recover(&mut shop, &[1], &[]);
     wait_until_mended(&mut shop);
+    (shop, item, plan.to_string())
+}
+
+#[test]
+fn the_plan_names_the_loss_of_an_item_whose_move_a_later_leader_cancelled() {
+    let (mut shop, item, plan) = salvage_a_move_that_a_later_leader_cancelled();
     shop.forget(item..item + 1);
     shop.read(ITEMS);
-    assert!(plan.to_string().contains("or were moving out of it"), "{plan}");
+    assert!(plan.contains("or were moving out of it"), "{plan}");
+}
+
+#[test]
+#[should_panic(expected = "the item is lost")]
+fn that_item_is_kept() {
+    let (mut shop, item, _) = salvage_a_move_that_a_later_leader_cancelled();
+    let found = shop.query(item..item + 1, huddle_router::Want::Values).found;
+    assert!(matches!(found[..], [huddle_router::Found::Value(_)]), "the item is lost");
 }
 
 /// Bug 519: the old disk of cell 0 still has the item staged from before it came back.
