@@ -103,3 +103,7 @@ It read the rules against the code, and found no way to an old or torn answer. I
 
 It found [bug 523](bugs/523-barred-holder-is-fenced-in-a-loop.md) by counting the fences after each fault, and [525](bugs/525-dead-cells-delay-a-write.md) by reading. The promises had also said too much of a blocked write:
 a gateway that restarts is a new router, and frees nothing, and a key that expires meanwhile can't be read. Eviction and recoveries were left to the simulation.
+After the fix, the first run's seed gave 59 fences in 33 faults, where it had given 278 in 32, and again no wrong answer.
+
+It tried to give `pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell` its old form back, with no room for bundles. That failed: such items now count as shared, and hardly move. In 40 s on 12 servers,
+the fullest cell had 661 of 1,500 items before this change, 457 now without room for bundles, and 406 with it. The last query's fan-out was 4, 4 and 1. So that test no longer reaches the limit on a cell's share.

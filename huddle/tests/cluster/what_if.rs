@@ -50,6 +50,7 @@ fn a_capture_is_played_by_its_own_clock_with_a_clusters_defaults() {
     let report = simulate(pages(1500), 0.04, "");
     says(&report, &["Verdict: yes", "touches 1.1 servers"]);
     assert!(!report.contains("limits the gain"), "{report}");
+    says(&simulate(pages(1500), 0.04, "--no-bundles"), &["Verdict: yes", "touches 1.0 servers"]);
     says(&simulate(pages(1500), 0.0002, ""), &["Verdict: can't tell yet"]);
     says(&simulate(pages(1500), 0.04, "--rate 5000"), &["Verdict: can't tell yet"]);
 }
