@@ -81,7 +81,8 @@ In two such pairs, 0.6 failed 6 and 5 writes, against 15 and 12 before this chan
 ## In 0.8
 
 [Stamps](../stamps.md) have replaced the holds, so a query of hot strings delays no write. One that must lock its keys takes its rank only two rounds earlier, and no younger one joins a lock for which a write is waiting.
-`nor_do_they_keep_a_commit_of_two_cells_out` now passes, with locks whose ranks are 0.5 s old. `written_set_limited` passed once with seed 4711, on a machine whose load average was over 100.
+A commit across cells now outlasts an endless line of locks whose ranks are 0.5 s old, but not one whose ranks are 1 s old. Only a query's deadline bounds its two rounds, and on crowded cores they can take that long.
+So `nor_do_they_keep_a_commit_of_two_cells_out` is still expected to fail, though only large collections and keys that keep expiring are now locked. `written_set_limited` passed once with seed 4711, on a machine whose load average was over 100.
 
 ## Servers that didn't all become ready
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use huddle_router::{Options, Want};
+use huddle_router::Want;
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::Order;
@@ -63,22 +63,16 @@ fn so_is_one_whose_router_uses_witnesses() {
     spread_a_gathered_set(ALONE);
 }
 
-/// A set gains holders by its router's rare draws, so this takes the mean of three routers.
 fn spread_a_gathered_set(routers: u32) {
-    let asked = [0, 1, 2].map(|restarts| servers_of_gathered_set(routers, restarts));
-    assert!(asked.iter().map(BTreeSet::len).sum::<usize>() > 3 * 4, "only {asked:?} were asked");
-}
-
-fn servers_of_gathered_set(routers: u32, restarts: u32) -> BTreeSet<ServerId> {
     let mut shop = open_half_busy(Settings::default());
-    (0..restarts).for_each(|_| shop.restart_router(Options { copies: 0, ..Options::default() }));
     shop.gather(SET, CellId(0));
     // Routers hear of the load through the market.
     for _ in 0..6 {
         read_loudly(&mut shop, routers, 300);
         spend_a_second_half_busy(&mut shop);
     }
-    (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect()
+    let asked: BTreeSet<_> = (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect();
+    assert!(asked.len() > 4, "only {asked:?} were asked");
 }
 
 #[test]

@@ -194,10 +194,17 @@ fn nor_do_slow_queries_that_began_before_it() {
     commit_beside_locks(usize::MAX, |keys| on_all("incr", &keys[..1], &[]));
 }
 
-/// Bug 80. A query takes its rank two rounds before it locks, however long ago it began.
+/// A query takes its rank two rounds before it locks, however long ago it began.
 #[test]
-fn nor_do_they_keep_a_commit_of_two_cells_out() {
+fn a_commit_of_two_cells_outlasts_queries_whose_ranks_are_half_a_second_old() {
     commit_beside_locks(10, |keys| on_all("incr", keys, &[]));
+}
+
+/// What is left of bug 80. Only a query's deadline bounds those two rounds.
+#[test]
+#[should_panic(expected = "the locks kept it out")]
+fn nor_do_they_keep_a_commit_of_two_cells_out() {
+    commit_beside_locks(usize::MAX, |keys| on_all("incr", keys, &[]));
 }
 
 #[test]
