@@ -16,3 +16,4 @@ The work still depends on the number of items, and no longer on their bytes. So 
 
 **Test.** `record/small_items_restart_slowly` in `checks/finds` is unchanged, and passed with 1.2 to 1.7 s on a crowded machine. It judges only seconds, so CI leaves it out.
 The store's test that compared the work for small and large values is gone: it timed one thread, which no longer does that work.
+`a_large_table_is_opened_without_reading_its_packs`, in the store's `reopening.rs`, counts the bytes that a start reads. No test guards the work for each item.

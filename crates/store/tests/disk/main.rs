@@ -8,6 +8,7 @@ mod lending;
 mod live_damage;
 mod packing;
 mod purging;
+mod reopening;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
