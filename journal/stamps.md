@@ -254,7 +254,7 @@ A fourth run, with both fixes and with orderly stops too, answered 2,691 more.
 
 1. **Nothing limits a query's requests to one server to ten.** Its rounds are bounded, and each retry after the second pauses, for up to 20 ms or 320 ms in a crowd. So only the deadline bounds those. A limit of ten would fail the queries that wait out an election.
 2. Keys that are written constantly, by commits that rely on an expiry within 2 s, can't be told as of a stamp. So a query of two such rate limiters takes locks, and five or six rounds.
-3. A lock ends after 0.8 s, so keys that keep expiring can't be read if cells' clocks are further apart. Older commits may pass it after 50 ms, so several of them can overtake slow rounds.
+3. A lock ends after 0.8 s, so keys that keep expiring can't be read if cells' clocks are further apart. Older commits may pass it after 50 ms, and fail a query whose rounds are slow ([bug 527](bugs/527-older-commit-passes-in-the-last-round.md)).
 4. When the first candidate restarts, leaders return to it within 0.25 s of each other, and overtaken queries may pause meanwhile. Nothing tells an operator which counter is in use, or that entries go without stamps.
 5. The simulation: 20,000 seeds, and the three bugs of our own conditions that only scripted and unit tests catch. `PastOverlooksExpiry` needs a checker that orders a write after an expiry which its client has seen.
 6. The study's model doesn't cover the departures above, and the counter hasn't served 133 real leaders.

@@ -1,6 +1,6 @@
 # 514. On a healthy cluster, queries fail and writes stall once an older commit has ended a query's lock
 
-**Fixed.** A model that tried to break [stamps](../stamps.md) found it, and no release has it. Nobody else has checked this fix.
+**Fixed.** A model that tried to break [stamps](../stamps.md) found it, and no release has it. Another model read the fix, and found no wrong answer or deadlock.
 
 **How it showed.** Eight lists of 40 KB lay in four cells of 12 real servers. Eight clients wrote one each, eight more wrote random pairs in a `MULTI`, and two read all lengths through three gateways.
 Scripts on pairs, and strings with short lives, did the same. No answer was wrong. Each row is one run of 7 s on a crowded machine, so trust only the large differences.
@@ -20,6 +20,6 @@ From its first read, a lock is firm for 50 ms. We didn't measure the three parts
 
 **Cost.** A query whose locks were slow sends each leader one more request at least. An older commit may wait 50 ms for it, and not 10.
 
-**What is left.** Rounds that take over 50 ms can still be overtaken by several older commits in turn.
+**What is left.** If the three rounds take over 50 ms together, one older commit can still fail the query. That is [bug 527](527-older-commit-passes-in-the-last-round.md).
 
 **Test.** `a_query_outlasts_the_older_commits_that_pass_its_locks`, in the node's `commits/stamps.rs`, failed before.

@@ -1,6 +1,6 @@
 # 517. A query pauses for 0.5 s, and may fail, after a prepared share has deleted an expired key
 
-**Fixed.** A model that tried to break [stamps](../stamps.md) found it, and no release has it. Nobody else has checked this fix.
+**Fixed.** A model that tried to break [stamps](../stamps.md) found it, and no release has it. Another model read the fix, and found no flaw.
 
 **How it showed.** With [bug 514](514-older-commit-ends-a-querys-lock.md) fixed, queries of eight strings with short lives still took 0.6 s now and then, and one of 2,064 failed. No server had a fault.
 
@@ -11,5 +11,4 @@ Its query then waited for leaders to find another counter, and never locked its 
 
 **Test.** `no_query_lacks_stamps_beside_commits_across_cells_that_find_keys_expired`, in the node's `commits/stamps.rs`, failed before. Four runs of 7 s on real servers then answered all 2,453 such queries, in 0.3 s at most.
 
-**What is left.** That test keeps 48 writes under way on three keys, with lives of 10 ms. With 1, 3, 30 or 70 ms, some of those writes miss their deadline. With 30 ms they do so without any query of those keys, since each commit across cells waits out an expiry.
-With the others it takes the queries, and happened before both fixes too. We didn't trace that, nor try it on 0.7.
+**What is left.** That test keeps 48 writes under way on three keys, with lives of 10 ms. With 1, 3, 30 or 70 ms, some of those writes miss their deadline. That is [bug 526](526-commit-that-awaits-an-expiry-starves.md).

@@ -521,3 +521,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [520](520-short-programs-hide-a-dead-gateway.md) | Short programs keep a dead gateway on the rosters | fixed |
 | [523](523-barred-holder-is-fenced-in-a-loop.md) | A holder that is often late is fenced twenty times a second | fixed |
 | [525](525-dead-cells-delay-a-write.md) | A write waits up to a second for the holders of several dead cells | **open** |
+| [526](526-commit-that-awaits-an-expiry-starves.md) | A commit across cells that must wait for an expiry starves on busy keys | **open** |
+| [527](527-older-commit-passes-in-the-last-round.md) | A query fails if an older commit passes its lock in its last rounds | **open** |

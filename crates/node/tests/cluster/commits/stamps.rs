@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_commands::{Reply, ask};
 use huddle_node::counter_candidates;
-use huddle_router::{Answered, Found, Options, Output, QueryRequest, Reads, Ticket, Want};
+use huddle_router::{
+    Answered, Found, Options, Output, QueryRequest, Reads, Ticket, Uncommitted, Want,
+};
 use huddle_wire::ConnectionId;
 use huddle_wire::commit::Commit;
 use huddle_wire::data::{ReplyBody, Request, RequestBody};
@@ -43,18 +45,31 @@ fn delay_of(packet: &Packet) -> Duration {
     }
 }
 
-/// Begins each of the commits in every step, up to 48 at a time, while it makes slow queries one after another.
 fn query_beside(
     shop: &mut Shop,
     commits: &[Commit],
     query: impl Fn() -> QueryRequest,
 ) -> Vec<Answered> {
+    let (all, failures) = run_side_by_side(shop, commits, (query, 20));
+    assert!(failures.is_empty(), "writes only wait: {failures:?}");
+    all
+}
+
+/// Begins each of the commits in every step, up to 48 at a time, while it makes `count` slow queries one after another.
+fn run_side_by_side(
+    shop: &mut Shop,
+    commits: &[Commit],
+    (query, count): (impl Fn() -> QueryRequest, usize),
+) -> (Vec<Answered>, Vec<Uncommitted>) {
     let (mut writes, mut open, mut all) = (Vec::<Ticket>::new(), None, Vec::new());
     let (start, mut next) = (shop.now, commits.iter().cycle());
-    let mut delayed = Vec::new();
-    while all.len() < 20 {
+    let (mut delayed, mut failures) = (Vec::new(), Vec::new());
+    while all.len() < count {
         writes.retain(|it| match shop.finished.remove(it) {
-            Some(Output::Committed(_, ended, _)) => ended.map(|_| false).expect("writes only wait"),
+            Some(Output::Committed(_, ended, _)) => {
+                failures.extend(ended.err());
+                false
+            }
             _ => true,
         });
         for commit in next.by_ref().take(commits.len().min(48 - writes.len())) {
@@ -73,8 +88,8 @@ fn query_beside(
             _ => {}
         }
     }
-    writes.into_iter().for_each(|it| drop(shop.end(it).unwrap()));
-    all
+    failures.extend(writes.into_iter().filter_map(|it| shop.end(it).err()));
+    (all, failures)
 }
 
 fn numbers(answered: &Answered) -> Option<Vec<i64>> {
@@ -171,11 +186,39 @@ fn no_query_lacks_stamps_beside_commits_across_cells_that_find_keys_expired() {
         }
         false
     });
-    let mut writes = vec![on_all("incr", &keys[..2], &[])];
-    writes.extend(each("set", &keys[..2], &["0", "px", "10"]));
-    writes.extend(each("incr", &keys[2..], &[]));
-    let all = query_beside(&mut shop, &writes, values_of(&keys));
+    let all = query_beside(&mut shop, &writes_of_short_lives(&keys, "10"), values_of(&keys));
     assert!(all.iter().all(|it| !it.found.contains(&Found::Unreachable)), "{all:?}");
+}
+
+/// Two of the keys keep getting that life, and a commit across cells raises both.
+fn writes_of_short_lives(keys: &[Bytes], millis: &str) -> Vec<Commit> {
+    let both = vec![on_all("incr", &keys[..2], &[])];
+    [both, each("set", &keys[..2], &["0", "px", millis]), each("incr", &keys[2..], &[])].concat()
+}
+
+/// Expected to fail: bug 526. A commit that has to wait for an expiry ranks behind all others.
+#[test]
+#[should_panic(expected = "commits were starved")]
+fn a_commit_across_cells_that_meets_a_near_expiry_gets_its_turn() {
+    let (mut shop, keys) = open(3);
+    let writes = writes_of_short_lives(&keys, "30");
+    let failures = run_side_by_side(&mut shop, &writes, (values_of(&keys[2..]), 200)).1;
+    assert!(
+        failures.iter().all(|it| matches!(it, Uncommitted::Unreachable { .. })),
+        "{failures:?}"
+    );
+    assert!(failures.is_empty(), "{} commits were starved", failures.len());
+}
+
+/// Expected to fail: bug 527. Such a commit comes back with its old rank, and passes a lock in the query's last rounds.
+#[test]
+#[should_panic(expected = "queries ran out of rounds")]
+fn a_query_of_its_keys_is_answered_meanwhile() {
+    let (mut shop, keys) = open(3);
+    let writes = writes_of_short_lives(&keys, "40");
+    let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 100)).0;
+    let failed = all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count();
+    assert!(failed == 0, "{failed} queries ran out of rounds");
 }
 
 /// Twenty clients repeat the `writes`, and others read the lists. Each connection has its own delays, so the cells let queries
