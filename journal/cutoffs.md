@@ -89,6 +89,25 @@ Both ran out of time before their surges, at about 200 s of CPU for each virtual
 | 6 | 10,837; 24,172 | 4; 0 |
 | 8 | 20,438; 43,080 | 5; 1 |
 
+## What another model tried
+
+It found that [writes starve reads](bugs/521-writes-starve-a-leaders-reads.md), and that [locks waited for cutoffs](bugs/522-locks-wait-for-cutoffs.md).
+
+Six servers of a debug build then shared one core of a busy machine, under closed loops of 700 writers and 300 readers, and were paused in turn. Beside that, 18 connections pipelined pushes and scripts to lists.
+In eleven runs of 24 to 30 s, no refused write was applied, no confirmed one was lost, and none was out of order. A backup took 2 s.
+
+**The cutoff for commits can overshoot.** With that patch's first form, after a pause of 0.3 s it fell to 3.9 s, at over twice the speed of time, and the cell's writes were refused for about 2 s. We suspect that each lull lets it hurry again.
+
+| build | the pipelines' writes that were refused, in each run |
+|---|---|
+| without bug 521's patch, with the leader's reads starved | 706, 278, 115 |
+| with its first form | 5,690, 1,952, 3,371, 99, 7 |
+| with that, and no hurry below a depth of 0.6 s | 433, 447 |
+| with its present form | 13 |
+
+So that patch may cost writes in such a mix, but the runs vary too much to say. [Another](runs/bounded-hurry.patch), on its first form, has that bound, and lets reads give way to commits for up to 0.3 s.
+It was left out, since one of the simulation's 24 surges then answered 76%.
+
 ## What is left
 
 1. **The fixed order of work is only partly built.** Peers' messages come first, and a full leader slows its own moves and copies. But it can't slow what others send it, and lists and signs aren't put last.

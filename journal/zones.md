@@ -91,6 +91,14 @@ They play `scale=0.015,hours=1,seed=21` at 150 queries a second, to which nothin
 
 A first try ran four clusters at twice that rate on a machine with four times as much work as cores. Reads failed in all four, with zones and without, and these two had 1.48 and 2.85, against 1.35 and 2.04.
 
+## What another model tried
+
+It ran 12 servers and three gateways in three zones, with 60 overlapping sets, writes, and a budget of 400. A zone was killed and started again, another was paused, and a cell was drained.
+That ran once with roomy shelves and once with full ones. No answer was wrong, no command failed, and no shelf passed its size. The first minute used 400 and 377 permits. Restarts blurred the later counts.
+
+With room, the fan-out stayed under 1.2 through the death, the return and the pause. **But 57% of the bytes crossed zones while first copies took the whole budget,** and 17% after a minute, against 5% before anything was gathered.
+In the simulator, 12 or 40 zones left `tallow`'s fan-out and its busiest server's work within 7% of one zone's, as 40 did for `hot` and `popular`.
+
 ## What is left
 
 - Brief groups need three times the copies, and at the target's peak the budget hasn't those. `storefront`'s carts are 35% of its queries.

@@ -523,3 +523,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [525](525-dead-cells-delay-a-write.md) | A write waits up to a second for the holders of several dead cells | **open** |
 | [526](526-commit-that-awaits-an-expiry-starves.md) | A commit across cells that must wait for an expiry starves on busy keys | **open** |
 | [527](527-older-commit-passes-in-the-last-round.md) | A query fails if an older commit passes its lock in its last rounds | **open** |
+| [521](521-writes-starve-a-leaders-reads.md) | A flood of writes starves its leader's reads | **open** |
+| [522](522-locks-wait-for-cutoffs.md) | Work that holds locks waits for cutoffs | fixed |

@@ -33,8 +33,8 @@ impl Queue {
             let is_first_at = now + Rank::new(random.random(), 1).wait_for(Rank::FIRST);
             self.unsent.push(Reverse((is_first_at, now)));
             (self.now, self.free_at) = (now, self.free_at.max(now));
-            // As a ping does, this keeps the router up to date.
-            self.control.admits(self.free_at, Rank::FIRST, self.free_at - now);
+            // As a read's reply does, this keeps the router up to date.
+            self.control.admits(self.free_at, Rank::ONE, self.free_at - now);
             let cutoff = self.control.cutoffs().unwrap_or(Cutoffs::OPEN).reads;
             while let Some(&Reverse((is_first_at, arrived_at))) = self.unsent.peek()
                 && is_first_at <= now + cutoff.wait_for(Rank::FIRST)
@@ -71,12 +71,12 @@ fn one_stall_under_a_light_load_holds_nothing_back() {
     assert!(queue.offer(0.2).0 >= 0.2);
 }
 
-/// The cutoffs after a second of requests at this interval, which have all waited so long.
+/// The cutoffs after a second of reads at this interval, which have all waited so long.
 fn after_a_second(control: &mut CutoffControl, interval: Duration, waited: Duration) -> Cutoffs {
     let (mut now, end) = (control.began_at, control.began_at + Duration::from_secs(1));
     while now < end {
         now = now + interval;
-        assert!(control.admits(now, Rank::FIRST, waited));
+        control.admits(now, Rank::ONE, waited);
     }
     control.cutoffs().unwrap_or(Cutoffs::OPEN)
 }
@@ -91,7 +91,25 @@ fn reads_give_way_before_commits_and_only_a_long_wait_is_refused() {
     }
     assert!(!control.admits(control.began_at, Rank::ONE, 3 * READS_AIM));
     assert!(control.admits(control.began_at, Rank::ONE, READS_AIM));
+    assert!(control.admits(control.began_at, Rank::FIRST, 2 * COMMITS_AIM));
+    // It is over 2 s deep, and rises at twice the speed of time.
+    assert!(after_a_second(&mut control, millis(1), Duration::ZERO).reads >= Rank::ONE);
     assert_eq!(after_a_second(&mut control, millis(1), Duration::ZERO), Cutoffs::OPEN);
+}
+
+/// Bug 521.
+#[test]
+#[should_panic(expected = "1 in ten")]
+fn a_queue_of_commits_holds_reads_back_only_if_they_are_much_of_it() {
+    for (reads_in_ten, are_cut) in [(1, false), (3, true)] {
+        let mut control = CutoffControl::default();
+        for step in 0..5000 {
+            let rank = if step % 10 < reads_in_ten { Rank::ONE } else { Rank::FIRST };
+            control.admits(Time::ZERO + millis(step), rank, COMMITS_AIM);
+        }
+        let reads = control.cutoffs().unwrap_or(Cutoffs::OPEN).reads;
+        assert_eq!(reads < Rank::ONE, are_cut, "{reads_in_ten} in ten: {reads:?}");
+    }
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Router {
         }
         self.shared.catch_up();
         self.map().mark_tags(commit.keys_mut());
+        let holds_locks = commit.rank.is_some();
         let commit =
             Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, terms, &mut self.shared)?;
         let bytes = self.write_bytes + commit.bytes();
@@ -170,7 +171,11 @@ impl Router {
         self.write_bytes = bytes;
         let (begins_by, cells) = (commit.begins_by(), commit.cells());
         let turn = Turn { ticket, begins_by, cells, operation: Operation::Commit(commit.into()) };
-        self.rank_commit(now, turn);
+        // While it waited for a cutoff, its locks would stop other writers, and then lapse.
+        match holds_locks {
+            true => self.seek_turn(now, turn),
+            false => self.rank_commit(now, turn),
+        }
         Ok(ticket)
     }
 

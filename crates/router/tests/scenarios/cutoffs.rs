@@ -1,9 +1,11 @@
 //! A router beside servers that report cutoffs.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_commands::changes::{Change, Written};
+use huddle_commands::changes::{Change, Written, commit_of};
 use huddle_router::{Options, Reads, Want};
+use huddle_wire::commit::{self, Commit};
 use huddle_wire::control::Notice;
 use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::signs::SignKind;
@@ -155,6 +157,24 @@ fn a_write_over_its_leaders_cutoff_ends_unsent_and_reads_go_on() {
     let ticket = cluster.begin_write(vec![Change::set(own[0].clone(), "new")]);
     cluster.cutoffs.clear();
     cluster.end_write(ticket);
+    assert_eq!(cluster.items[&own[0]].value, "new");
+}
+
+/// Bug 522.
+#[test]
+fn a_commit_whose_keys_are_locked_waits_for_no_cutoff() {
+    let mut cluster = FakeCluster::warm(4, crate::plain());
+    let own = keys_at_home(&cluster, FULL);
+    cluster.put(&own, None);
+    let full = (cluster.leader(FULL), Cutoffs { commits: delaying(1500), ..Cutoffs::OPEN });
+    cluster.cutoffs = [full].into();
+    assert_whole(&cluster.read(&own));
+    let rank = Some(commit::Rank { clock: 1, tie: 1 });
+    let changes = vec![Change::set(own[0].clone(), "new")];
+    let locked = Commit { rank, ..commit_of(&changes) };
+    let ticket = cluster.router.commit(cluster.now, locked, Time::NEVER).unwrap();
+    cluster.writing.insert(ticket, changes);
+    cluster.wait(millis(20));
     assert_eq!(cluster.items[&own[0]].value, "new");
 }
 

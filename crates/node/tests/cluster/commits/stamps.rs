@@ -10,6 +10,7 @@ use huddle_router::{
 };
 use huddle_wire::ConnectionId;
 use huddle_wire::commit::Commit;
+use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::{ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::step::Action;
@@ -157,6 +158,21 @@ fn small_collections_that_are_written_constantly_need_no_lock() {
 #[test]
 fn large_ones_are_locked_in_the_last_attempt() {
     assert!(read_lists(2, 2000) > 0 && read_lists(3, 2000) > 0);
+}
+
+/// Bug 522.
+#[test]
+fn a_query_that_has_locked_them_waits_for_no_cutoff() {
+    let (mut shop, keys) = open(2);
+    let item = "x".repeat(100);
+    shop.commit(on_all("rpush", &keys, &vec![&item[..]; 2000])).unwrap();
+    shop.leaders_cutoffs = Some(Cutoffs { reads: Rank::ONE.after(seconds(2)), ..Cutoffs::OPEN });
+    let writes = [each("rpush", &keys, &[&item]), each("lpop", &keys, &[])].concat();
+    let began_at = shop.now;
+    let all = query_beside(&mut shop, &writes, lengths_of(&keys));
+    assert!(all.iter().all(|it| !it.found.contains(&Found::Unreachable)), "{all:?}");
+    assert!(shop.router().counters().queries_held > 0);
+    assert!(shop.now - began_at < seconds(10), "{:?}", shop.now - began_at);
 }
 
 /// Their commits rely on expiries that are near, so no earlier version will do.

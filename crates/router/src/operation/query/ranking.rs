@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
+use huddle_wire::cutoff::Rank;
 use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, RequestId, ServerId};
 
@@ -49,7 +50,11 @@ impl Query {
             return true;
         }
         self.ranking.has_head_start &= self.rounds.latest() < FIRST_ROUND_OF_NEW_WORK;
-        self.search.rank = self.ranking.rank(now, targets.len());
+        // Writers wait for a query's locks, so one that has any waits for nobody.
+        self.search.rank = match self.attempts.lock() {
+            Some(_) => Rank::FIRST,
+            None => self.ranking.rank(now, targets.len()),
+        };
         let Some((wait, _)) = shared.cluster.longest_wait(now, self.search.rank, &targets) else {
             return true;
         };

@@ -108,7 +108,7 @@ pub struct FakeCluster {
     requested_at: BTreeMap<RequestId, Time>,
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
-    writing: BTreeMap<Ticket, Vec<Change>>,
+    pub writing: BTreeMap<Ticket, Vec<Change>>,
     written: BTreeMap<Ticket, Vec<Written>>,
     pub resolved: BTreeMap<Ticket, Resolution>,
     pub listed: BTreeMap<Ticket, Option<keyspace::Page>>,
