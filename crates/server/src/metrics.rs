@@ -104,6 +104,11 @@ fn measure(server: &Server, folder: &Path) -> Registry {
     }
     let mut registry = Registry::with_prefix("huddle_server");
     registry.register("sync_duration_seconds", "Time to sync a log", SYNC_SECONDS.clone());
+    let [reads, commits] =
+        server.inbound.totals.longest_delays().map(|it| ConstGauge::new(it.as_secs_f64()));
+    let help = "How long a read of one server must wait in its gateway";
+    registry.register("read_cutoff_seconds", help, reads);
+    registry.register("write_cutoff_seconds", "The same for a write", commits);
     for (name, help, value) in figures.gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
@@ -118,15 +123,8 @@ impl Figures {
         let (totals, outbound) = (&server.inbound.totals, &server.outbound);
         let count = |it: &AtomicU64| it.load(Relaxed);
         let size = |it: &AtomicUsize| it.load(Relaxed) as u64;
-        let [reads, commits] = totals.longest_delays().map(|it| it.as_millis() as u64);
         self.gauges.extend([
             ("connections", "Connections that others have opened to it", size(&totals.connections)),
-            (
-                "read_cutoff_milliseconds",
-                "How long a read of one server must wait in its gateway",
-                reads,
-            ),
-            ("write_cutoff_milliseconds", "The same for a write", commits),
             (
                 "outbound_connections",
                 "Connections that it keeps to other servers",
