@@ -27,6 +27,8 @@ def check():
             f"the import exited with 0, but {2 * count - len(held)} "
             f"of Redis's {2 * count} keys are in no database of Huddle"
         )
+    if code != 0 and len(held) >= count:
+        return f"the import went on after the swap, to {len(held)} keys"
 
 
 run(check)

@@ -86,7 +86,7 @@ pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
         let (mut sources, mut link) = (Sources::default(), cluster.link());
         move |page, _: &Bookmark| export.write_page(&mut sources, page, link.clock()?)
     };
-    let copied = while_steady(&export.layout, Use::Write, || {
+    let copied = while_steady(&export.layout, Use::Write, |_| {
         export.check_memories()?;
         let snapshot = Snapshot::take(&cluster)?;
         let read = || snapshot.read(&cluster, "exporting", &Plan::default(), visitor);

@@ -16,7 +16,7 @@ use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, Use, while_steady,
+    Alarm, Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, Use, while_steady,
 };
 
 const EXAMPLES: &str = "\
@@ -80,19 +80,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let layout = if args.one_node { Layout::single(&address) } else { Layout::settled(&address)? };
     let mut skipped = Skipped::default();
-    let mut copy_all = |sink: &mut Sink| {
+    let mut copy_all = |sink: &mut Sink, alarm: &Alarm| {
         for node in layout.nodes() {
             let source = &mut layout.connect_unchanged(node)?;
             let share =
                 |source: &_| args.one_node.then(|| Share::ask(source, &address)).transpose();
             let before = share(source)?;
-            copy(source, address.database, &mut cluster.link(), sink, &mut skipped)
+            copy((source, alarm), address.database, &mut cluster.link(), sink, &mut skipped)
                 .with_context(|| layout.address(node).host_and_port)?;
             ensure!(share(source)? == before, RESHARDED);
         }
         Ok(())
     };
-    let produce = |sink: &mut Sink| while_steady(&layout, Use::Read, || copy_all(sink));
+    let produce = |sink: &mut Sink| while_steady(&layout, Use::Read, |alarm| copy_all(sink, alarm));
     let ((), totals) = (cluster.without_losses(|| loader::load(&cluster, &args.mode, produce)))
         .context("the import is incomplete, and can be run again")?;
     let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());
@@ -102,7 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn copy(
-    source: &mut Source,
+    (source, alarm): (&mut Source, &Alarm),
     only: Option<usize>,
     link: &mut Link,
     sink: &mut Sink,
@@ -116,6 +116,8 @@ fn copy(
     let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
     for (database, _) in databases {
         let copied = source.scan(database, || link.clock(), &mut |found| {
+            // After a swap, every further key would go to the wrong database.
+            alarm.check()?;
             bar.inc(1);
             match found {
                 Found::Entry(entry) => sink.push(&entry)?,

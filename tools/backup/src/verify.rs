@@ -90,7 +90,7 @@ pub fn run(Args { from, options }: Args) -> anyhow::Result<()> {
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
     Sources::default().of(&layout, 0)?.establish()?;
     let comparison = Comparison { layout, findings: Mutex::default() };
-    while_steady(&comparison.layout, Use::Read, || {
+    while_steady(&comparison.layout, Use::Read, |_| {
         comparison.compare_all(&cluster)?;
         comparison.look_again(&cluster)
     })?;

@@ -1,5 +1,6 @@
 //! Fails a single pass over a Redis if that wasn't one and the same from its start to its end.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -21,6 +22,22 @@ pub enum Use {
     Write,
 }
 
+/// Tells a pass that it has failed already.
+#[derive(Default)]
+pub struct Alarm(AtomicBool);
+
+#[derive(Debug, thiserror::Error)]
+#[error("Redis has changed meanwhile")]
+struct Changed;
+
+impl Alarm {
+    /// A pass that returns this error is reported with what has happened to Redis.
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!(!self.0.load(Ordering::Relaxed), Changed);
+        Ok(())
+    }
+}
+
 struct Watched {
     source: Source,
     history: History,
@@ -30,7 +47,7 @@ struct Watched {
 pub fn while_steady<T>(
     layout: &Layout,
     usage: Use,
-    work: impl FnOnce() -> anyhow::Result<T>,
+    work: impl FnOnce(&Alarm) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let mut nodes = Vec::new();
     for node in layout.nodes() {
@@ -46,15 +63,21 @@ pub fn while_steady<T>(
         Heirs::check_rights(layout)?;
     }
     let mut look = || nodes.iter_mut().try_for_each(|node| node.renew(usage));
-    let mut failure = None;
-    let chore = || failure = failure.take().or_else(|| look().err());
-    let result = repeat_during(INTERVAL, chore, work)?;
+    let (mut failure, alarm) = (None, Alarm::default());
+    let chore = || {
+        failure = failure.take().or_else(|| look().err());
+        alarm.0.store(failure.is_some(), Ordering::Relaxed);
+    };
+    let result = match repeat_during(INTERVAL, chore, || work(&alarm)) {
+        Err(error) if !error.is::<Changed>() => return Err(error),
+        result => result,
+    };
     layout.check_unchanged()?;
-    failure.map_or_else(look, Err).context("Redis has changed meanwhile")?;
+    failure.map_or_else(look, Err).context(Changed)?;
     if let (false, [Watched { history, heirs, .. }]) = (layout.is_cluster(), &nodes[..]) {
         heirs.check(&layout.entry, history)?;
     }
-    Ok(result)
+    result
 }
 
 impl Watched {
