@@ -255,6 +255,7 @@ fn a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent() {
     for command in ["KEYS none", "DBSIZE", "FLUSHDB"] {
         fill_until_given_up(&mut talk, command, &mut thousands);
         wait_until("it succeeds alone", || {
+            force_a_scan(&mut talk, command);
             let reply = talk.ask(command);
             assert!(!reply.contains("send it alone"));
             !reply.starts_with('-')
@@ -356,12 +357,24 @@ fn hasty_cluster(deadline_millis: u32) -> TestCluster {
 /// Adds keys until `command` takes too long behind a write.
 fn fill_until_given_up(talk: &mut Talk, command: &str, thousands: &mut Range<usize>) {
     let behind_a_write = |talk: &mut Talk| {
+        force_a_scan(talk, command);
         talk.send(format!("INCR n\r\n{command}\r\n"));
         [talk.reply(), talk.reply()]
     };
     while !behind_a_write(talk)[1].contains("send it alone") {
         assert!(thousands.start < thousands.end, "{command} was never given up");
         thousands.by_ref().take(50).for_each(|it| set_keys(talk, it * 1000..(it + 1) * 1000));
+    }
+}
+
+/// `DBSIZE` is quick at any size unless keys are expiring. So one does in each millisecond of the next seconds.
+fn force_a_scan(talk: &mut Talk, command: &str) {
+    if command == "DBSIZE" {
+        let lives = 1..=3000;
+        talk.send(String::from_iter(
+            lives.clone().map(|it| format!("SET brief{it} 1 PX {it}\r\n")),
+        ));
+        lives.for_each(|_| drop(talk.reply()));
     }
 }
 
