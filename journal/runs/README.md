@@ -5,11 +5,13 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-10 | on the way to 0.8 (`191384af`), and 0.7 | [reads after the redesigns](0.8-reads.md) | every run behind BENCHMARKS.md's reads on one machine, with a durable Redis |
+| 2027-01-10 | 0.6 and 0.7 | [earlier benchmarks](0.7-benchmarks.md) | the CPU time of one read, writes, and 399 separate servers, as BENCHMARKS.md had them |
 | 2027-01-10 | 0.7, and on the way to 0.8 | [what the fixes cost](0.8-costs.md) | reads on one machine, before and after |
 | 2027-01-10 | before 0.8's redesigns (`eefb5672`) | [where the time goes](0.8-where-the-time-goes.md) | each phase on 255 machines beside its limit, and which machines were last |
 | 2027-01-10 | on the way to 0.8 (`9267772b`) | [399 servers in virtual time](large-run.txt) | the same collapse on one machine, and its control; [the journal](../large-run.md) compares them |
 | 2027-01-10 | 0.7 (`6a3e27af`), and 0.6 | [0.7 on separate machines](0.7-scale.md) | the collapse of 399 servers and 400 gateways, and its cause |
-| 2027-01-09 | just before 0.7 (`b17ad952`), and 0.6 | [the release's figures](0.7-release.md) | every run behind BENCHMARKS.md's reads on one machine |
+| 2027-01-09 | just before 0.7 (`b17ad952`), and 0.6 | [the release's figures](0.7-release.md) | every run of reads on one machine |
 | 2027-01-09 | 0.7, and just before | [the release's checks](0.7-checks.md) | upgrades, new seeds of the simulation, and the audit |
 | 2027-01-09 | 0.7 (`f25214ed`), and `e6164481` | [the check of the promises](0.7-promises.md) | 165 promises against what clients saw, and each that was broken or unchecked |
 | 2027-01-09 | 0.6, and on the way to 0.7 | [what the fixes cost](0.7-costs.md) | reads and writes, before and after |
