@@ -243,6 +243,11 @@ class Tls(TlsClusterTest):
 
 
 class Dashboard(ClusterTest):
+    @classmethod
+    def options(cls):
+        """The charts of moves need some, and bundles would gather these sets without any."""
+        return ["--server-arg=--bundle-memory=0"]
+
     @contextlib.contextmanager
     def shoppers(self):
         """Reads ten sets over and over, each with one item that they all share, and makes a mistake."""
