@@ -117,3 +117,16 @@ a reply of just over 4 MiB was read into a buffer that had doubled to 8, whose o
 replies, and which one value kept alive. That, smaller shares for the routers, and letting pipelines give way
 first, brought it down. Connections also waited for room while they held unsent replies, so nobody made
 progress; now they send those first, and are closed if they can't while others wait.
+
+## Could reads and writes that alternate share a batch?
+
+A client that shares one connection sends unrelated reads and writes in turn, and each write then waits for the disks by itself. None of these ways is built. They are only argued.
+
+| way | what is wrong with it, or what it needs |
+|---|---|
+| All the reads first, or all the writes first, if their keys differ | It breaks the promised order. Two clients that each write one key and then read the other's could both miss. |
+| Read first, and commit only if those keys are unchanged | It locks every key that was read, in every owner, and revokes their copies. |
+| Prepare the writes, read, and then decide | The writes take their decision's stamp, which is after the read. A query as of a stamp in between sees them out of order. The read may also wait for another's lock while it holds its own. |
+| Commit the writes, and then read as of that commit's stamp | It costs one commit and one query. But the writes have then been made, so a read whose past a server can't tell must fail. That needs a rule for large collections and for missing stamps. |
+
+The last looks best.
