@@ -77,6 +77,8 @@ It doesn't have unapplied entries, several recoveries, siblings, or a cluster th
 
 Each condition has a planted bug. With `--freezes`, the simulation catches `StandBelowFloor`, `RecoverPastRouters` and `TrustOneCell` in about one seed of 160. It caught `StandAfterWithdrawing` once in about 600 seeds, and
 `ForgetByOwnFloor` in none of 600. Scripted tests catch those two and the rest. We guess that few seeds draw all that they need, and didn't find out.
+
+Later, none of 2,000 seeds caught `StandBelowFloor`. Of 700, only four played its plot on a cell that was frozen after it had logged a new floor. `--wakings` always draws that plot, three cells or more, and the last of them. It catches the bug in one seed of the first 100.
 `CountUnloggedCommit` has gone with its rule: the guard no longer counts any answer to a commit.
 
 ## What another model tried

@@ -157,6 +157,8 @@ pub struct Options {
     pub recoveries: bool,
     /// Whether each of those disasters salvages a disk that ends in an uncommitted release.
     pub tails: bool,
+    /// Or whether each wakes a forgotten router beside the last cell, which was given up meanwhile.
+    pub wakings: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// Whether servers seem full now and then while there are faults. Only with the workload of strings.

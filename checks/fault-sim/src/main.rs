@@ -66,6 +66,9 @@ struct Args {
     /// Let each disaster salvage a disk that ends in an uncommitted release.
     #[arg(long, requires = "recoveries")]
     tails: bool,
+    /// Let each disaster wake a forgotten router beside a cell that was given up.
+    #[arg(long, requires = "recoveries", conflicts_with = "tails")]
+    wakings: bool,
     /// Let servers seem full now and then, so that their cutoffs fall.
     #[arg(long, conflicts_with = "workload")]
     full_servers: bool,
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         wide: args.wide,
         recoveries: args.recoveries,
         tails: args.tails,
+        wakings: args.wakings,
         surges: args.surges,
         full_servers: args.full_servers,
         bug: args.plant,

@@ -591,6 +591,7 @@ fn every_planted_bug_is_caught() {
                 || RECOVERY_BUGS.contains(&bug),
             recoveries: RECOVERY_BUGS.contains(&bug),
             tails: false,
+            wakings: bug == Bug::StandBelowFloor,
             surges: bug == Bug::AdmitEverything,
             full_servers: false,
             hot_keys: false,

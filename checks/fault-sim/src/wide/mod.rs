@@ -53,6 +53,8 @@ pub(crate) struct Wide {
     pub has_disasters: bool,
     /// Whether they all salvage a deposed leader's disk.
     has_tails: bool,
+    /// Or whether they all wake a forgotten router.
+    has_wakings: bool,
     operator: Operator,
     calls: Calls,
     bad_disks: BadDisks,
@@ -80,7 +82,7 @@ impl Wide {
     pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, options: Options) -> Self {
         let cells =
             pick(random, if options.recoveries { &[1, 2, 3, 3, 4] } else { &[1, 2, 2, 2, 3] });
-        let cells = if options.tails { cells.max(3) } else { cells };
+        let cells = if options.tails || options.wakings { cells.max(3) } else { cells };
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
             scenario.hosts = [0, 1, 2];
@@ -106,7 +108,12 @@ impl Wide {
             (scenario.faults, scenario.move_crash_odds) = (Vec::new(), 0.0);
             (scenario.replaces, scenario.reshapes) = (false, false);
         }
-        Self { has_disasters: options.recoveries, has_tails: options.tails, ..Self::default() }
+        Self {
+            has_disasters: options.recoveries,
+            has_tails: options.tails,
+            has_wakings: options.wakings,
+            ..Self::default()
+        }
     }
 }
 
@@ -131,9 +138,10 @@ impl World {
             self.wide_mut().cast = Some(cast);
             // The usual plots also follow a recovery, and come before one.
             let is_disaster = self.wide().has_disasters && self.random.random_bool(0.75);
-            let (name, acts) = match is_disaster && self.wide().has_tails {
-                true => plots::tail(&mut self.random),
-                false => plots::choose(&mut self.random, is_disaster),
+            let (name, acts) = match is_disaster {
+                true if self.wide().has_tails => plots::tail(&mut self.random),
+                true if self.wide().has_wakings => plots::waking(&mut self.random),
+                _ => plots::choose(&mut self.random, is_disaster),
             };
             probe::hit(name);
             self.wide_mut().played.push(name);
@@ -155,6 +163,7 @@ impl World {
         let last_cell = all[all.len().saturating_sub(2)];
         let any = *all.choose(&mut self.random).expect("there is a coordinator");
         let group = pick(&mut self.random, &[last_cell, any]);
+        let group = if self.wide().has_wakings { last_cell } else { group };
         self.run_until(WHOLE_WITHIN, |world| world.is_whole(group))?;
         let Some(mut holders) = self.holders_of(group) else { return Ok(None) };
         holders.shuffle(&mut self.random);

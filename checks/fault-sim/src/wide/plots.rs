@@ -235,10 +235,7 @@ const DISASTERS: [(&str, &[Act]); 22] = [
         Write, FreezeRouter(26_000), Freeze(A | B | C, 26_000), Wait(11_000), Recover, Cut(A | B | C, REST),
         Wait(10_000), Strand(A | B | C), Wait(6000), Heal, Wait(2000),
     ]),
-    ("plot: a forgotten router wakes beside a cell that was given up", &[
-        Write, FreezeRouter(28_000), Wait(9000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
-        Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
-    ]),
+    WAKING,
     ("plot: a router withdraws, and wakes beside a cell that was given up", &[
         Write, WithdrawRouter, Wait(300), FreezeRouter(19_000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
         Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
@@ -267,6 +264,17 @@ const DISASTERS: [(&str, &[Act]); 22] = [
         Wait(12_000), Write,
     ]),
 ];
+
+/// That of `--wakings`. Among all disasters, only about one seed in 200 draws enough cells, the right one, and this.
+#[rustfmt::skip]
+const WAKING: (&str, &[Act]) = ("plot: a forgotten router wakes beside a cell that was given up", &[
+    Write, FreezeRouter(28_000), Wait(9000), Freeze(A | B | C, 19_000), Wait(3500), Recover,
+    Cut(A | B | C, REST), Wait(10_000), Strand(A | B | C), Wait(7000), Heal, Wait(2000),
+]);
+
+pub(super) fn waking(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
+    (WAKING.0, retold(WAKING.1, random))
+}
 
 /// That of `--tails`: bugs 512 and 518.
 #[rustfmt::skip]
