@@ -42,9 +42,10 @@ def marking(cuts):
 
 
 @contextlib.contextmanager
-def losing(*cuts, per_cent=100, after_seconds=0):
+def losing(*cuts, per_cent=100, after_seconds=0, while_marking=lambda: None):
     """Drops the marked connections' packets, both ways. A connection is marked when its opener next sends."""
     with marking(cuts) as (mark, add_chain):
+        while_marking()
         time.sleep(after_seconds)
         rule = f"ct mark {mark} numgen random mod 100 <= {per_cent - 1} drop"
         add_chain("arriving", "filter hook input priority 0", rule)

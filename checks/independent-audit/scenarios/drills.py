@@ -60,9 +60,9 @@ class Drill:
         self.run.await_everyone("a drill")
 
 
-def severed(*rules):
+def severed(*rules, **options):
     """Connections are marked first, so that not even one more packet gets through."""
-    return cuts.losing(*rules, after_seconds=MARKING_SECONDS)
+    return cuts.losing(*rules, after_seconds=MARKING_SECONDS, **options)
 
 
 def drill_unsynced(run):
@@ -179,10 +179,14 @@ def drill_stale_copy(run, cut=cuts.cut):
     def has_copy():
         return "reply" in drill.read(shared) and drill.client.call(drill.reading.address, "HUDDLE.LAST")["reply"] == 0
 
+    def renew_copy():
+        """The connection for revocations can be silent for seconds. Only if it is used is it marked, and so cut."""
+        drill.write_surely(shared)
+        run.expect("copies were really in use", wait_for(has_copy, WAIT_SECONDS), "no copy was granted")
+
     with beside(run, sharer, sharer):
         for _ in range(ROUNDS):
-            run.expect("copies were really in use", wait_for(has_copy, WAIT_SECONDS), "no copy was granted")
-            with severed(cut([drill.reading], run.cluster.servers)):
+            with severed(cut([drill.reading], run.cluster.servers), while_marking=renew_copy):
                 drill.write_surely(shared)
                 drill.read(shared)
             drill.mended()
