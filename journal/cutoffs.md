@@ -62,7 +62,7 @@ An earlier build answered about 7,500 of 59,500, and failed 2,800 of 22,000 writ
 
 ## Where it misses
 
-These are of `e6f606e9`, built without LTO, on a quiet machine of 32 cores. Each ran once, and nothing ran with the older control beside them. Neither miss has been traced.
+These are of `e6f606e9`, built without LTO, on a quiet machine of 32 cores. Each ran once, and nothing ran with the older control beside them. The first miss is [traced below](#why-real-processes-missed), and the second isn't.
 
     TMPDIR=/dev/shm scripts/overload.py many --verbose
 
@@ -76,7 +76,7 @@ A closed loop of 1,120 got 11,157 queries a second from 48 servers and 70 gatewa
 | then a leader is killed | **3,600 to 5,000** | **23,377** | 3.1; 7.5 |
 
 So a query costs three times the requests in the surge, and stays dear afterwards. The death came before it had recovered, so it says nothing of a death alone. Detours, lost copies and later rounds are the suspects.
-Where all share cores, one server's open cutoff shows no spare room. So a crowd now waits for a slow holder that still answers. **That hasn't run on real processes.**
+Where all share cores, one server's open cutoff shows no spare room. So a crowd now waits for a slow holder that still answers. That alone didn't cure it.
 In the convoys test with a dead counter, it took the last phase from 6.2 to 8.3 visits an answer, which failed one seed, to 5.3 to 6.4.
 
     huddle-large-run --rates 4:45000,22:45000 --surge 14+4 --surge-times 2.86 --step 2      # and 7.1
@@ -107,6 +107,78 @@ In eleven runs of 24 to 30 s, no refused write was applied, no confirmed one was
 
 So that patch may cost writes in such a mix, but the runs vary too much to say. [Another](runs/bounded-hurry.patch), on its first form, has that bound, and lets reads give way to commits for up to 0.3 s.
 It was left out, since one of the simulation's 24 surges then answered 76%.
+
+## Why real processes missed
+
+**Hardly anything was shed, since nothing counted as full.** So the surge's backlog was still being served 14 s after its end. Counting a shared queue as fullness ends that,
+**but twice the peak still gets only 52 to 66% of it, and reads failed from 2 s afterwards in three runs of six.**
+
+[A patch](runs/surge-probes.patch) on `a4d78aec` counts the probes each second in a release build, and has the switches. All runs were built without LTO, on machines of 32 cores that ran nothing else.
+
+    TMPDIR=/dev/shm scripts/surge_probes.py target/release/huddle queued,wary
+
+These are counts a second without any switch. The peak was 13,700, so the surge offered 27,400.
+
+| | at the peak, in a closed loop | at 70% | the surge's last 4 s | 2 to 8 s after | after the death |
+|---|---|---|---|---|---|
+| queries that routers answered | 14,000 | 9,600 | 9,800 | 13,000 | 14,000 |
+| of those, thrown away to keep a pipeline's order | 0 | 23 | 1,638 | 2,054 | 2,232 |
+| reads shed | 0 | 0 | **881** | 192 | 553 |
+| queries held by a cutoff | 0 | 0 | **0** | 10 | 26 |
+| commits | 1,371 | 951 | 2,527 | 952 | 940 |
+| requests to holders; to owners | 17,000; 14,000 | 10,000; 5,400 | 12,000; 19,000 | 17,000; 19,000 | 17,000; 17,000 |
+| requests in later rounds | 18,000 | 2,100 | 23,000 | 12,600 | 13,600 |
+| keys whose copy was being replaced | 11,000 | 1,100 | 17,000 | 6,300 | 6,700 |
+| hedges; detours | 137; 1 | 0; 0 | 857; 30 | 1,061; 152 | 837; 1,302 |
+| fences | 0 | 0 | 0 | 0 | 0.3 |
+| a request's mean time; its wait at the server, ms | 28; 4 | 4; 0.9 | 34; **4** | 41; 4 | 34; 4 |
+| cores of servers; of gateways | | 12; 7 | 12; 11 | 11; 12 | 11; 12 |
+
+1. **The queue is for the 24 cores, and each process sees a small part of it.** Servers see 4 ms, where cutoffs aim at 20. A request takes about the limit's target. A gateway's thread gets a sixth of a core.
+   So `Backlog::note_batch` found room after nearly every batch, and forgave the lag.
+2. **A backlog makes connections read ahead,** and a sixth of all answers are then thrown away, as `KEYS_PER_KEY_AHEAD` allows.
+3. **Every query is dear at the peak already,** since slower writes leave more copies revoked, and more answers in doubt. No write is shed, so a surge has nearly twice the peak's writes. We didn't measure their share of the CPU.
+
+**Wrong guesses:** fences, bars, bans, lost stamps, refused copies and the cap on pushes were all nil or nearly so, until the death. Detours were few.
+
+| switch | what it does |
+|---|---|
+| `queued` | A router is full while most queries' fastest request meets a queue. [This patch](runs/shared-queue.patch) makes it the rule (`has_shared_queue`), and **isn't merged.** |
+| `full` | A router is always full, which bounds what any such rule can gain. |
+| `serial`, `wary` | A connection never reads ahead, or does so again eight times as slowly after a disorder. |
+| `nolate` | No request is ever late, so there is no hedge. It is only for tracing. |
+| `nobar`, `nohaste` | Late holders aren't barred, or fenced within 0.9 s. |
+| `keen` | Cutoffs for reads aim at 5 ms. |
+
+Each row is one run. No answer was wrong, and no surge caused an election. After the death, 70% is all that was offered, and more is a backlog.
+
+| machine | switches | peak | twice it | shed a second, late in it | failed reads from 2 s after | after the death: answered; failed |
+|---|---|---|---|---|---|---|
+| 2 | none | 13,703 | 58% | 881 | 2,375 | 41%; 2,274 |
+| 2 | `serial` | 13,064 | 78% | 296 | 238 | 63%; 0 |
+| 2 | `nobar,nohaste` | 12,198 | 72% | 1,502 | 914 | 39%; 157 |
+| 2, starved by its host | `nolate` | 4,286 | 48% | 2,603 | 3,012 | 65%; 6 |
+| 2, starved by its host | `keen` | 6,562 | 41% | 7,470 | 4,871 | 46%; 980 |
+| 2 | `serial,nobar,nohaste,nolate` | 13,001 | 81% | 288 | 714 | 94%; 54 |
+| 3 | `queued` | 14,401 | 58% | 20,000 | 2,636 | 70%; 0 |
+| 3 | `queued,wary` | 15,123 | 64% | 21,000 | **0** | 70%; 0 |
+| 3 | `queued,wary` | 15,669 | 52% | 20,000 | 9,561 | 70%; 0 |
+| 3 | `full,wary` | 16,415 | 57% | 22,000 | 9,114 | 70%; 0 |
+| 3 | `full,serial` | 15,636 | 63% | 21,000 | **0** | 70%; 0 |
+| 3 | `full,serial,nolate` | 16,976 | 66% | 23,000 | **0** | 70%; 0 |
+
+Six earlier runs on machine 1 had no switch or count, by mistake: `huddle up` drops variables that begin with `HUDDLE_`, and the script then failed before its verdict.
+By their answers in each second, they got about 49, 56, 41, 55, 47 and 44%, and none had recovered before the death. The host starved the fifth.
+
+- **Shedding brings the cluster back,** within 7 s in all six runs, and the death then failed no read. It doesn't raise the share. The two runs of about 80% shed almost nothing, so refusing 21,000 reads a second may be what costs the rest.
+  But no machine ran both kinds, and the third was faster.
+- **`wary` cuts the answers that are thrown away** late in the surge from 1,400 a second to about 400. It isn't built, since we didn't measure what it costs a lone pipeline. Better would be no reading ahead while the gateway is full.
+- **A second trouble is left, and hedges are the suspect.** In four of the five runs on machine 3 that had hedges, they passed 1,000 a second just after the surge. Requests then took 26 to 70 ms, though servers reported waits of 2 ms at most
+  and cores were idle. Requests to owners had risen to about 24,000 a second late in the surge, against 17,000 in the other two runs. One slow server would explain that, so count by server next. `has_shared_queue` also turned false in those runs before the surge's end or with it.
+- In a run that its host starved, holders were fenced and barred, up to 16 fences a second. So those can still matter on a slower machine.
+- Gateways sent about one ping a query in some runs and none in others, from the start. We didn't trace that.
+
+**The rule has no test or planted bug yet, and only these runs have tried it.** Above all, check that a slow pipeline isn't shed beside distant servers or a cold disk, and that the share doesn't stay high in a router that has gone idle.
 
 ## What is left
 

@@ -90,3 +90,15 @@ Waits are in ms, and CPU times are in µs a query. The front is the gateway or t
 | fixed | 2 | Redis | 3,997 | 7.09 | 16.0 | 16.0 | 2,639 | 1,956 |  |  |  |  |  |  |  |
 | fixed | 3 | `191384af` | 3,999 | 2.08 | 5.3 | 12.7 | 2,163 | 661 | 1.44 | 8.4 | 6.8 | 0.00 | 0.08 | 13.2 | 12.0 |
 | fixed | 3 | Redis | 3,996 | 7.51 | 20.2 | 21.5 | 2,648 | 1,932 |  |  |  |  |  |  |  |
+
+## Without the gateway's own copies
+
+These are single runs of `tallow` on 48 servers, on another machine, with seed 80304. The program was `a4d78aec` with [counted probes](surge-probes.patch), built without LTO. No answer was wrong.
+**`--copies 0` gains 4% at full load, which is within the spread above, and a quarter or more of the CPU at the fixed rate.** The servers' CPU at full load stays a third over 0.7's, so those copies don't explain that.
+
+| pace | gateway | queries a second | p50 | p99 | writes' p99 | servers' CPU | front's CPU | fan-out | waited for | requests | copied | keyless |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| full | default | 16,463 | 3.52 | 10.7 | 15.1 | 918 | 394 | 1.45 | 8.9 | 1.9 | 0.10 | 3.0 |
+| full | `--copies 0` | 17,144 | 3.13 | 12.7 | 20.2 | 924 | 350 | 1.51 | 3.0 | 1.7 | 0.17 | 2.3 |
+| fixed | default | 3,998 | 1.85 | 4.7 | 6.7 | 1,319 | 586 | 1.41 | 9.3 | 7.2 | 0.11 | 14.0 |
+| fixed | `--copies 0` | 3,998 | 1.56 | 4.0 | 6.7 | 987 | 379 | 1.42 | 2.8 | 1.8 | 0.11 | 3.0 |
