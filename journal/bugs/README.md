@@ -526,3 +526,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [521](521-writes-starve-a-leaders-reads.md) | A flood of writes starves its leader's reads | **open** |
 | [522](522-locks-wait-for-cutoffs.md) | Work that holds locks waits for cutoffs | fixed |
 | [528](528-import-goes-on-after-a-swap.md) | An import that has failed goes on, and fills the wrong databases | fixed |
+| [529](529-twelve-seeds-fail.md) | Twelve of 40,000 new seeds fail | **open** |
