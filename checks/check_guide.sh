@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Follows docs/operating.md with the files in deploy/, on three hosts made of network namespaces:
-# host names, TLS, passwords, a partition, and a change of certificates without stopping.
+# host names, TLS, passwords, an application that is held to its user's rules, a partition, and a change of
+# certificates without stopping.
 # Needs root, iproute2, nftables, curl, promtool and redis-cli. It changes nothing outside its own
 # namespaces. Usage: checks/check_guide.sh [PROGRAM] [SECONDS_OF_PARTITION]
 set -euo pipefail
@@ -10,7 +11,7 @@ set -euo pipefail
 deploy=$(realpath "$(dirname "$0")/../deploy")
 huddle=$(realpath "${1:-$deploy/../target/release/huddle}")
 partition_seconds=${2:-15}
-hosts=(a b c)
+hosts=(a b c app)
 mount -t tmpfs none /run
 cd /run
 
@@ -18,8 +19,8 @@ make_hosts() {
     ip link set lo up
     ip link add switch up type bridge
     ip address add 10.9.0.100/24 dev switch
-    echo "127.0.0.1 localhost" >hosts
-    for id in 0 1 2; do
+    printf '%s\n' "127.0.0.1 localhost" "10.9.0.100 gateway.example" >hosts
+    for id in 0 1 2 3; do
         local host=${hosts[id]}
         ip netns add "$host"
         ip link add "to-$host" up master switch type veth peer name wire netns "$host"
@@ -39,8 +40,7 @@ start_server() {
 }
 
 start_gateway() {
-    "$huddle" gateway --config gateway.toml \
-        --tls-certificate public/gateway.pem --tls-key public/gateway.key 2>>gateway.log &
+    "$huddle" gateway --config gateway.toml 2>>gateway.log &
     gateway_pid=$!
 }
 
@@ -48,9 +48,23 @@ eventually() {
     timeout 150 bash -c 'until "$@" >/dev/null 2>&1; do sleep 0.05; done' - "$@"
 }
 ready() { eventually curl -f --noproxy '*' --max-time 1 "http://${hosts[$1]}.example:7402/ready"; }
-gateway_ready() { eventually curl -f --noproxy '*' --cacert public/ca.pem https://localhost:6480/ready; }
-redis() { REDISCLI_AUTH=$(<password) redis-cli --tls --cacert public/ca.pem "$@"; }
-operate() { "$huddle" "$@" --ca public/ca.pem --password-file operator-password; }
+gateway_ready() { eventually curl -f --noproxy '*' --cacert app/ca.pem https://gateway.example:6480/ready; }
+redis() { REDISCLI_AUTH=$(<password) redis-cli --tls --cacert app/ca.pem "$@"; }
+operate() { "$huddle" "$@" --ca certs/ca.pem --password-file operator-password; }
+application() {
+    REDISCLI_AUTH=$(<app/password) ip netns exec app redis-cli -h gateway.example --tls --cacert app/ca.pem --user shop "$@"
+}
+
+# The application starts a gateway of its own, with all that its machine holds, and operates that one.
+own_gateway_is_kept_out() {
+    ip -n app link set lo up
+    ip netns exec app "$huddle" gateway --seeds a.example:7401 --cluster-id any --password-file app/password \
+        2>own-gateway.log &
+    local pid=$!
+    eventually grep "can't reach the cluster yet" own-gateway.log
+    [[ $(REDISCLI_AUTH=$(<app/password) ip netns exec app redis-cli get colour) == UNAVAILABLE* ]]
+    kill $pid && wait $pid
+}
 
 restart_everything_in_turn() {
     for id in 0 1 2; do
@@ -63,8 +77,9 @@ restart_everything_in_turn() {
 }
 
 make_hosts
-for folder in certs next public; do "$huddle" certs --dir $folder >/dev/null; done
-for file in password operator-password metrics-password; do head -c 18 /dev/urandom | base64 >$file; done
+for folder in certs next; do "$huddle" certs --dir $folder --host gateway.example >/dev/null; done
+mkdir app && cp certs/ca.pem app
+for file in password operator-password metrics-password app/password; do head -c 18 /dev/urandom | base64 >$file; done
 for role in server gateway; do sed 's|/etc/huddle|/run|' "$deploy/$role.toml" >$role.toml; done
 trap 'tail -n 5 ./*.log' ERR
 
@@ -80,6 +95,14 @@ operate explain colour
 curl -sf --noproxy '*' -H @<(echo "Authorization: Bearer $(<metrics-password)") http://a.example:7402/metrics |
     promtool check metrics
 
+echo "holding an application to its rules"
+REDISCLI_AUTH=$(<operator-password) redis-cli -e --tls --cacert certs/ca.pem \
+    acl setuser shop on ">$(<app/password)" '~cart:*' +@all -@dangerous
+[[ $(application set cart:1 tea) == OK ]]
+[[ $(application get colour) == NOPERM* ]]
+[[ $(application acl setuser shop '~*') == NOPERM* ]]
+own_gateway_is_kept_out
+
 echo "cutting host a off for $partition_seconds s"
 ip netns exec a nft 'add table inet cut; add chain inet cut input { type filter hook input priority 0; policy drop; }'
 sleep "$partition_seconds"
@@ -90,8 +113,8 @@ ready 0
 echo "it was ready again $(($(date +%s%3N) - healed_at)) ms after the partition healed"
 
 echo "changing the certificates"
-cat next/ca.pem >>certs/ca.pem && restart_everything_in_turn
-cp next/member.* certs && restart_everything_in_turn
-cp next/ca.pem certs && restart_everything_in_turn
+cat next/ca.pem | tee -a app/ca.pem >>certs/ca.pem && restart_everything_in_turn
+cp next/member.* next/gateway.* certs && restart_everything_in_turn
+cp next/ca.pem certs && cp next/ca.pem app && restart_everything_in_turn
 [[ $(redis get size) == large ]]
 operate status

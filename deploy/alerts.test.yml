@@ -10,8 +10,8 @@ tests:
       - {series: 'huddle_commands_total{job="huddle", instance="a"}', values: "0+1000x60"}
       - {series: 'huddle_failures_total{job="huddle", instance="a", word="UNAVAILABLE"}', values: "0+1x29 30+50x30"}
       - {series: 'huddle_failures_total{job="huddle", instance="a", word="FULL"}', values: "0x29 0+1x30"}
-      - {series: 'huddle_server_held_bytes{job="huddle", instance="a"}', values: "70x29 90x30"}
-      - {series: 'huddle_server_capacity_bytes{job="huddle", instance="a"}', values: "100x60"}
+      - {series: 'huddle_cluster_cells_nearly_full{job="huddle", instance="a"}', values: "0x29 4x30"}
+      - {series: 'huddle_server_clock_skew_seconds{job="huddle", instance="a"}', values: "0.01x29 -2x30"}
       - {series: 'huddle_server_disk_free_bytes{job="huddle", instance="a"}', values: "70x29 55x30"}
       - {series: 'huddle_server_disk_bytes{job="huddle", instance="a"}', values: "100x60"}
       - {series: 'huddle_server_sync_duration_seconds_bucket{job="huddle", instance="a", le="0.064"}', values: "0+100x29 2950+50x30"}
@@ -30,17 +30,16 @@ tests:
           - {labels: '{alertname="HuddleFull"}', value: 1}
           - {labels: '{alertname="HuddleNearCapacity"}', value: 1}
           - {labels: '{alertname="HuddleDiskFilling"}', value: 1}
+          - {labels: '{alertname="HuddleClockOff"}', value: 1}
           - {labels: '{alertname="HuddleSlowSyncs"}', value: 1}
-  # One cell fills while the cluster has room.
+  # One cell fills, and one gateway is cut off from it.
   - interval: 1m
     input_series:
-      - {series: 'huddle_server_held_bytes{job="huddle", instance="a"}', values: "85x29 95x30"}
-      - {series: 'huddle_server_held_bytes{job="huddle", instance="b"}', values: "40x60"}
-      - {series: 'huddle_server_capacity_bytes{job="huddle", instance="a"}', values: "100x60"}
-      - {series: 'huddle_server_capacity_bytes{job="huddle", instance="b"}', values: "100x60"}
+      - {series: 'huddle_cluster_cells_nearly_full{job="huddle", instance="a"}', values: "0x29 1x30"}
+      - {series: 'huddle_cluster_cells_nearly_full{job="huddle", instance="b"}', values: "0x60"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 29m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 60m
+        eval_time: 36m
         exp_samples:
           - {labels: '{alertname="HuddleNearCapacity"}', value: 1}

@@ -35,19 +35,23 @@ groups:
         expr: sum by (job) (increase(huddle_failures_total{word="FULL"}[5m])) > 0
         labels: {severity: critical}
         annotations: {summary: "Writes find no room. Raise the capacity, enlarge the disks, or add a cell."}
+      # Each cell is judged by itself, since one can fill while the cluster has room.
       - alert: HuddleNearCapacity
-        expr: >-
-          sum by (job) (huddle_server_held_bytes) > 0.8 * sum by (job) (huddle_server_capacity_bytes)
-          or max by (job) (huddle_server_held_bytes / huddle_server_capacity_bytes) > 0.9
-        for: 15m
+        expr: max by (job) (huddle_cluster_cells_nearly_full) > 0
+        for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The cluster holds over 80% of its capacity, or one cell over 90%."}
+        annotations: {summary: "A cell holds over 80% of its capacity, or 95% if it evicts. `huddle status` names it."}
       # A table needs room for a copy of itself, so writes can be refused on a disk that is half empty.
       - alert: HuddleDiskFilling
         expr: huddle_server_disk_free_bytes < 0.6 * huddle_server_disk_bytes
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has under 60% of its disk free, and needs about half."}
+      - alert: HuddleClockOff
+        expr: abs(huddle_server_clock_skew_seconds) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is off. If a second one is, keys expire at wrong times."}
       - alert: HuddleSlowSyncs
         expr: histogram_quantile(0.99, rate(huddle_server_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -5,7 +5,8 @@
 #     docker compose run --rm init          # once, to found the cluster
 #     redis-cli -a "$HUDDLE_PASSWORD" SET tea green
 #
-# The servers use no TLS, and any program on this machine can reach them. docs/operating.md says what was tested.
+# The servers use no TLS, and any program on this machine can reach them, whatever the users' rules say.
+# docs/operating.md says what was tested.
 name: huddle
 
 x-image: &image

@@ -2,6 +2,7 @@
 
 The journal says why Huddle is built as it is. Each entry covers one decision: the problem, the options with their numbers, why one won,
 and the wrong guesses. Where an option lost by argument and was never built, its entry says so.
+The reviewers and testers whom entries mention were models.
 
 An entry describes the code of its time, and its figures belong to that commit. [The benchmarks](../BENCHMARKS.md) have the current
 figures, and [the logs of runs](runs/README.md) the measurements behind them. Entries use [the manual's words](../docs/concepts.md) and
@@ -15,7 +16,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | why a read is never stale | [frozen-clocks](frozen-clocks.md), [witnesses](witnesses.md), [sessions-and-fences](sessions-and-fences.md), [two-servers](two-servers.md) |
 | how a transaction spans cells | [commits](commits.md), [snapshots](snapshots.md) |
 | why a bad disk loses nothing | [coming-back](coming-back.md), [rolled-back-disks](rolled-back-disks.md), [generations](generations.md) |
-| where the CPU goes | [the-servers-share](the-servers-share.md), [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md) |
+| where the CPU goes | [the-servers-share](the-servers-share.md), [cost-of-a-message](cost-of-a-message.md), [keys-and-bytes](keys-and-bytes.md), [the-gateways-share](the-gateways-share.md), [the-main-jobs-rate](the-main-jobs-rate.md) |
 | how the promises are tested | [simulation](simulation.md), [independent-audit](independent-audit.md), [the bugs](bugs/README.md) |
 
 ## When items move
@@ -58,6 +59,8 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [copying-collections](copying-collections.md) | How do copies answer any command, and how are the reads of scripts gathered? |
 | [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
 | [fence-storms](fence-storms.md) | How does a large cluster end many sessions without collapsing? |
+| [own-copies](own-copies.md) | Do a gateway's own copies pay, now that servers hold bundles? |
+| [hot-keys](hot-keys.md) | How can all servers answer for a key or a group that is written all the time? |
 | [two-servers](two-servers.md) | How can a read of a bundle wait for only two servers? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
@@ -74,6 +77,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [real-proportions](real-proportions.md) | What does placement reach with a real cluster's memory, and how much should that be? |
 | [crowded-rents](crowded-rents.md) | How do groups gather when they outnumber the evidence, and what do the rules for shared items cost? |
 | [zones](zones.md) | How do gathered reads stay in their zone, and outlive another? |
+| [second-holders-first](second-holders-first.md) | Why did zones raise the fan-out, what can a short budget buy, and what are a cold start's extra visits? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
 | [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |
@@ -104,6 +108,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
+| [the line for a busy key](the-line-for-a-busy-key.md) | Who waits for whom, when a key's expiries make commits slow? |
 | [stamps](stamps.md) | How does a query end in a few rounds, however often its keys are written? |
 | [scanning](scanning.md) | How is every key listed while items move? |
 
@@ -141,6 +146,8 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
 | [rejoining](rejoining.md) | What keeps stand-ins, successors and revived groups from losing writes, and what can no server know? |
 | [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
+| [invisible-restarts](invisible-restarts.md) | How do bundles, the lead and the ledger outlast a restart? |
+| [slow-servers](slow-servers.md) | When does a spare succeed a server that runs, but slowly? |
 | [former-holders](former-holders.md) | What keeps a replaced server that hasn't heard so from reviving its group? |
 | [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
 | [copying-first](copying-first.md) | How does a spare copy a cell before it has a seat, with no new rule for rejoining? |
@@ -162,9 +169,11 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
 | [growth](growth.md) | How are cells added, drained and healed? |
 | [drains](drains.md) | Why did drains stall, and how is one cancelled? |
+| [rolling-upgrades](rolling-upgrades.md) | How do releases roll with a way back, and what keeps a change without a gate out? |
 | [upgrading](upgrading.md) | How did two releases run in one cluster, and what keeps the whole-cluster upgrade to 0.6 safe? |
 | [no-mixed-releases](no-mixed-releases.md) | Why does 0.6 talk to no earlier program? |
 | [first-day](first-day.md) | How are health, hot keys and deployment files offered without cost to queries? |
+| [safe-set-up](safe-set-up.md) | Where do gateways run, so that users' rules bind applications? What do flushes, full cells and rollouts show? |
 | [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
 | [whole-imports](whole-imports.md) | How does an import know that it has everything? |
 | [following](following.md) | How does a Redis that is in use move in, and how does its data go back? |
@@ -187,6 +196,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [a-writes-wake-ups](a-writes-wake-ups.md) | How cheap can a write be, and what does a node's turn cost? |
 | [one-sync](one-sync.md) | Can a damaged last record be told from a torn one without a second sync? |
+| [fewer-wake-ups](fewer-wake-ups.md) | Which of a write's messages and turns can go, and how does one counter serve 133 leaders? |
 | [calm-servers](calm-servers.md) | What may an idle server leave unsaid? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 
@@ -196,6 +206,8 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 |---|---|
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
+| [small-requests](small-requests.md) | Why does a small request take over twice Redis's CPU? |
+| [mixed-batches](mixed-batches.md) | How can reads and writes that alternate share a batch, and keep their order? |
 | [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
 | [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
 | [one-router](one-router.md) | How do a gateway's threads share one router, and stay fast? |
@@ -208,6 +220,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [cost-of-a-message](cost-of-a-message.md) | Where does a query's CPU go, and how cheap can one more visit be? |
 | [keys-and-bytes](keys-and-bytes.md) | What do each key and each byte of a read cost? |
 | [the-gateways-share](the-gateways-share.md) | Where does a gateway's time go, under real traffic? |
+| [the-main-jobs-rate](the-main-jobs-rate.md) | What limits the main job on one machine, and is 0.8 slower than 0.7? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [bulk](bulk.md) | How do pings and short replies get past long frames? |
@@ -228,6 +241,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [bugs/](bugs/README.md) | What has been broken since 0.4, how was each bug fixed, and what did that cost? |
 | [bugs](bugs.md) | What did the checks find before 0.4? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
+| [one-full-leader](one-full-leader.md) | What stops 399 servers now? |
 | [large-run](large-run.md) | How can a collapse of 399 servers be seen on one machine? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [simulated-recoveries](simulated-recoveries.md) | Does a recovery lose only what its plan printed? |

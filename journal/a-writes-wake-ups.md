@@ -1,5 +1,7 @@
 # Where a write's wake-ups go
 
+[Later changes](fewer-wake-ups.md) added brief turns after all.
+
 **The problem.** One write woke 32 threads and cost 2,850 µs, which was a third of the main job's CPU. The aim was 1,000 µs, chiefly by running only the parts of a node that are due.
 
 ## The account

@@ -1,5 +1,7 @@
 # What may an idle server leave unsaid?
 
+[Later changes](fewer-wake-ups.md#idle-servers) halved what this page left, and replaced some of its rules for keepers and pings.
+
 **The problem.** An idle server woke 35 times a second, and 399 of them took 1.8 cores. A busy server does the same work beside its queries. The aim was a quarter, with the same safety and the same times for noticing faults.
 
 **That is missed: it takes 74% of what it did.** [The figures](a-writes-wake-ups.md#what-each-step-gains) are on another page. What is left is mostly the leaders' pings, and the last section says why they stay.

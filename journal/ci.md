@@ -233,6 +233,25 @@ Each run thus had one failure that may be the crowd's. So `CROWDING` is now 1.25
 `--quick` took 136 s after that run, reusing its build.
 Packing won't reach 23 minutes. The next leads are the simulation's 116 CPU minutes, the ten comparisons of random commands at 6.5 minutes each, and the 3.3 minutes in which one case runs alone.
 
+On a slower machine a whole run at 1.25 later took 49 minutes, and two cases with real processes failed. One was probably [bug 543](bugs/543-hiccup-spreads-a-bad-release.md), which stalled syncs bring out, and the other is below.
+Beside other work, all ten comparisons of random commands also passed their limit of 600 s, where they usually take 385. That limit only guards against a hang, so it is now 1,500 s.
+A false failure costs more than a few minutes, so the release has `CROWDING` at 1.
+
+### A test that timed the core
+
+Redis's smoke test of `cmsgpack` once failed on a slower machine, because its script passed the limit of one second of CPU.
+We first took that for crowding, but the case already runs among the calm ones. The script makes 100,000 strings, and the profile is mostly Lua 5.1's own table of strings.
+On one busy machine it took Redis 0.67 s, our release build 0.8 to 1.0 s, and our debug build 1.1 to 1.2 s. So the test measured the core.
+
+| the script | seconds in the debug build, in four runs |
+|---|---|
+| as written | 1.11 to 1.23 |
+| with 65,536 elements, the fewest that need 32-bit lengths | 0.68 to 0.94 |
+| with numbers for the large map's keys | 0.42 to 0.56 |
+| with both, as CI now runs it | 0.28 to 0.41 |
+
+It still packs and unpacks every kind of value and of length. [The manual](../docs/scripts.md) gives the limit.
+
 ## No wrong answer is excused
 
 We read every case of `checks/finds` that was excused or left out, and the verdicts that the others' symptoms match.

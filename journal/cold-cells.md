@@ -94,7 +94,7 @@ These runs had 800,000 items and 750 queries a second, on the crowded machine. I
 | backup of 1.65 GB under that load, s; errors; faults a second | 47; 1,437; 342 | 32; 0; 68 |
 | a server's own memory, MB | 187 | 298 |
 
-**Missed:** at most 2 disk reads, a p99 of 10 ms, 3 s for each GB of a rebuild (11), and a backup at 100 MB/s (52) that at most doubles the p99 (five times). The target's rate and size were not run with the final code. A sixth of these partial reads go to another replica, so each caches half of the items and not a third, and at this size a server's own memory takes a third of its limit. We don't know why the rebuild had errors; another table was being loaded on the same disk. Repeated at 400 queries a second in a cell that was still learning, it took 14 s for each GB, with no error, and the p99 went from 26 to 40 ms. That run had 10 errors in the four seconds around its death.
+**Missed:** at most 2 disk reads, a p99 of 10 ms, 3 s for each GB of a rebuild (11), and a backup at 100 MB/s (52) that at most doubles the p99 (five times). The target's rate is in the next section, and its size was never run. A sixth of these partial reads go to another replica, so each caches half of the items and not a third, and at this size a server's own memory takes a third of its limit. We don't know why the rebuild had errors; another table was being loaded on the same disk. Repeated at 400 queries a second in a cell that was still learning, it took 14 s for each GB, with no error, and the p99 went from 26 to 40 ms. That run had 10 errors in the four seconds around its death.
 
 The changes were not measured one by one here. The trials on 0.7, with 2.5 million items and whole groups, gave: the index alone, 1,000 to 430 µs for a cached query; the usual replica alone, 49 to 32 disk reads; both with the learner, 0.45; the same without advice after a death, 16; and skipping packs, a start of 5.9 s for 10.0.
 
@@ -109,6 +109,48 @@ The changes were not measured one by one here. The trials on 0.7, with 2.5 milli
 | the same with `GLIBC_TUNABLES=glibc.malloc.mxfast=0` | | 14; 9.6 |
 
 So parsing the free list costs little after those flushes, and was left alone. A flush of 35 GB should add about 40 ms to each checkpoint (*estimated*). **The long turns that remain are the allocator's.** In the four longest, nearly every sample was in glibc's `malloc_consolidate` and its helpers. We think that the thread which frees a large layer fills the fast bins of the node's arena, and the node's next large allocation then merges them all. Turning those bins off cured most of it. That isn't built in, because its cost to the path of reads hasn't been measured.
+
+### At the target's rate
+
+The same store then ran on 32 quiet cores, under the whole load: 2,250 queries of 100 keys, 225 writes and 375 moves each way a second. **The size was scaled to a tenth, and the time to a twentieth:** 1.5 million items, a table of 3.5 GB, 1.73 GB for each server, and one minute in place of 20. The rates were not scaled. All three servers shared one disk. The size was set by the time that we had on that machine, since packing takes longest. This is one run, and [here is its output](runs/0.8-full-cell.txt). No query failed, and no answer was wrong.
+
+| figure | aim | measured | at 15 million items, *estimated* |
+|---|---|---|---|
+| p99 of reads, ms | 10 | 3.8 | |
+| disk reads for a query | 2 | **2.2,** in the last 30 s | |
+| p99 in the 30 s after a follower's death, ms | 10 | 9.2; 35 in the worst second | |
+| disk reads for a query then | 5 | 3.1 | |
+| until all three have packed their groups, at 750 queries a second | an hour | 165 s, with a p99 of 33 ms | 28 minutes |
+| cold start, s | 15 | 1.7 | 11 to 17 |
+| rebuild, s for each GB of the copy | 3 | **5.6** | 200 s |
+| its p99, over the usual one | 2 | **2.1** | |
+| backup | 5 minutes | 17 s, at 180 MB/s | 3 minutes |
+| its p99 in the median second, over the usual one | 2 | **2.5** | |
+
+A rebuild and a backup cost half of what they had on the crowded machine. The run that failed 14% had offered the whole load to a cell that was still learning, and that wasn't tried again.
+
+**A tenth flatters it in three ways.** Each group is read ten times as often, so the favoured groups stay cached more easily. Each leaf is needed ten times as often by the writer, so fewer are cold. And a minute of overwrites scatters few values, where a day's would scatter most of a group. Against that, a server's own 365 MB took a fifth of its limit.
+
+### Keeping the disk's queue short
+
+A backup's eight pages asked for 1,700 values at once, and the mean disk read went from 0.2 to 0.6 ms. A second run at the same size tried six changes, of which [a patch](runs/cold-cells-switches.patch) switches some off in turn. Its machine's host was busier, and made the cores wait for 210 s in all, against 19. Each figure is one measurement, and no answer was wrong.
+
+| change | without | with | kept |
+|---|---|---|---|
+| A backup asks for 32 values at once, and for more only behind a lasting queue. Its pages are checked off the node's thread. | p99 8.2 ms in the median second, or 2.5 times the usual; 187 MB/s | **5.1 ms, or 1.5 times;** 109 MB/s | yes |
+| A rebuild's giver asks for its next packs while it sends the last. | 5.6 s a GB, in the first run | **5.0,** with a p99 of 1.5 times the usual | yes |
+| A draining leader hashes each pending repoint's key once, and not in every turn. | up to 9 ms of a turn, by sampling | not timed | yes |
+| The table's writer paces its reads too. | packed in 165 s; p99 33 ms; no error | about 195 s; 269 ms; **105 errors** in one stall | no |
+| A scan asks for its leaves before it needs them. | 250 faults a second on the nodes' threads in a backup | 210, in a slower one | no |
+| Servers turn glibc's fast bins off. | 913 and 988 µs a query; p99 7 and 12 ms | 930 and 891; 45 and 8 | no |
+
+The last three are in [another patch](runs/cold-cells-left-out.patch). **We don't know whether the stall was the host's or theirs,** and had no time for another run. So what was kept has not run without them, and the backup's gain wasn't measured apart from the scan's change. With all six, the judged p99 was 3.8 ms again, with 2.6 disk reads a query, and 3.7 ms through a death.
+
+The backup now meets its aim for the p99, and a full cell's would take 4.7 minutes (*estimated*), which is barely within the other. **A rebuild still misses 3 s a GB.** Its receiver's one writer checks, copies and syncs each pack, and then inserts every key, which we estimate at over 3 s a GB by itself.
+
+**A slot of 30,000 keys still holds turns of far over 10 ms, and the allocator is not the only cause.** On a crowded machine, the longest turn of a drain's source took 90 ms of CPU, and its target's 34. Without fast bins, two runs gave 68 and 30, and 11 and 13. The longest that we sampled was mostly the ledger's sample of items to move, which seems to walk past the keys that have just left. The next were the repoints above, and applying a part.
+
+`DBSIZE` still scans while items move, since an exact count would need a new protocol. Bug 524 is still open.
 
 ## Mutations
 

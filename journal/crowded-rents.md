@@ -43,7 +43,7 @@ With bundles, no fan-out of `tallow`, `contended`, `bazaar` or `hot` changed by 
 
 **We took it out, because the limit then no longer holds for items.** `by_default_no_server_carries_much_over_three_times_the_mean` failed: the busiest server had 3.5 times the mean's items on `skewed`, and 5.8 on `giant`,
 though only 1.8 and 3.3 times its work. A cell needs the greater of the two multiples, as a holder has. For that the market must publish both means.
-The patch was still in for this page's final figures.
+The patch was still in for this page's final figures. [A later page](second-holders-first.md#all-work-under-a-multiple-of-the-mean) finishes it.
 
 ## What the rules for shared items cost
 

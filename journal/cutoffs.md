@@ -1,7 +1,7 @@
 # Can servers decide what to refuse?
 
 **Each server has a *cutoff*, work has a *rank* that falls with its age, and what is over a cutoff waits in its router.** That has replaced the routers' windows, pacing and debts.
-**It passes the simulation's surges, but [misses its aims on real processes and at the full size](#where-it-misses).**
+**It passes the simulation's surges, and real processes recover. But they [miss their share of the peak](#shedding-beside-a-short-queue), and the full size [misses too](#where-it-misses).**
 
 **The problem.** Routers guessed at overload from delays, with [windows](measured-waits.md), [a limit and pacing](overload.md). One of hundreds sends each server a few requests a second,
 which is too few to steer by. Offered twice its peak, a cluster whose servers were full answered under half of it, and took many seconds to come back.
@@ -143,7 +143,7 @@ These are counts a second without any switch. The peak was 13,700, so the surge 
 
 | switch | what it does |
 |---|---|
-| `queued` | A router is full while most queries' fastest request meets a queue. [This patch](runs/shared-queue.patch) makes it the rule (`has_shared_queue`), and **isn't merged.** |
+| `queued` | A router is full while most queries' fastest request meets a queue. It has since become [the rule](#shedding-beside-a-short-queue). |
 | `full` | A router is always full, which bounds what any such rule can gain. |
 | `serial`, `wary` | A connection never reads ahead, or does so again eight times as slowly after a disorder. |
 | `nolate` | No request is ever late, so there is no hedge. It is only for tracing. |
@@ -180,16 +180,106 @@ By their answers in each second, they got about 49, 56, 41, 55, 47 and 44%, and 
 
 **The rule has no test or planted bug yet, and only these runs have tried it.** Above all, check that a slow pipeline isn't shed beside distant servers or a cold disk, and that the share doesn't stay high in a router that has gone idle.
 
+## Shedding beside a short queue
+
+| rule | where, under `crates/` |
+|---|---|
+| While most queries' fastest request meets a queue, a stream answers for the first 150 ms of each batch. The rest of a long batch is a stall, and is forgiven. | `Load`, in `router/src/overload/shedding.rs` |
+| A thread that is short of room, and has four batches running, reads no backlog ahead. | `gateway/src/connection/parsing.rs` |
+| A gateway's spell of shedding ends once nothing has been shed for 0.5 s, as a library's did. | `shedding.rs` |
+
+The first form counted any such queue as fullness. But on noisy machines most requests meet one at any load, so a stall would have been shed.
+
+These are of `overload.py many`, without LTO, while gateways still had copies of their own. The machine's host starved most runs, so the last column says for how long its cores waited in a run of about 80 s.
+
+| build | peak | twice it | failed reads from 2 s after | after the death: answered; failed | cores' wait, s |
+|---|---|---|---|---|---|
+| these rules | 12,309 | **52%** | **74** | 70%; 0 | 37 |
+| | 7,741 | 70% | 1 | 70%; 0 | 325 |
+| | 2,657 | 171%, so the peak was understated | 0 | 70%; 0 | 492 |
+| the switches `full,serial`, and a limit that aims at 8 ms | 11,794 | 86% | 13 | 70%; 0 | 62 |
+
+No answer was wrong, no write failed and there was no election. So the cluster comes back within about 4 s, and gets through the death. **The share is still missed.**
+`gateway_surge` got 47, 58 and 67% in three runs on a starved machine. Three more runs of `many`, with other switches, were void.
+
+**Refusals are not the main cost. The queries that are let in are.** One took 2.7 requests before the surge and 5.6 to 7 in it. Copies that are being replaced and second rounds both go with the rate of writes times the latency.
+A surge doubles the writes, which are never shed, and the limit allows ten times the unloaded latency. So we tried a shorter queue, once gateways' own copies had gone.
+With `SURGE_TRY=tight,noexcuse`, [this patch](runs/short-queue.patch) aims the limit at 5 ms over the unloaded latency, and excuses no server's wait under 10 ms. These four ran in turn, on a quiet machine.
+
+| limit | peak | twice it | requests a query, at most | reads failed for so long afterwards |
+|---|---|---|---|---|
+| as it is | 11,944; 14,149 | **65; 61%** | 6.1; 6.1 | 2; 2 s |
+| the short queue | 14,246; 14,626 | 73; 71% | 3.7; 3.9 | 1; 1 s |
+
+In all four, nothing failed from 2 s after the surge or through the death, and there was no election or wrong answer.
+**The short queue isn't merged,** since we haven't tried it with one gateway, on noisy networks or in the simulation, where it may hold the limit too low. Try those next. It still misses 80%.
+
+## The thin margin
+
+Seed 7 of `--full-servers --surges` answered 79% on a full network. One router took 94% of the link. It used witnesses, whose replies cross the queue once, and saw 34 ms. The others used checks, saw about 120 ms, took that for a jam, and gave up their fair share.
+So the first never had a backlog, which is what [makes a router use checks](checks-in-a-surge.md). A router now keeps its share up to 150 ms, which is over three times what the other allows. All 24 seeds then passed.
+
+## What gives way at a full server
+
+    huddle-large-run --servers 48 --gateways 48 --rates 2:3000,13:4833 --slow-cell 7+4 --step 1
+
+We counted the slow cell's messages by kind. Its peers alone filled its machines, so its queue passed 0.4 s in the first second, whatever its cutoffs were.
+
+| what filled it, in a second | what gives way now |
+|---|---|
+| A relay took 500 messages of news, and sent 590. | A full relay asks for news, and passes it on, five times a second. That left 80 and 20. |
+| Every unanswered revocation was sent again four times in 0.5 s. | Only the oldest and the newest are, and any that a later answer has overtaken. |
+| It was pushed 400 new copies. | A holder that owes an answer for 0.1 s gets none. |
+| It told its peers of signs up to 140 times. | A full server does so five times. |
+| It was fenced for being late, and asked for all its copies again: 2,700 grants. Those came after its timeout, so it asked again. | A full server renews 160 copies a second. |
+
+The first four together changed nothing for clients: 7,690 queries failed in the four seconds, against 7,937, and the cell still lost its leader.
+With all five, and without gateways' own copies, 8,250 failed, and there was one election. **So this is missed.** Up to 45% of a second's queries were shed by their gateways, behind one that waited.
+Counting waits for cutoffs as a short queue, and not as fullness, took that to 32%, and the failures to 7,691. It wasn't kept, since we didn't try it beside servers that are all full.
+
+## A surge in the large run
+
+    huddle-large-run --servers 48 --gateways 48 --rates 2:4000,6:6000,8:10500,18:10500 --surge 9+4 --surge-times 2.86 --step 1
+
+This too was with gateways' own copies. Offered 16,000 a second, it answered about 15,000, and nothing failed from 2 s after a return to 5,600. Offered 30,000, it answered 12,500 on average, which is 83% of that, and 11,800 in the last two seconds.
+There was no election. At 10,500, 2% were shed both before and afterwards, while the busiest gateways' machine was 80 to 91% busy. We didn't try five times the peak.
+
+## Planted bugs
+
+Where servers are the limit, the simulation's surge now goes on with four uneven loads (`checks/fault-sim/src/surge/uneven.rs`). Each of these is caught within twelve seeds.
+
+| load | what must hold | planted bug |
+|---|---|---|
+| 90 waiting clients for each cell, and a wide one | Under 5% of requests wait 0.1 s at a server. | `NeverLowerCutoff` |
+| | None fails. | `RankNeverAges` |
+| too many clients of a cell at a tenth of its speed | No query of another cell fails, or takes 0.5 s. | `FullCellTakesAllRoom` |
+| twelve clients of one leader | A router notices the queue. | `OverlookSharedQueue` |
+| a flood of writes | No read of that leader fails. | `ReadsPayForCommits` |
+| the surge itself | All is answered 2 s later. | `NeverRaiseCutoff` |
+
+The surge now waits until each cell's first seat has its lead back, since that handover passed for an election.
+That wasn't enough, because a first seat that has lost an election rests for a minute or more. In seed 400 with bundles, two such rests ended 15 and 17 s after the wait began, one of them after the load had fallen.
+So the judge now follows the messages. It allows a term to end only if its leader named as its successor a server that had claimed the lead. Any other new term fails the seed, as before.
+A leader still grants that claim in an overload, which cost that cell 0.3 s without a leader.
+
+## A full cell with no cutoff
+
+Where each read costs 40 ms, a server's queue never reaches ten requests: it refuses them as overloaded after 100 ms, and its cutoff rises until it is open.
+Queries for that cell then filled the router's usual room. In the simulation's seed 360, a router sent nothing to a sound cell for 4 s, and shed all of its queries.
+So a cell that has refused a read for overload now counts as having a queue for half a second, and its queries are set aside. That mended seed 360, and three others that had failed
+beside a slow cell. It wasn't timed on real processes. Dropping the least length for such waits wasn't tried, since that guards servers which are only short of CPU.
+
+That rule also caught sound cells. In seed 1960 a server refused one read in a hiccup of 40 ms, and its cell's next query waited 504 ms in line with a slow cell's queries.
+So an answer that met no queue now ends the half second. Among the surges of the first 2,000 seeds, the longest wait beside a slow cell is then 234 ms. This wasn't timed on real processes either, and has no planted bug.
+**Our wrong guess** was that the slow cell's queries had taken the usual room before it was known to be full. Setting them aside at their first refusal changed nothing in that seed.
+
 ## What is left
 
-1. **The fixed order of work is only partly built.** Peers' messages come first, and a full leader slows its own moves and copies. But it can't slow what others send it, and lists and signs aren't put last.
-   With dear messages (`--server-message 150`), those filled the half-speed machines of a cold cluster, whose commits then waited for seconds.
-2. **Overload still caused an election or two** in runs of 36 servers with dear packets or messages, and beside a slow cell. Each was at a slow machine that its peers' messages had filled.
-3. **Which queries need a slow cell** isn't told apart in the large run. The router's scripted tests show that the others are neither refused nor delayed.
-   If under a third of a gateway's work waits for one full cell, its streams are slowed, and not shed.
-4. The simulation's surges have three routers, whose limits get through them without cutoffs. So only scripted tests are known to catch `NeverLowerCutoff` and `RankNeverAges`, and the other rules have no planted bug.
-5. A crowd still opens connections, retries and searches for leaders more slowly. That is no control by delay, and new connections aren't ranked.
-6. Servers don't refuse commits, and a commit's later attempts, locks and scans aren't ranked. Each reading thread has its own cutoffs.
+1. **A full cell's neighbours are shed with it.** A connection answers in order, so a query that waits for a cutoff holds up those behind it, and all of them are then too old.
+   Better would be to refuse a lagging stream's query at once if it must wait for a cutoff, and to run the others. The large run doesn't yet count which queries need the slow cell.
+2. **Overload can still cause an election,** at a slow machine that its peers' messages have filled. What gives way there has only scripted tests, and no planted bug.
+3. A crowd still opens connections, retries and searches for leaders more slowly. That is no control by delay, and new connections aren't ranked.
+4. Servers don't refuse commits, and a commit's later attempts, locks and scans aren't ranked. Each reading thread has its own cutoffs.
 
 ## The first build
 

@@ -27,7 +27,7 @@ We had rejected an atomic flush for the second row's reason. But the promise is 
 - **A rule for prepared shares.** One that ran before the mark may have built on old data, so its Settle deletes its keys. Waiting for such shares would have needed a pause of all commits.
 - **A short life for holds.** A mark names its hold, which ends after 8 s. So a mark that the network has delayed can't erase much later writes.
 
-[Bug 492](bugs/492-flush-tears-a-write.md) has since replaced the last two: commits on several cells do pause, and one cell decides when a hold ends.
+[Bug 492](bugs/492-flush-tears-a-write.md) has since replaced the last two: commits on several cells do pause, and one cell decides when a hold ends. The others [wait for its word](bugs/545-flush-gives-up-and-tears.md).
 
 ## What it costs
 

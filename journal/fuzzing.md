@@ -93,6 +93,27 @@ These ran at `ca315754`. None of them panicked or reserved much memory.
 New examples led the mutator to two right closings that the connections' judge didn't know: a client that kills itself, and eight wrong passwords. It now allows just those.
 The follower of an import parses nothing itself: the `redis` crate reads its messages.
 
+## The parsers that 0.8 adds
+
+Most are new variants of messages, which the live fuzzers mutate only if the cluster sends them. So we listed the kinds that it sent.
+Even with more orders, it sent no grant, revocation, look or gift. The keys' names also counted as kinds, and took most of the rare kinds' turns.
+The cluster now has three cells, keys whose copies last, servers that stop cleanly, flushes and waves, and in half of the batches hot keys and collectors. Pages of ledgers and gifts each come in about one batch in ten.
+
+| what | inputs | accepted |
+|---|---|---|
+| live traffic in each of three directions | 400,000 each | 19 to 20% |
+| a backup's stream, also with mended checksums | 1 million | 11% |
+| settings that are stored as text, each of which must read its own text | 1 million | 19% |
+| `frames` under libFuzzer, for five minutes | 8 million | |
+| `table` and `store` the same, from an empty corpus | 82,000 and 18,000 | |
+
+None found a fault in the product, and two found one in their judges.
+
+- `frames` didn't know that a frame may come in pieces. It now compares every frame with a model's. The inputs that had stopped it, and its whole corpus, pass that.
+- One forged message had a leader reserve 25 MB. We take it for a page of a ledger, which may make its taker use all of `--evidence-bytes` at once. With that setting at the fuzzer's limit, it didn't recur.
+
+New log entries have no target, like the old ones. The machine was crowded, so these runs are far shorter than 0.6's.
+
 ## What it leaves out
 
 - A replica trusts the entries and snapshots that its own two peers send with the right token and

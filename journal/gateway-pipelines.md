@@ -129,4 +129,4 @@ A client that shares one connection sends unrelated reads and writes in turn, an
 | Prepare the writes, read, and then decide | The writes take their decision's stamp, which is after the read. A query as of a stamp in between sees them out of order. The read may also wait for another's lock while it holds its own. |
 | Commit the writes, and then read as of that commit's stamp | It costs one commit and one query. But the writes have then been made, so a read whose past a server can't tell must fail. That needs a rule for large collections and for missing stamps. |
 
-The last looks best.
+The last looked best, but a read that can't be told must fail. [The third was built as a patch](mixed-batches.md), with its two flaws mended.

@@ -75,5 +75,5 @@ At 396 routers a leader takes about 160 messages a second from them, in about 55
 
 The rest of the rise is probably TCP's. Each connection is used a few times a second, so its acknowledgements can't travel with the next request. We didn't count them.
 
-A relay sends at most 800 notices a second, and takes at most 2,000 messages of news. Beyond 400 routers, or 40 cells, the news comes later instead.
+A relay sends at most 800 notices a second. From 40 cells on it takes at most 670 messages of news, which comes later instead, and there are [four times the relays](one-full-leader.md).
 It also asks each cell to go on every 2 s, which does grow with the cells. It sends every move to each of its routers: 3.6 MB a second at Tallow's rates.

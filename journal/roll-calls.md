@@ -29,6 +29,52 @@ A server of a later generation, or a locked one, gives no answer.
 
 **The cost.** If all working cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
 
+## Doing without a tenth
+
+That cost grows with the cluster. If 1% of 399 machines stay down after a power cut, some cell lacks two servers in 4% of them, and in 15% at 2%. Those figures are calculated. All 133 cells then waited for one.
+
+So a roll call now does without one active cell in ten, rounded down. Clusters of under ten cells don't change. The argument is one of overlapping quorums: a recovery silences every cell of which it reaches two servers with their disks.
+If it silences more cells than a roll call spares, the servers that it gave up never get a pass. `huddle recover` counts the spared cells by all that the map has ever had, since a given-up server may have missed a drain.
+A server can't miss an added cell, because an answer with a later map doesn't count.
+
+| a recovery that silences no more than the spared cells | what follows | verdict |
+|---|---|---|
+| goes on as before | After one cell of ten was kept, the other nine booted and were believed. | Never. It is the planted bug `RecoverFromSparedCells`. |
+| is refused | After the loss of two zones, every cell has one server left and none is silenced. The main use of a salvage would be refused. | This was the plan, until we counted that case. |
+| is refused only if half of the cells are lost whole | A gateway that was enrolled, and silent during the recovery, believes a single cell. So does the guard beside cells that had excluded their one reached server. | It would weaken the promise, by argument. |
+| **needs `--others-are-gone`, unless it silences none** | The operator says that the folders are emptied or destroyed. | Built. |
+
+A recovery that silences no cell is the third case below, which no roll call could ever stop, and it needs no more than before.
+
+**What we got wrong.** We first counted only cells with two disks. A recovery from one disk and one emptied server of the same cell then silenced "none", and needed no word, though 0.7's roll call would have waited for that cell.
+The other nine cells booted and were believed. The plan now also counts the cells of which it reaches two servers, with disks or without.
+
+**Test.** `no_recovery_goes_on_from_cells_that_a_roll_call_would_do_without` and the one after it, in the node's `write_offs.rs`, and the simulation's drill `PowerCut`. The simulation's recoveries have too few cells for this rule.
+
+### Other maps
+
+That argument counted cells as if all servers had one map. We then scripted recoveries in which the given-up servers have another (`other_maps.rs` in the node's tests). Four of six gave wrong answers.
+
+| who has missed what | before | why it holds now |
+|---|---|---|
+| The kept servers, an added cell | safe with two disks of a cell, and otherwise **wrong** ([bug 546](bugs/546-recovery-trusts-an-old-count-of-cells.md)) | It doesn't start, and so spares nothing, until two servers of every cell have synced it. A recovery from single disks asks for `--others-are-gone`. |
+| The given-up servers, an added cell | **wrong** ([bug 541](bugs/541-roll-call-spares-beside-a-drain.md)) | The recovery counts only cells that have started. Of those, two servers of every cell know, and their answers have a later map. |
+| The kept servers, a removal | **wrong** (the same) | A roll call does without one cell fewer for each that was drained. So each cell that a recovery counts is either unheard or used up. |
+| The given-up servers, a removal | safe | The recovery takes a tenth of all cells that the map has ever had. |
+| The kept servers, a successor | **wrong** ([bug 542](bugs/542-roll-call-counts-a-new-holder.md)) | It doesn't answer for its cell until it has caught up, and by then two earlier holders know of it. |
+| The given-up servers, a successor | **wrong** (the same) | The recovery doesn't count it until then either. That can ask for `--others-are-gone` in a small cluster too. |
+
+The price is that drains use the allowance up for good: a cluster of 133 cells that has drained 13 waits for every cell again, as 0.7 did. These options were only argued.
+
+| option | why it lost |
+|---|---|
+| Wait for every cell again | It doesn't cure bug 542, and up to 15% of large power cuts would be outages. |
+| The recovery doesn't count draining cells | Two of a cell's servers can miss the drain's beginning too, if only maps are lost. |
+| That, and a cell is removed only once two of its servers have synced its drain | It would cost no allowance, and is the thing to try. But it adds a wait to every drain, and says nothing of cells that 0.7 removed. |
+| Count only the founding cells | A cluster that was founded small would never do without any. |
+
+If every cell that a recovery silences has been removed meanwhile, it has reached at most one server of each real cell, which is the third case below.
+
 ## What no system can do
 
 In each case, two histories give the servers that run the same disks, clocks and messages, and the promises require the first to serve.

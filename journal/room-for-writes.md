@@ -63,9 +63,14 @@ These were found by reading the code, before any test failed.
 - **An item that has left still has a pointer here** until its move is closed. For tiny items that is nearly all of their size, so those pointers count as room that is coming.
 - **The mean is a second old.** In a burst of writes to all cells, each would see only itself fill. So rule 2 goes by a cell's own last report too.
 
+## While moves are paused
+
+At first a pause stopped rule 3 too, so a write got `FULL` for room that gathering had taken before it. Now guests leave for a waiting write, and for nothing else: rule 2 rests, and the coordinator grants only the permits that such writes need.
+An operator who wants no move at all sets the budget to 0. Two other options were only argued. Answering `UNAVAILABLE` until `resume` fails the same writes, and later. Sending all guests home as the pause begins makes it the largest burst of moves.
+
 ## What is left
 
-- Writes that outrun the budget get `UNAVAILABLE` until guests have left. While moves are paused or the budget is zero they get `FULL`, since waiting would change nothing.
+- Writes that outrun the budget get `UNAVAILABLE` until guests have left. While the budget is zero they get `FULL`, since waiting would change nothing.
 - Guests that leave break up their read groups, which then gather elsewhere. Cold ones go first.
 - A cell that writes have taken far beyond the first limit must send that much away before it gathers again. It does so only as fast as items queue for it.
 

@@ -172,7 +172,8 @@ Chance caught few of the planted bugs, so most have an ambush.
 | `HoldBesideShares` | another router pauses in mid commit as the flush begins | 4 of 64; 1 of 48 without |
 | `WriteUnderOldHold` | a cell is away for 17 s from the first mark, and routers then reach it before the deciding cell does | 7 of 64; 1 of 48 without that order |
 | `TrustLateNewsOfHold` | the same, and a request for its hold comes again | 2 of 96; 0 of 64 without. Bug 506's fix deleted its rule |
-| `UndecidedBesideMark` | the deciding cell's disks hang for 17 s with the mark | 3 of 64, before bug 506's fix; it now only delays writes, and a scripted test catches it |
+| `UndecidedBesideMark` | the deciding cell's disks hang for 17 s with the mark | 3 of 64, before bug 506's fix; bug 545's fix deleted its rule |
+| `GiveUpHoldUnasked` | the same, while no other cell reaches it | 2 of 29 |
 | `AskForHoldsOnce` | a cell is added while one is slow to hold and can't reach it, the caller's map is old, and writes use just those two | 3 of 64; 0 of 64 beside the usual faults |
 | `JudgeWatchEarly` | each change of the watched key is counted in another | 37 of 40 |
 | `TrustUnheardCells` | the offer's cell steps ahead, and isn't heard | 6 of 40 |

@@ -219,6 +219,8 @@ A lone request's cost is mostly the waking of an idle process. These runs were b
 
 ### Ideas to make it smaller
 
+[Since then](fewer-wake-ups.md), followers get the stamps with the check, and relays have been built as *collectors*.
+
 **Stamping only the keys that need it.** That is safe, since a missing stamp is. We tried the nearest thing that needs no news from readers: entries are stamped only while a pending key has changed twice in 3 s ([patch](runs/stamps-only-hot-keys.patch)).
 In two seeds of the convoys test, 8 and 14 queries then failed even before the spell, and an answer took 4.1 and 4.5 visits in place of 3.2 and 3.3.
 The likely reason is that a query's *other* keys need stamps too. One young answer without a stamp can be placed only by a round, so the hot keys must be read anew, and not as of a stamp. Keys that queries have "lately doubted" would be no better, since that answer's key is seldom written.

@@ -88,6 +88,7 @@ These are three alternating runs of 4 s on 32 quiet cores, against the commit be
 
 **That is 13% fewer, and the aim was none.** We see two causes, and didn't measure them apart. A read of a bundle always has a check, where a witness did. And the gateway's own copies now wait for each of their owners, which
 is why it waits for more servers than before. The next step is the same run with `--copies 0`. If that leaves a gap, build witnesses for bundles: a word would carry its server's voucher, and such a reply's answers wouldn't count as one part.
+Both were done later: [own-copies](own-copies.md), [witnesses](witnesses.md#witnesses-for-bundles).
 
 ## What another model tried
 

@@ -2,6 +2,7 @@
 
 From 0.3 to 0.5 a cluster was upgraded one server at a time, and the first three parts of this file describe that.
 0.6 [talks to no earlier program](no-mixed-releases.md), and [the last two parts](#stopping-everything-safely) are about its upgrade.
+From 0.8 on, releases [roll again](rolling-upgrades.md).
 
 ## One server at a time
 
@@ -18,7 +19,7 @@ The options that lost did so by argument, and were not built.
 | **One active version in the map** (CockroachDB, Kafka's brokers) | One comparison gates any new format, whether it is sent or stored. |
 | The same, raised by an operator | Keeps the way back open, and is one more step to forget. Leaving one spare on the old release does the same. |
 
-The rules are at the top of [`wire/src/version`](../crates/wire/src/version.rs), and the
+The rules are at the top of [`wire/src/version`](../crates/wire/src/version/mod.rs), and the
 procedure is in [the guide](../docs/operating.md#restarting-and-upgrading).
 
 ## The race

@@ -42,6 +42,32 @@ A witness is shared by one process's queries, and a check by one server's reader
 
 The simulation found one more case. After a surge, a quiet router's pings kept the network full at 70% of the load, since they rise as its queries overlap less. It now keeps to checks while its reads take 10 ms or more.
 
+## Witnesses for bundles
+
+[Bundles](two-servers.md) came with a check for every read. Now a word also says which of its peers' sessions the server has fenced, and a reply with copies lists the processes whose word counts for them.
+Such copies aren't known to have held together, so one that is newer than the query costs a second round. So only a busy router's first request goes without a check.
+
+Each row has alternating runs on one cluster of 48 servers, with a new gateway of 8 threads for each, and 64 waiting clients, on 32 cores. No answer was wrong.
+The host took about a core on average beside `tallow`, so compare only within a workload.
+
+| | witnesses | thousand a second | CPU in µs: servers | gateway | requests | keyless messages |
+|---|---|---|---|---|---|---|
+| `tallow,scale=0.3` | not for bundles | 14.7, 13.9, 12.2 | 1,019; 1,015; 1,070 | 385; 386; 399 | 1.7 | 2.2 |
+| | **for all** | 16.4, 14.9, 15.0 | 869; 879; 895 | 375; 380; 385 | 2.0 | 1.1 |
+| `bazaar,scale=0.3`, while it still gathers | none | 9.4, 10.5 | 1,532; 1,578 | 476; 488 | 5.4, 4.7 | 7.2, 6.6 |
+| | not for bundles | 6.0, 10.2 | 1,541; 1,353 | 720; 467 | 7.8, 4.9 | 5.0, 4.1 |
+| | **for all** | 10.2, 10.9 | 1,234; 1,222 | 547; 466 | 6.2, 5.6 | 3.9, 3.1 |
+| `random,scale=0.1` | none | 10.6, 10.4 | 1,585; 1,649 | 596; 618 | 15.6 | 8.9 |
+| | **for all** | 12.5, 13.6 | 1,060; 1,025 | 607; 579 | 16.1 | 1.2 |
+
+So witnesses stay. That trial used them for quiet routers' bundles too. At 4,000 `tallow` queries a second it then sent 2.7 requests for each, which is why those keep their checks.
+
+One more run of that trial, beside Redis, gave 12,080 a second against 22,215, while the host took up to 6.8 cores from Huddle and none from Redis.
+
+A local profile of the gateway was flat: 44% kernel, 10% allocator, and no function of Huddle's over 2%. Passing a bundle through without work for each key could save about a sixth, by our estimate. It wasn't built.
+
+`IgnoreWitnessFence` and `CountUnnamedWitness` are caught by scripts in the node's `vouching.rs`. The simulation catches the second in 2 seeds of 150, with `--freezes --ambushes --bundles --peers`, and missed the first in 600.
+
 ## Keeping to one replica
 
 A fixed favourite would triple one server's reads: `--reads leader` took the busiest server's CPU from 28 to 53 µs a query. So a process draws its favourites again every 20 ms, by load, and leaves one that owes a thread four reads.

@@ -101,6 +101,7 @@ In the simulator, 12 or 40 zones left `tallow`'s fan-out and its busiest server'
 
 ## What is left
 
+- [A later page](second-holders-first.md) changes the prices, and meets the fan-outs.
 - Brief groups need three times the copies, and at the target's peak the budget hasn't those. `storefront`'s carts are 35% of its queries.
 - A twin that nobody reads, which only guards against a zone's death, loses its copies to writes and is dropped after an hour. Only the second makes a holder wish again.
 - With over three zones, a cell has no server in some. Those read from afar, as they do under hashing.

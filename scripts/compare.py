@@ -2,11 +2,11 @@
 """Measures Huddle against hashing, Redis and a bare socket, on this machine.
 
 Rows:
-  steady   sets that never change, no copies. Systems: huddle, gateways, hash, redis,
+  steady   sets that never change. Systems: huddle, gateways, hash, redis,
            redis-placed, socket; and if asked for: tls, and watched (the gateways, while a
            dashboard is open and every process is scraped every 5 s).
-  tallow   drift and writes, with copies. Systems: huddle, hash, baseline (with --baseline),
-           and if asked for: no-copies, gateways, redis, redis-placed.
+  tallow   drift and writes. Systems: huddle, hash, baseline (with --baseline),
+           and if asked for: gateways, redis, redis-placed.
   moving   70% of Huddle's peak, still against moving at the full budget.
   faults   70% of Huddle's peak, with a follower or a leader killed or paused.
   defaults Huddle with default options and an ample budget, against hash and redis, in a closed
@@ -100,12 +100,10 @@ class Arena:
         if name == "tls":
             self.certs = ["--certs", self.stack.enter_context(tempfile.TemporaryDirectory())]
             subprocess.run([options.program, "certs", "--dir", self.certs[1]], check=True, capture_output=True)
-        copies = {"no-copies": 0, "baseline": options.baseline_copies}.get(name, options.copies)
-        copies = copies if self.workload == "tallow" else 0
         return lab.Huddle(
             options.baseline if name == "baseline" else options.program,
             self.servers,
-            *["--placement", "hash" if name == "hash" else "adaptive", "--copies", copies],
+            *["--placement", "hash" if name == "hash" else "adaptive"],
             *["--move-budget", MOVE_BUDGET, "--gateways", options.gateways if name == "huddle" else 1],
             *(self.certs if name == "tls" else []),
             *options.up_arg,
@@ -138,7 +136,7 @@ class Arena:
         if data in self.next_query:
             target += ["--load", "none", "--from", self.next_query[data]]
         else:
-            learns = data in ("huddle", "baseline", "no-copies", "tls")
+            learns = data in ("huddle", "baseline", "tls")
             target += ["--load", "read", *["--settle", self.options.settle] * learns]
         program = getattr(cluster, "program", self.options.program)
         began, stolen = time.monotonic(), lab.stolen_seconds()
@@ -259,11 +257,9 @@ def parse_options():
     add("--queries", type=int, help="use only the trace's first queries, which makes less to load")
     add("--clients", type=int, default=32)
     add("--gateways", type=int, default=2)
-    add("--copies", type=int, default=2000, help="in the row tallow (2000)")
     add("--up-arg", action="append", default=[], help="one more word for huddle up: --up-arg=--read-limit=N")
     add("--program", default=lab.PROGRAM)
     add("--baseline", metavar="PROGRAM", help="an earlier huddle, measured with its own client library")
-    add("--baseline-copies", type=int, default=0, help="0.1 (0c09b54) keeps none unless it is told to (0)")
     add("--out", default="results.jsonl")
     options = parser.parse_args()
     options.earlier = {name: words for name, *words in map(str.split, options.earlier)}

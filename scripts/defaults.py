@@ -22,8 +22,6 @@ UP_OPTIONS = {
     "huddle": [],
     "gateways": [],
     "hash": ["--placement", "hash"],
-    "hash-no-copies": ["--placement", "hash", "--copies", 0],
-    "no-copies": ["--copies", 0],
     "no-limit": ["--read-limit", "off"],
     "usual-budget": [],
     **{f"price-{visits}": ["--move-price", visits] for visits in (1, 2, 4, 8, 16, 32)},
@@ -47,7 +45,9 @@ def start(options, servers, system):
         return lab.Redis(servers)
     program, *changes = options.earlier.get(system) or [options.program, *UP_OPTIONS[system]]
     changes += ["--move-budget", AMPLE_BUDGET] * (system != "usual-budget" and not options.as_shipped)
-    changes += ["--gateways", options.gateways] * ((system == "gateways" or options.as_shipped) and "--gateways" not in changes)
+    changes += ["--gateways", options.gateways] * (
+        (system == "gateways" or options.as_shipped) and "--gateways" not in changes
+    )
     changes += ["--threads", 1] * options.pin
     return lab.Huddle(program, servers, *changes, *options.up_arg)
 

@@ -44,7 +44,7 @@ REBUILD_SECONDS_MAX = 3600
 class HuddleCell:
     def __init__(self, stack: contextlib.ExitStack, items: Items, program: str) -> None:
         capacity = lab.capacity(items.count, items.value_bytes + 64, 3, 0.5)
-        self.cluster = stack.enter_context(lab.Huddle(program, 3, "--capacity", capacity, "--copies", 0))
+        self.cluster = stack.enter_context(lab.Huddle(program, 3, "--capacity", capacity))
         self.target = Target(self.cluster.addresses, items, waits=False)
 
     def pids(self) -> list[int]:

@@ -44,18 +44,28 @@ def measure(options, case, cores):
         os.sched_setaffinity(0, client_cores)
 
         def on_line(line):
-            if line.split()[:2] in (["measuring", str(options.warmup + 1)], ["measuring", str(options.warmup + options.seconds - 1)]):
-                marks.append((time.monotonic(), lab.cpu_seconds(gateway), sum(map(lab.cpu_seconds, cluster.servers.values()))))
+            if line.split()[:2] in (
+                ["measuring", str(options.warmup + 1)],
+                ["measuring", str(options.warmup + options.seconds - 1)],
+            ):
+                marks.append(
+                    (time.monotonic(), lab.cpu_seconds(gateway), sum(map(lab.cpu_seconds, cluster.servers.values())))
+                )
 
         trace = f"builtin:{workload},scale=0.03,hours=12"
         timing = "--clients", CLIENTS, "--warmup", options.warmup, "--seconds", options.seconds
-        run = lab.bench(options.bench or options.program, trace, "--gateway", cluster.addresses, *timing, on_line=on_line)
+        run = lab.bench(
+            options.bench or options.program, trace, "--gateway", cluster.addresses, *timing, on_line=on_line
+        )
     seconds, gateway_cpu, server_cpu = (last - first for first, last in zip(*marks))
     rate = run["queries_per_second"]
-    print(f"{case} {rate:.0f}/s, fan-out {run['fanout']:.2f}, {lab.costs(run)},",
-          f"gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
-          f"({gateway_cpu / seconds / len(gateway_cores):.0%} busy), servers {server_cpu / seconds / len(server_cores):.0%} busy,",
-          f"{run['moves_per_query']:.2f} moves a query, {run['errors']} errors, {run['wrong_answers']} wrong", flush=True)
+    print(
+        f"{case} {rate:.0f}/s, fan-out {run['fanout']:.2f}, {lab.costs(run)},",
+        f"gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
+        f"({gateway_cpu / seconds / len(gateway_cores):.0%} busy), servers {server_cpu / seconds / len(server_cores):.0%} busy,",
+        f"{run['moves_per_query']:.2f} moves a query, {run['errors']} errors, {run['wrong_answers']} wrong",
+        flush=True,
+    )
     return run["wrong_answers"]
 
 
@@ -64,7 +74,9 @@ def main():
     parser.add_argument("cases", nargs="*", default=["tallow:1", "steady:1", "tallow:4"])
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--bench", help="the build that makes the load (--program)")
-    parser.add_argument("--gateway-arg", action="append", default=[], metavar="WORD", help="such as --gateway-arg=--copies=0")
+    parser.add_argument(
+        "--gateway-arg", action="append", default=[], metavar="WORD", help="such as --gateway-arg=--reads=leader"
+    )
     parser.add_argument("--warmup", type=int, default=8)
     parser.add_argument("--seconds", type=int, default=10)
     options = parser.parse_args()

@@ -31,8 +31,8 @@ def case(seed):
         "move-budget": round(60 * rate * between(0.05, 1)),
         "slack": round(between(0.05, 0.5), 2),
         "evidence-bytes": round(between(16_384, 1 << 20)),
-        "copies": 2000 if draw() < 0.25 else 0,
     }
+    draw()  # so that each seed keeps the other draws of its recorded runs
     if draw() < 0.5:
         options["read-limit"] = round(between(2, 5) * QUERY_ITEMS * rate / min(servers, 120))
     scale = 0.1 if servers < 400 else 0.2
@@ -57,7 +57,9 @@ def main():
     with ThreadPoolExecutor(options.jobs) as pool:
         for words, row in zip(cases, pool.map(lambda words: [run(it, words) for it in options.entrants], cases)):
             rows.append(row)
-            print(*(f"{it['fanout']:7.2f}" for it in row), f"  hash {row[0]['fanout_hashed']:5.1f} ", *words, flush=True)
+            print(
+                *(f"{it['fanout']:7.2f}" for it in row), f"  hash {row[0]['fanout_hashed']:5.1f} ", *words, flush=True
+            )
     for index, entrant in enumerate(options.entrants):
         print(f"{entrant}: fan-out {geometric_mean(row[index]['fanout'] for row in rows):.2f} (geometric mean)")
         for figure in FIGURES if index else []:

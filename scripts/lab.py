@@ -52,7 +52,7 @@ def is_ok(url):
 
 
 class Connection:
-    """Sends Redis commands whose replies are strings, numbers, or lists of those."""
+    """Sends Redis commands whose replies are strings, numbers, nil, or lists of those."""
 
     def __init__(self, address):
         host, port = address.rsplit(":", 1)
@@ -69,6 +69,8 @@ class Connection:
         line = self.replies.readline().decode().rstrip()
         if line[:1] == "*":
             return [self.reply() for _ in range(int(line[1:]))]
+        if line == "$-1":
+            return None
         if line[:1] not in ("+", ":", "$"):
             raise ConnectionError(line)
         return self.replies.read(int(line[1:]) + 2)[:-2].decode() if line[0] == "$" else line[1:]

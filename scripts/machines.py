@@ -26,6 +26,7 @@ import re
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -34,6 +35,7 @@ from pathlib import Path
 from typing import Any
 
 import lab
+import machines_ages
 import machines_record
 import machines_report
 import machines_time
@@ -45,7 +47,7 @@ PROXIES = 6
 CLIENTS_OF_A_GATEWAY = 64
 START_SECONDS_MAX = 90
 # Each kind has a range of ports, with one for each server, gateway or proxy.
-PORTS = ("data", "peer", "server-http", "gateway", "gateway-http", "redis", "proxy", "proxy-statistics", "bare")
+PORTS = "data", "peer", "server-http", "gateway", "gateway-http", "redis", "proxy", "proxy-statistics", "bare", "ages"
 BARE = [sys.executable, str(Path(__file__).with_name("bare_network.py"))]
 
 
@@ -188,8 +190,18 @@ class Machine:
         with ThreadPoolExecutor() as pool:
             samples = pool.submit(machines_record.record, at, stage.seconds, servers, gateways)
             if self.gateways:
-                found = self.play_share(at)
+                ages = pool.submit(self.check_ages, at)
+                found = self.play_share(at) | {"ages": ages.result()}
         return found | {"machine": self.options.index, "at": at, "samples": samples.result()}
+
+    def check_ages(self, at: int) -> dict[str, int]:
+        if self.stage.system != "huddle":
+            return {}
+        options = self.options
+        hosts = (options.hosts.format(options.server_machines + it) for it in range(options.client_machines))
+        machines = [(socket.gethostbyname(host), self.port("ages", it)) for it, host in enumerate(hosts)]
+        gateways = [self.local("gateway", gateway) for gateway in self.gateways]
+        return machines_ages.Sample(self.client, machines, gateways, at, self.stage.seconds).run()
 
     def play_share(self, at: int) -> Any:
         stage, parts = self.stage, self.options.client_machines

@@ -23,6 +23,7 @@ HEADING = (
     " moves/s copies/s keyless busiest | CPU %, mean and most: servers, clients"
 )
 SLOW_FIELDS = "fanout", "rounds", "requests", "server"
+AGE_VERDICTS = "right", "stale", "torn", "failed", "written"
 Part = dict[str, Any]
 
 
@@ -138,6 +139,8 @@ def show(parts: list[Part], step: int, start: int = 0, end: int | None = None, w
     print("clients' machines:", whole.programs(whole.clients))
     if whole.servers:
         print(whole.slow_queries())
+        ages = sum((collections.Counter(part.get("ages")) for part in whole.clients), collections.Counter[str]())
+        print("the sample of keys, across machines:", ", ".join(f"{ages[it]} {it}" for it in AGE_VERDICTS))
     read_back = [part["read_back_errors"] for part in whole.clients if part.get("read_back_errors") is not None]
     print(
         f"second 0 was at {parts[0]['at']}; {len(whole.clients)} clients' machines had",

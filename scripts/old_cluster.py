@@ -119,7 +119,7 @@ def main() -> None:
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
     lab.prepare()
-    settings = ["--gateways", "3", "--gateway-arg=--threads=1", "--copies", "0", "--move-budget", "10000000"]
+    settings = ["--gateways", "3", "--gateway-arg=--threads=1", "--move-budget", "10000000"]
     for name, mib in ("hint", options.hint_mib), ("sign", options.sign_mib):
         if mib >= 0:
             settings.append(f"--gateway-arg=--{name}-bytes={(mib << 20) * options.items // TARGET_ITEMS}")

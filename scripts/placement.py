@@ -22,19 +22,19 @@ from placement_cases import DOCS, RETIRED, all_cases
 
 RECORDS = DOCS / "placement" / "runs.jsonl"
 # What the recorded cases had, unless they say otherwise.
-RECORDED_WITH = {"--slack": "0.25", "--move-price": "10", "--copies": "10", "--routers": "8"}
+RECORDED_WITH = {"--slack": "0.25", "--move-price": "10", "--routers": "8"}
 
 
 def is_retired(options, case):
-    """Whether its policy is one that the program no longer has."""
-    return case.split()[-1] in RETIRED and not options.retired
+    """Whether it has a policy, or gateways' own copies, that the program no longer has."""
+    return (case.split()[-1] in RETIRED or "--copies 2000" in case) and not options.retired
 
 
 def command(options, case):
     """The command for a case, or None if its trace or its policy isn't at hand."""
     if is_retired(options, case):
         return None
-    trace, *words = case.split()
+    trace, *words = (case if options.retired else case.replace(" --copies 0", "")).split()
     kind, name = trace.split(":")
     if kind != "builtin":
         found = sorted(options.real.glob(f"{name}.trace*")) if options.real else []

@@ -4,7 +4,7 @@
     scripts/read_costs.py target/release/huddle OLDER --rival
     scripts/read_costs.py target/release/huddle --tls --cases gets:100:50,hmgets:100:2048,library:20:65536
 
-A case is a way to read, the number of keys, and the bytes of each value. Huddle has one cell, and keeps no copies.
+A case is a way to read, the number of keys, and the bytes of each value. Huddle has one cell.
 The systems take turns, and every reply is compared with the right one. The library's "front" is its whole client,
 which is `huddle bench` with its own checks. Twemproxy has no TLS, so the rival runs without.
 """
@@ -45,12 +45,15 @@ class Case:
         return range(min(KEYS_MAX, DATA_BYTES // self.value_bytes) // self.keys)
 
     def items(self, number: int) -> list[tuple[bytes, bytes]]:
-        kind = b"h" if self.way == "hmgets" else b"s"
+        kind = {"hmgets": b"h", "hgetalls": b"a"}.get(self.way, b"s")
         names = [b"%s%d:%07d" % (kind, self.value_bytes, number * self.keys + at) for at in range(self.keys)]
         return [(name, (name * (self.value_bytes // len(name) + 1))[-self.value_bytes :]) for name in names]
 
     def write(self, number: int) -> tuple[bytes, bytes]:
         """A request that stores a set, and its reply."""
+        if self.way == "hgetalls":
+            request = b"".join(array(b"HMSET", key, *fields(value)) for key, value in self.items(number))
+            return request, b"+OK\r\n" * self.keys
         words = [b"HMSET", b"f"] if self.way == "hmgets" else [b"SET"]
         request = b"".join(array(words[0], key, *words[1:], value) for key, value in self.items(number))
         return request, b"+OK\r\n" * self.keys
@@ -61,6 +64,8 @@ class Case:
             return array(b"MGET", *keys), array(*values)
         if self.way == "gets":
             return b"".join(array(b"GET", key) for key in keys), b"".join(map(bulk, values))
+        if self.way == "hgetalls":
+            return b"".join(array(b"HGETALL", key) for key in keys), b"".join(array(*fields(it)) for it in values)
         return b"".join(array(b"HMGET", key, b"f") for key in keys), b"".join(map(array, values))
 
 
@@ -91,6 +96,11 @@ def bulk(word: bytes) -> bytes:
 
 def array(*words: bytes) -> bytes:
     return b"*%d\r\n" % len(words) + b"".join(map(bulk, words))
+
+
+def fields(value: bytes) -> list[bytes]:
+    """A hash of eight fields, which share the value."""
+    return [word for at in range(8) for word in (b"f%d" % at, b"v" + value[at::8])]
 
 
 def expect(connection: socket.socket, reply: bytes, buffer: memoryview) -> None:
@@ -163,9 +173,7 @@ def measure_library(system: System, case: Case, options: argparse.Namespace, loa
 
 
 def start_huddle(stack: contextlib.ExitStack, program: str, options: argparse.Namespace) -> System:
-    words, certs = ["--copies=0", f"--threads={options.threads}", f"--gateway-arg=--threads={options.threads}"], None
-    if options.copies:
-        words.pop(0)
+    words, certs = [f"--threads={options.threads}", f"--gateway-arg=--threads={options.threads}"], None
     if options.tls:
         certs = stack.enter_context(tempfile.TemporaryDirectory())
         subprocess.run([program, "certs", "--dir", certs], check=True, stdout=subprocess.DEVNULL)
@@ -207,7 +215,6 @@ def main() -> None:
     parser.add_argument("--cases", default=CASES)
     parser.add_argument("--rival", action="store_true")
     parser.add_argument("--tls", action="store_true", help="give the library's cases a run of their own")
-    parser.add_argument("--copies", action="store_true", help="let the gateway keep copies")
     parser.add_argument("--up-arg", action="append", default=[], help="one more word for `huddle up`")
     for name, default in COUNTS.items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -17,14 +17,13 @@ LABELS = {
     "gateways": "Huddle, through gateways",
     "watched": "Huddle, watched gateways",
     "tls": "Huddle, with TLS",
-    "no-copies": "Huddle, no copies",
     "hash": "Huddle, hash placement",
     "baseline": "Huddle, earlier version",
     "redis": "Redis, hashed",
     "redis-placed": "Redis, placed by hand",
     "socket": "bare socket, unchecked",
 }
-RATIOS = [("huddle", rival) for rival in ("hash", "redis", "redis-placed", "socket", "baseline", "no-copies")]
+RATIOS = [("huddle", rival) for rival in ("hash", "redis", "redis-placed", "socket", "baseline")]
 RATIOS += [("gateways", "redis"), ("watched", "gateways"), ("tls", "huddle")]
 
 
@@ -70,7 +69,9 @@ def throughput_table(sizes):
         for system, runs in systems.items():
             at_peak = [run["peak"] or run for run in runs]
             column = lambda name, digits: spread([run.get(name) for run in at_peak], digits)
-            skews = [run["busiest_server_reads"] / run["mean_server_reads"] for run in at_peak if run["mean_server_reads"]]
+            skews = [
+                run["busiest_server_reads"] / run["mean_server_reads"] for run in at_peak if run["mean_server_reads"]
+            ]
             writes = [column(f"write_{name}_ms", 1) if at_peak[0]["writes"] else "-" for name in ("p50", "p99")]
             yield [
                 *[servers, LABELS[system], spread(map(peak, runs), 0, min), spread(map(closed, runs), 0, min)],
@@ -107,13 +108,29 @@ def moving_table(sizes):
 
 
 def faults_table(sizes):
-    yield ["servers", "fault", "queries/s", "p99 before", "p99 that second", "ratio", "longest ms", "failed reads", "wrong"]
+    yield [
+        "servers",
+        "fault",
+        "queries/s",
+        "p99 before",
+        "p99 that second",
+        "ratio",
+        "longest ms",
+        "failed reads",
+        "wrong",
+    ]
     during = lambda run: run["timeline"][run["fault_second"]]["p99_ms"]
     before = lambda run: median(second["p99_ms"] for second in run["timeline"][: run["fault_second"]][-3:])
     for servers, faults in sorted(sizes.items()):
         for fault, runs in faults.items():
             yield [
-                *[servers, fault, f"{runs[0]['rate']:,.0f}", spread(map(before, runs), 2), spread(map(during, runs), 2)],
+                *[
+                    servers,
+                    fault,
+                    f"{runs[0]['rate']:,.0f}",
+                    spread(map(before, runs), 2),
+                    spread(map(during, runs), 2),
+                ],
                 *[spread([during(run) / before(run) for run in runs], 2), spread([run["max_ms"] for run in runs])],
                 *[sum(run["read_errors"] for run in runs), sum(run["wrong_answers"] for run in runs)],
             ]

@@ -122,7 +122,7 @@ class Huddle(System):
 
     @contextlib.contextmanager
     def serving(self) -> Iterator[None]:
-        """A new gateway, so that no cached copies are left from an earlier turn."""
+        """A new gateway, so that nothing is left from an earlier turn."""
         address, http = (f"127.0.0.1:{port}" for port in lab.free_ports(2))
         command = list(self.cluster.gateways[0]["command"])
         for option, value in {"--listen": address, "--http": http, "--threads": str(self.options.proxies)}.items():
@@ -204,7 +204,7 @@ def parse_options() -> argparse.Namespace:
     add("--earlier", action="append", default=[], metavar="NAME=PROGRAM", help="one more Huddle that takes turns")
     add("--durable", action="store_true", help="also run a Redis with replicas, which syncs every write")
     add("--servers", type=int, default=12)
-    add("--trace", default="builtin:tallow,scale=0.3,hours=3", help="a small one flatters Huddle's cached copies")
+    add("--trace", default="builtin:tallow,scale=0.3,hours=3")
     add("--rate", type=int, default=4000, help="the fixed rate, in queries a second")
     add("--runs", type=int, default=3)
     add("--seconds", type=int, default=4, help="measured in each run")

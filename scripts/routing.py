@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Measures the router on a real cluster, once `steady` has gathered.
 
-  hints     fan-out with room for all, a quarter and none of the hints in use.
-  cold      fan-out in the first seconds of routers that have just started.
-  moving    fan-out of 40 routers while whole sets are moved, one item for six queries.
-  replicas  reads from leaders alone against reads from any replica, in a closed loop.
-  faults    reads from any replica, while a follower or a leader is killed or paused.
+hints     fan-out with room for all, a quarter and none of the hints in use.
+cold      fan-out in the first seconds of routers that have just started.
+moving    fan-out of 40 routers while whole sets are moved, one item for six queries.
+replicas  reads from leaders alone against reads from any replica, in a closed loop.
+faults    reads from any replica, while a follower or a leader is killed or paused.
 """
 
 import argparse
@@ -83,7 +83,7 @@ def main():
     options = parser.parse_args()
     lab.prepare()
 
-    with lab.Huddle(options.program, options.servers, "--move-budget", 600_000, "--copies", 0) as cluster:
+    with lab.Huddle(options.program, options.servers, "--move-budget", 600_000) as cluster:
 
         def bench(*more, reads="any", clients=options.clients, warmup=2, load="none", on_line=None):
             return lab.bench(

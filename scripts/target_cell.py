@@ -36,7 +36,7 @@ from large_cell import forget_files
 from memory_limit import default_parent, memory_groups
 
 GROUP_ITEMS, QUERIES_PER_WRITE, QUERIES_PER_MOVE, P99_MS_MAX = 133, 10, 6, 10
-SECONDS_AWAY, WARMUP_SECONDS, SECONDS_PER_LINE = 5, 3, 60
+SECONDS_AWAY, WARMUP_SECONDS = 5, 3
 Server = dict[str, Any]
 
 
@@ -90,9 +90,9 @@ def table_bytes(server: Server) -> int:
 
 
 def usage(cluster: lab.Huddle, servers: list[Server]) -> list[float]:
-    """Seconds, moves, CPU seconds, bytes read, the reads of the whole disk, and the page faults of nodes' threads."""
+    """Seconds, moves, CPU seconds, bytes read and written, the whole disk's reads and their ms, and nodes' faults."""
     device = os.stat(cluster.folder).st_dev
-    disk_reads = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[0]
+    disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
     io = "".join(Path(f"/proc/{it['pid']}/io").read_text() for it in servers)
     stats = [Path(f"/proc/{it['pid']}/task/{it['pid']}/stat").read_text() for it in servers]
     return [
@@ -100,7 +100,9 @@ def usage(cluster: lab.Huddle, servers: list[Server]) -> list[float]:
         cluster.status()["moves"],
         sum(map(lab.cpu_seconds, servers)),
         sum(map(int, re.findall(r"\nread_bytes: (\d+)", io))),
-        int(disk_reads),
+        sum(map(int, re.findall(r"\nwrite_bytes: (\d+)", io))),
+        int(disk[0]),
+        int(disk[3]),
         sum(int(it.rsplit(")", 1)[1].split()[9]) for it in stats),
     ]
 
@@ -132,22 +134,24 @@ class Cell:
                 if (second := int(found[1]) - WARMUP_SECONDS) == 1:
                     stack.enter_context(moving(self.cluster, self.groups, rate / QUERIES_PER_MOVE))
                     stack.callback(stack.enter_context(ThreadPoolExecutor(1)).submit(event).result)
-                if second % SECONDS_PER_LINE == 1 and second < seconds - 5 or second == seconds - 1:
+                if second % self.options.line_seconds == 1 and second < seconds - 5 or second == seconds - 1:
                     readings.append((second, usage(self.cluster, servers)))
 
-        words = f"--clients 4 --copies 0 --load none --read-back --rate {rate} --from {self.next_query}".split()
+        words = f"--clients 4 --load none --read-back --rate {rate} --from {self.next_query}".split()
         with contextlib.ExitStack() as stack:
             run = self.bench(*words, "--warmup", WARMUP_SECONDS, "--seconds", seconds, on_line=on_line)
         self.next_query, self.wrong_answers = run["next_query"], self.wrong_answers + run["wrong_answers"]
         p99s = [second["p99_ms"] for second in run["timeline"][-seconds:]]
         for (first, before), (last, after) in itertools.pairwise(readings):
-            took, moves, cpu, read_bytes, reads, faults = (it - was for was, it in zip(before, after, strict=True))
+            changes = (it - was for was, it in zip(before, after, strict=True))
+            took, moves, cpu, read_bytes, written_bytes, reads, read_ms, faults = changes
             queries = rate * took
             print(
-                f"  to {last} s: median p99 {statistics.median(p99s[first:last]):.1f} ms;",
-                f"a query {1e6 * cpu / queries:.0f} us, {reads / queries:.2f} reads,",
-                f"{read_bytes / queries / 1e3:.0f} KB;",
-                f"a second {moves / took:.0f} moves, {faults / took:.1f} faults",
+                f"  to {last} s: p99 {statistics.median(p99s[first:last]):.1f} to {max(p99s[first:last]):.0f} ms;",
+                f"a query {1e6 * cpu / queries:.0f} us, {reads / queries:.2f} reads",
+                f"of {read_ms / max(reads, 1):.1f} ms, {read_bytes / queries / 1e3:.0f} KB;",
+                f"a second {moves / took:.0f} moves, {faults / took:.1f} faults,",
+                f"{written_bytes / took / 1e6:.0f} MB written",
             )
         errors = run["errors"]
         print(
@@ -186,6 +190,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--death-seconds", type=int, default=120)
     parser.add_argument("--rebuild-seconds", type=int, default=0, help="of load, while that replica is then rebuilt")
     parser.add_argument("--backup-seconds", type=int, default=0, help="of load, while a backup is then thrown away")
+    parser.add_argument("--line-seconds", type=int, default=60, help="each line has their median and worst p99")
     parser.add_argument("--program", default=lab.PROGRAM)
     return parser.parse_args()
 

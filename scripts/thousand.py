@@ -72,7 +72,7 @@ def churn(options, cluster, bench):
         lab.note(f"fan-out {run['fanout']:.2f}")
         audit = audit_of(options, cluster)
     model = ["--servers", options.servers, "--rate", options.rate, "--routers", options.gateways, "--slack", SLACK]
-    model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes, "--copies", 0]
+    model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes]
     command = [options.program, "simulate", options.trace, *model, "--json"]
     simulated = json.loads(subprocess.check_output(list(map(str, command))))
     return summary(run) | {"kills": len(victims), "simulated": simulated, "audit": audit}
@@ -136,7 +136,7 @@ def main():
     lab.prepare()
 
     capacity = lab.capacity(ITEMS * options.scale, options.value_bytes, options.servers, SLACK)
-    settings = ["--move-budget", options.budget, "--capacity", capacity, "--copies", 0]
+    settings = ["--move-budget", options.budget, "--capacity", capacity]
     settings += ["--server-arg=--bundle-memory=0"] * options.no_bundles
     gateways = ["--gateways", options.gateways, "--gateway-arg=--threads=1"]
     with lab.Huddle(options.program, options.servers, *settings, *gateways) as cluster:

@@ -42,7 +42,9 @@ class Stream:
     def __init__(self, gateway, command, rate, connections):
         self.waits = []
         for _ in range(connections):
-            threading.Thread(target=self.send, args=(gateway["address"], command, rate / connections), daemon=True).start()
+            threading.Thread(
+                target=self.send, args=(gateway["address"], command, rate / connections), daemon=True
+            ).start()
 
     def send(self, address, command, rate):
         with contextlib.suppress(OSError):
@@ -149,7 +151,9 @@ def pauses(program, workload):
     def play(seconds, before=None):
         words = ["--gateway", cluster.addresses, "--clients", 40, "--value-bytes", 256, "--rate", 3000, "--warmup", 0]
         words += ["--load", "none", "--from", before["next_query"]] if before else []
-        return lab.bench(program, f"builtin:{workload},scale=0.03,hours=12", *words, "--seconds", seconds, "--histograms")
+        return lab.bench(
+            program, f"builtin:{workload},scale=0.03,hours=12", *words, "--seconds", seconds, "--histograms"
+        )
 
     with lab.Huddle(program, 12, "--threads", 1, "--gateways", 2, "--gateway-arg=--threads=1") as cluster:
         run = play(8)
@@ -158,9 +162,13 @@ def pauses(program, workload):
         pausing.start()
         timeline = play((PAUSES + 1) * PAUSE_PERIOD_SECONDS, run)["timeline"]
         pausing.join()
-    seconds = [second for second, row in enumerate(timeline) if any(micros > 350_000 for micros, _ in row["read_waits"])]
+    seconds = [
+        second for second, row in enumerate(timeline) if any(micros > 350_000 for micros, _ in row["read_waits"])
+    ]
     stuck = {(second - 1) // PAUSE_PERIOD_SECONDS for second in seconds}
-    return f"a leader sends {builds.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
+    return (
+        f"a leader sends {builds.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
+    )
 
 
 def rates(program: str) -> str:
@@ -181,10 +189,12 @@ def switch_on(cluster, fault, servers):
 @contextlib.contextmanager
 def cell(program, library):
     """Three servers, started again with the library that slows their syncs."""
-    with lab.Huddle(program, 3, "--threads", 1, "--gateways", 2, "--gateway-arg=--threads=1", "--copies", 0) as cluster:
+    with lab.Huddle(program, 3, "--threads", 1, "--gateways", 2, "--gateway-arg=--threads=1") as cluster:
         for number, server in cluster.servers.items():
             cluster.signal(number, signal.SIGKILL)
-            switches = [f"{fault}={cluster.folder}/{fault}.{number}" for fault in ("SLOW_SYNCS_WHILE", "STALL_SYNCS_WHILE")]
+            switches = [
+                f"{fault}={cluster.folder}/{fault}.{number}" for fault in ("SLOW_SYNCS_WHILE", "STALL_SYNCS_WHILE")
+            ]
             server["command"] = ["env", f"LD_PRELOAD={library}", *switches, *server["command"]]
         for number in cluster.servers:
             cluster.restart(number)

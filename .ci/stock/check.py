@@ -88,7 +88,7 @@ class Clients(ClusterTest):
         with operator.monitor() as monitor:
             shop.mget("tea", "milk")
             self.assertEqual(monitor.next_command()["command"], "MGET tea milk")
-        listed, = (client for client in operator.client_list() if client["name"] == "till")
+        (listed,) = (client for client in operator.client_list() if client["name"] == "till")
         self.assertEqual((listed["cmd"], operator.client_kill_filter(_id=listed["id"])), ("mget", 1))
         self.assertGreater(operator.info("commandstats")["cmdstat_mget"]["calls"], 0)
 
@@ -140,10 +140,13 @@ class Clients(ClusterTest):
         options = ["-redis.addr", f"127.0.0.1:{self.port}", "-redis.password", PASSWORD]
         command = ["prometheus-redis-exporter", *options, "-web.listen-address", address]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+
             def has_scraped():
                 with contextlib.suppress(OSError):
                     lines = self.get(f"http://{address}/metrics").splitlines()
-                    return {"redis_up 1", 'redis_db_keys{db="db6"} 1', 'redis_db_keys_expiring{db="db6"} 1'} <= set(lines)
+                    return {"redis_up 1", 'redis_db_keys{db="db6"} 1', 'redis_db_keys_expiring{db="db6"} 1'} <= set(
+                        lines
+                    )
 
             try:
                 wait_until(has_scraped, "the exporter to show the key")
@@ -166,7 +169,7 @@ class ClientsWithoutCopies(ClusterTest):
 
     @classmethod
     def options(cls):
-        return ["--copies", 0, "--server-arg=--bundle-memory=0"]
+        return ["--server-arg=--bundle-memory=0"]
 
     test_ioredis = Clients.test_ioredis
     test_redis_py_pipelines_are_gathered = Clients.test_redis_py_pipelines_are_gathered
@@ -271,8 +274,15 @@ class Dashboard(ClusterTest):
 
     def test_in_chromium(self):
         with self.shoppers():
-            run("node", HERE / "dashboard.js", shutil.which("chromium"), f"http://{self.http}/",
-                self.password_file, self.cluster.servers[8]["pid"], "target/stock")
+            run(
+                "node",
+                HERE / "dashboard.js",
+                shutil.which("chromium"),
+                f"http://{self.http}/",
+                self.password_file,
+                self.cluster.servers[8]["pid"],
+                "target/stock",
+            )
 
 
 def list_cases():

@@ -19,7 +19,7 @@ class ClusterClients(ClusterTest):
 
     @classmethod
     def options(cls):
-        return ["--gateway-arg=--cluster-mode", "--copies", 0, "--server-arg=--bundle-memory=0"]
+        return ["--gateway-arg=--cluster-mode", "--server-arg=--bundle-memory=0"]
 
     def assert_gathered(self, items, read):
         """Reads until all the keys are on one cell, and each read is one query of one server."""
@@ -42,9 +42,12 @@ class ClusterClients(ClusterTest):
         for protocol in 2, 3:
             client = self.enterContext(redis.RedisCluster("127.0.0.1", self.port, protocol=protocol))
             # redis-py writes a pipeline of keys this long in several parts.
-            self.assert_gathered({f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)},
-                                 client.mget_nonatomic)
-            self.assertEqual(client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1])
+            self.assert_gathered(
+                {f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)}, client.mget_nonatomic
+            )
+            self.assertEqual(
+                client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1]
+            )
             with client.lock("lock", timeout=600) as lock:
                 self.assertTrue(lock.extend(1))
             self.assertGreater(client.memory_usage("a"), 0)
@@ -60,8 +63,10 @@ class ClusterClients(ClusterTest):
     def test_redis_py_with_asyncio_and_reads_from_replicas(self):
         runner = self.enterContext(asyncio.Runner())
         client = redis.asyncio.RedisCluster("127.0.0.1", self.port, read_from_replicas=True)
-        self.assert_gathered({f"async:{number}": b"%d" % number for number in range(100)},
-                             lambda keys: runner.run(client.mget_nonatomic(keys)))
+        self.assert_gathered(
+            {f"async:{number}": b"%d" % number for number in range(100)},
+            lambda keys: runner.run(client.mget_nonatomic(keys)),
+        )
         runner.run(client.aclose())
 
     def test_ioredis_and_node_redis(self):
@@ -93,14 +98,25 @@ class LostGateways(ClusterTest):
         wait_until(lambda: all(map(names_both, ports)), "the gateways to know each other")
         runner = self.enterContext(asyncio.Runner())
         plain, reader = (
-            self.enterContext(redis.RedisCluster(
-                startup_nodes=[redis.cluster.ClusterNode("127.0.0.1", port) for port in ports], **options))
-            for options in ({}, {"read_from_replicas": True}))
+            self.enterContext(
+                redis.RedisCluster(
+                    startup_nodes=[redis.cluster.ClusterNode("127.0.0.1", port) for port in ports], **options
+                )
+            )
+            for options in ({}, {"read_from_replicas": True})
+        )
         waiting = redis.asyncio.RedisCluster(
-            startup_nodes=[redis.asyncio.cluster.ClusterNode("127.0.0.1", port) for port in ports])
+            startup_nodes=[redis.asyncio.cluster.ClusterNode("127.0.0.1", port) for port in ports]
+        )
         self.addCleanup(lambda: runner.run(waiting.aclose()))
-        node = self.enterContext(subprocess.Popen(["node", HERE / "lost_gateways.js", *map(str, ports)],
-                                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        node = self.enterContext(
+            subprocess.Popen(
+                ["node", HERE / "lost_gateways.js", *map(str, ports)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+        )
         self.addCleanup(node.kill)
 
         def use_all(value):

@@ -60,6 +60,10 @@ EDITS = [
     ),
     # Each script would run as a function too.
     ("unit/scripting.tcl", "is_eval {0 1}", "is_eval {1}"),
+    # As written, cmsgpack's smoke test takes a slow core the second that a script may use, mostly in Lua's own
+    # table of strings. These are the smallest array and map that still need 32-bit lengths.
+    ("unit/scripting.tcl", "for i=1, 100000 do\n                    array_big", "for i=1, 65536 do array_big"),
+    ("unit/scripting.tcl", "100000 do\n                    map_big[tostring(i)]", "65536 do map_big[-i]"),
     # Redis keeps these from a server that they haven't started, since they change its users or need shards.
     ("unit/acl.tcl", '{tags {"acl external:skip"}}', "{tags {acl}}"),
     ("unit/acl-v2.tcl", '{tags {"acl external:skip"}}', "{tags {acl}}"),

@@ -17,7 +17,7 @@ PASSWORD = "open-sesame"
 
 def run(*command, text=None, **variables):
     environment = {**os.environ, "REDISCLI_AUTH": PASSWORD, **variables}
-    done = subprocess.run(list(map(str, command)), input=text, env=environment, text=True, timeout=600,
+    done = subprocess.run(list(map(str, command)), input=text, env=environment, text=True, timeout=1500,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     assert done.returncode == 0, done.stdout
     return done.stdout

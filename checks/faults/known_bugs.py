@@ -46,6 +46,8 @@ HURRIED = {
     # It fails its set-up unless a server starts within 0.15 s.
     "follower_that_crashes_whenever_it_is_ready",
     # Each has to do a lot of work within a deadline, or begin it within one.
+    "find: daily/roll_is_invisible",
+    "find: daily/slow_server_is_replaced",
     "find: disks/broken_connections_slow_a_copy_of_large_items",
     "find: transactions/flush_undoes_writes_of_its_second_second",
     "find: transactions/transaction_drops_its_messages",

@@ -88,6 +88,7 @@ def recover(
         if not fields.get("error") and set(fields.get("answering", [-1])) == set(answering):
             text = run()
             vow = ["--others-are-off"] if fields["needs_others_off"] else []
+            vow += ["--others-are-gone"] if fields.get("needs_others_gone") else []
             outcome = report_of([*tool, "--json", "--apply", fields["hash"], *vow], TOOL_SECONDS, group)
             if outcome.get("applied"):
                 return Plan(fields, text)

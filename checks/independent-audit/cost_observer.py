@@ -18,8 +18,8 @@ from observer import bound_for
 from record import Connection
 
 KEY_PREFIX = "cost:"
-# A read's frame begins with this byte and four numbers. The next says whether the server must ask a peer.
-READ, NUMBERS_BEFORE_MODE, CHECKED = 1, 4, 0
+# A read's frame begins with this byte and three numbers. The next says whether the server must ask a peer.
+READ, NUMBERS_BEFORE_MODE, CHECKED = 1, 3, 0
 
 
 class Request(NamedTuple):

@@ -8,6 +8,7 @@ from beside import in_background
 from check import READS, WRITES, out_of_order
 from cluster import wait_for
 from harness import recovering
+from load import SHARED
 from record import GatewayError, lines_of
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
@@ -15,18 +16,17 @@ READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
 
 @contextlib.contextmanager
 def copies_in_use(run):
-    """Adds up the copy hits of every life of each gateway. A run with few hasn't tested copies."""
+    """Has the shared keys copied, and adds up the hits of every life of each gateway. A run with few hasn't tested copies."""
+    run.keep_bundled([SHARED])
     last, hits = {}, []
 
     def sample(gateways, stopping):
         while not stopping.wait(0.5):
             for gateway in gateways:
-                life, now = gateway.pid, gateway.metric("huddle_copy_hits_total")
+                life, now = gateway.pid, gateway.metric("huddle_bundle_hits_total")
                 if now is not None and life == gateway.pid:
                     hits.append(now - last.get(life, 0))
                     last[life] = now
-                    name, held = f"most copies in {gateway.name}", gateway.metric("huddle_copies") or 0
-                    run.counts[name] = max(run.counts.get(name, 0), round(held))
 
     with in_background(sample, [run.cluster.gateways[:2]]):
         yield

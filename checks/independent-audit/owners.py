@@ -18,7 +18,7 @@ KEYS_PER_REQUEST = 2000
 ANSWER_SECONDS = 2
 OLDEST_FORMAT, NEWEST_FORMAT = 10, 10
 READ, PRESENT, REDIRECT = 1, 3, 5
-MOVE_ID_NUMBERS = FENCE_NUMBERS = 2
+MOVE_ID_NUMBERS = 2
 KNOWS_EVERY_ADDED_CELL = 0xFFFF << 32
 LAST_CHANGES_BYTES = 37
 
@@ -45,6 +45,7 @@ def skip_word(file):
     _term, _leads, *_reach_and_covers = (take_varint(file) for _ in range(6))
     file.read(LAST_CHANGES_BYTES)
     _time = take_varint(file)
+    skip_option(file, 5)  # the vouchers
 
 
 def greeting():
@@ -70,9 +71,9 @@ def history_in(welcome):
 
 
 def read_request(cell, history, keys):
-    request_id, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
+    request_id, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 1 << 30, 0, 0
     no_places_of_asks = no_borrowing = no_stamp = no_proofs = sent_at = first_rank = 0
-    heading = READ, request_id, cell, history, no_fences, mode, sent_at, first_rank
+    heading = READ, request_id, cell, history, mode, sent_at, first_rank
     numbers = no_values, no_summary, bytes_max, no_asks, no_places_of_asks, no_repeat, no_borrowing, no_stamp, no_proofs
     head = map(varint, [*heading, *numbers])
     ends = struct.pack(f"<{1 + len(keys)}I", len(keys), *accumulate(map(len, keys)))
@@ -89,8 +90,6 @@ def answers_in(frame):
     _load, _waited = take_varint(file), take_varint(file)
     skip_option(file, 2)  # the cutoffs
     _floor, _is_sealed = take_varint(file), take_varint(file)
-    _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
-    _fences_through, _time = take_varint(file), take_varint(file)
     _applied, _changed, *_times_and_lag = (take_varint(file) for _ in range(8))
     _relied = take_varint(file) and take_varint(file)
     _rank = take_varint(file)

@@ -23,7 +23,7 @@ FIRST_GROUP = 50_000  # each process has a group id of its own, by which the fir
 
 
 class Run:
-    """One cluster under load. One gateway has the default options, one has room for few copies, one reads by quorum."""
+    """One cluster under load. Two gateways have the default options, and one reads by quorum."""
 
     def __init__(self, options, folder):
         self.options, self.folder, self.record = options, folder, folder / "record"
@@ -45,11 +45,10 @@ class Run:
             time.sleep(0.05)
             self.counts[name] = max(self.counts.get(name, 0), round(1000 * (time.monotonic() - start - 0.05)))
 
-    def start(self, *arguments, threads=3, copies=200, program=None):
+    def start(self, *arguments, threads=3, program=None):
         arguments = ["--gateways", 3, "--threads", threads, *arguments]
         self.cluster = Cluster(program or self.options.program, self.folder / "cluster", self.options.port, arguments)
         processes = self.cluster.servers + self.cluster.gateways
-        self.cluster.gateways[1].command += ["--copies", str(copies)] if copies else []
         self.cluster.gateways[2].command += ["--reads", "quorum"]
         for number, process in enumerate(processes):
             process.group = FIRST_GROUP + number if os.geteuid() == 0 else None
@@ -74,7 +73,9 @@ class Run:
                 with contextlib.suppress(OSError, GatewayError):
                     connection = Connection(self.cluster.gateways[2].address)
                     connection.call(["SELECT", str(database)])
-                    connection.call(["HUDDLE.BUNDLE", str(rng.choice([2, 5, 8, 11])), *rng.choice(sets)])
+                    connection.call(
+                        ["HUDDLE.BUNDLE", str(rng.choice(range(2, len(self.cluster.servers), 3))), *rng.choice(sets)]
+                    )
                 time.sleep(0.3)
 
         threading.Thread(target=order, daemon=True).start()
@@ -149,7 +150,7 @@ def perform(scenario, options):
             traceback.print_exc()
             run.expect("the scenario ran to its end", False, repr(error)[:600])
         run.stop_load()
-        hits = [gateway.metric("huddle_copy_hits_total") or 0 for gateway in run.cluster.gateways]
+        hits = [gateway.metric("huddle_bundle_hits_total") or 0 for gateway in run.cluster.gateways]
         run.counts["copy hits since the gateways last started"] = round(sum(hits))
     finally:
         if run.cluster:

@@ -92,8 +92,8 @@ def own_clock(process: Process) -> None:
 
 
 def found_with_copies(c: AtomicCluster, servers: int) -> None:
-    """Transactions write lists of which gateways and bundles hold copies."""
-    gateways = ["", "--threads 2", "--copies 0", ""]
+    """Transactions write lists of which bundles hold copies."""
+    gateways = ["", "--threads 2", "", ""]
     c.found(servers, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways, prepare=own_clock)
     c.fill(c.client("loader", c.gateways[-1]), load.REGISTERS + load.LOUD)
     c.open_accounts()

@@ -63,9 +63,6 @@ class BundleCluster(Cluster):
         super().found(max(servers, self.servers_min), *arguments, **options)
         threading.Thread(target=self.watch_bundles, daemon=True).start()
 
-    def add_gateway(self, options: str = "") -> Any:
-        return super().add_gateway(f"{options} --copies 0")
-
     def cut(self, *arguments: Any, **options: Any) -> None:
         super().cut(*arguments, **options)
         self.last_cut = float("inf")

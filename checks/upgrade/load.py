@@ -117,9 +117,9 @@ class Load:
         self.confirmed()
         for writer in self.writers:
             for name, counter in writer.counters.items():
-                counter.see(name, int(self.cluster.call("GET", name) or 0), 0)
+                counter.see(name, int(self.cluster.call_patiently("GET", name) or 0), 0)
             keys = list(writer.possible)
             for start in range(0, len(keys), KEYS_PER_READ):
                 part = keys[start : start + KEYS_PER_READ]
-                for key, value in zip(part, self.cluster.call("MGET", *part), strict=True):
+                for key, value in zip(part, self.cluster.call_patiently("MGET", *part), strict=True):
                     assert value in writer.possible[key], f"{key} is {value}, not in {writer.possible[key]}"

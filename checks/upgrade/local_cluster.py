@@ -4,8 +4,10 @@ import json
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import TracebackType
 from typing import Any, Self
 
@@ -22,8 +24,8 @@ SILENCE_SECONDS = 12
 FAILURES = (GatewayError, ConnectionError, TimeoutError)
 
 
-def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> None:
-    """An error from a gateway counts as "not yet"."""
+def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> Any:
+    """The first true result. An error from a gateway counts as "not yet"."""
 
     def holds_now() -> object:
         try:
@@ -31,8 +33,9 @@ def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> N
         except FAILURES:
             return False
 
-    if not within(PATIENCE_SECONDS, holds_now, pause):
+    if not (result := within(PATIENCE_SECONDS, holds_now, pause)):
         raise TimeoutError(f"gave up waiting until {what}")
+    return result
 
 
 def release(program: Path) -> str:
@@ -41,13 +44,13 @@ def release(program: Path) -> str:
 
 
 class Cluster(Launcher):
-    """Takes 20 ports from `first_port` on. Leaving a `with` block kills its processes."""
+    """Takes 20 ports or more from `first_port` on. Leaving a `with` block kills its processes."""
 
     folder: Path
 
-    def __init__(self, folder: Path, servers: int, first_port: int) -> None:
+    def __init__(self, folder: Path, servers: int, first_port: int, placement: str = "hash") -> None:
         super().__init__("", folder)
-        self.ids, self.first_port = range(servers), first_port
+        self.ids, self.first_port, self.placement = range(servers), first_port, placement
         self.servers: dict[int, subprocess.Popen[bytes]] = {}
         self.gateways: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -64,7 +67,7 @@ class Cluster(Launcher):
         return f"127.0.0.1:{self.first_port + 2 * server + 1}"
 
     def gateway_port(self, gateway: int) -> int:
-        return self.first_port + 2 * SERVERS_MAX + gateway
+        return self.first_port + 2 * max(SERVERS_MAX, len(self.ids)) + gateway
 
     def data_folder(self, server: int) -> Path:
         return self.folder / f"server-{server}"
@@ -83,7 +86,8 @@ class Cluster(Launcher):
 
     def start(self, program: Path, servers: Iterable[int], *options: str) -> None:
         hosts = ",".join(f"{host}={self.peer_address(host)}" for host in COORDINATORS)
-        words = f"--cluster={NAME}", f"--coordinators={hosts}", "--placement=hash", f"--founders={len(self.ids)}"
+        words = [f"--cluster={NAME}", f"--coordinators={hosts}", f"--founders={len(self.ids)}"]
+        words.append(f"--placement={self.placement}")
         for server in servers:
             places = str(self.data_folder(server)), self.address(server), self.peer_address(server)
             process = self.new_server(f"server-{server}", server, *places, *words, *options)
@@ -132,11 +136,24 @@ class Cluster(Launcher):
         with self.connect(database, gateway) as client:
             return client(*words)
 
+    def call_patiently(self, *words: object) -> Any:
+        """The first reply that is no error. Disks that stall may keep any call from being answered in time."""
+        return wait_until(f"{words[0]} is answered", lambda: [self.call(*words)])[0]
+
     def command(self, program: Path, *words: str) -> subprocess.CompletedProcess[str]:
         return self.tool(*words, f"--gateway=127.0.0.1:{self.gateway_port(0)}", program=program, timeout=None)
 
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.call("HUDDLE.STATUS")))
+
+    def full_status(self) -> dict[str, Any]:
+        """The first that has the coordinator's view, and in which that hears every server."""
+
+        def if_full() -> object:
+            status = self.status()
+            return status["coordinator"]["up"] and all(it["program"] for it in status["servers"]) and status
+
+        return dict(wait_until("the coordinator hears every server", if_full))
 
     def wait_healthy(self) -> None:
         def is_healthy() -> bool:
@@ -145,6 +162,18 @@ class Cluster(Launcher):
             return cells and status["coordinator"]["up"] and not status.get("recovery")
 
         wait_until("the cluster is healthy", is_healthy)
+
+
+@contextmanager
+def scratch_cluster(servers: int, first_port: int, placement: str = "hash") -> Iterator[Cluster]:
+    """Its folder is temporary, so a failure prints the end of each log."""
+    with TemporaryDirectory() as scratch, Cluster(Path(scratch), servers, first_port, placement) as cluster:
+        try:
+            yield cluster
+        except BaseException:
+            for log in sorted(Path(scratch).glob("*.log")):
+                print(*(f"{log.stem}: {line}" for line in log.read_text().splitlines()[-6:]), sep="\n")
+            raise
 
 
 def end(processes: list[subprocess.Popen[bytes]], how: signal.Signals) -> None:

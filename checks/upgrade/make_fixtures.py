@@ -11,6 +11,7 @@ import json
 import select
 import signal
 import socket
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -240,6 +241,29 @@ def recovered(maker: Maker) -> None:
     maker.write_to_logs()
 
 
+def half_recovered(maker: Maker) -> None:
+    """A recovery has locked all servers, and its commit has reached only cell 0. It needs `nft`."""
+    maker.found(maker.program)
+    maker.write_to_logs()
+    tool = [str(maker.program), "recover", f"--seeds={maker.cluster.peer_address(0)}"]
+    plan = json.loads(subprocess.check_output([*tool, "--json"]))
+    # A lock is small and a commit is large, so cell 1 is cut off between the two.
+    rule = f"tcp dport {FIRST_PORT + 6}-{FIRST_PORT + 11} meta length > 400 drop;"
+    subprocess.check_call(
+        ["nft", f"table ip fixture {{ chain out {{ type filter hook output priority 0; {rule} }}; }}"]
+    )
+    try:
+        with subprocess.Popen(
+            [*tool, f"--apply={plan['hash']}"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        ) as run:
+            assert any(b"committing" in line for line in run.stdout or ())
+            time.sleep(1)
+            run.kill()
+        maker.cluster.stop_all()
+    finally:
+        subprocess.check_call(["nft", "delete table ip fixture"])
+
+
 def draining(maker: Maker) -> None:
     """The drain can't end, since a cell that is to take a share is down."""
     maker.found(maker.program)
@@ -300,6 +324,7 @@ STATES: dict[str, tuple[Callable[[Maker], None], int]] = {
     "open-move": (open_move, 9),
     "open-commit": (open_commit, 9),
     "recovered": (recovered, 9),
+    "half-recovered": (half_recovered, 6),
     "draining": (draining, 9),
     "exclusion": (exclusion, 6),
     "repaired": (repaired, 9),

@@ -7,7 +7,6 @@ No confirmed write may be lost, no deleted key may return, and whatever waits mu
 import argparse
 import signal
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 from harness.client import GatewayError
 from load import Load
-from local_cluster import SILENCE_SECONDS, Cluster, release, wait_until
+from local_cluster import SILENCE_SECONDS, Cluster, release, scratch_cluster, wait_until
 from sample import Sample
 
 SERVERS = 6
@@ -186,6 +185,7 @@ def run(name: str, cluster: Cluster, old: Path, new: Path) -> str:
     finally:
         load.stop()
     load.check()
+    assert not cluster.status().get("mismatch"), "replicas have differed"
     assert sample.read() == expected, "the sample has changed"
     return f"{before} writes before the upgrade, {load.confirmed() - before} from then on, none lost"
 
@@ -198,13 +198,8 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7840, help="the first of 20 free ports [default: %(default)s]")
     args = parser.parse_args()
     for name in args.only or SCENARIOS:
-        with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch), SERVERS, args.port) as cluster:
-            try:
-                print(f"{release(args.old)} {name}: {run(name, cluster, args.old, args.new)}", flush=True)
-            except BaseException:
-                for log in sorted(Path(scratch).glob("*.log")):
-                    print(*(f"{log.stem}: {line}" for line in log.read_text().splitlines()[-6:]), sep="\n")
-                raise
+        with scratch_cluster(SERVERS, args.port) as cluster:
+            print(f"{release(args.old)} {name}: {run(name, cluster, args.old, args.new)}", flush=True)
 
 
 if __name__ == "__main__":

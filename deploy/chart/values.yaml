@@ -2,7 +2,8 @@
 image: ""
 # What `huddle init` prints. There are no gateways until it is set.
 clusterId: ""
-# A Secret with the files of `huddle certs`.
+# A Secret with the files of `huddle certs --host RELEASE.NAMESPACE.svc`. It bypasses every user's rules, and any pod of
+# its namespace can mount it. So run applications in other namespaces, and give them only ca.pem.
 certsSecret: huddle-certs
 # A Secret with the keys `clients`, `operator` and `metrics`.
 passwordsSecret: huddle-passwords
@@ -24,7 +25,12 @@ server:
   extraArgs: []
 
 gateway:
-  replicas: 2
+  # They are divided among the zones, rounding up. Each reads from its own zone, and clients prefer one in theirs.
+  replicas: 3
+  # Whether the Redis and HTTP ports speak TLS. Without it, passwords and values cross the network as they are.
+  tls: true
+  # How long a gateway that is being deleted still takes connections, until every node has stopped sending it any.
+  stopDelaySeconds: 10
   resources:
     requests: {cpu: 1, memory: 1Gi}
   extraArgs: []

@@ -1,4 +1,4 @@
-//! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
+//! An operator's commands. Each but a roll is one `HUDDLE.ADMIN` command to a gateway.
 
 use std::time::Duration;
 
@@ -59,7 +59,7 @@ enum Order {
     /// Say that the silent gateways for which writes wait are off. `huddle status` names them. One that
     /// still runs may then return old values
     ConfirmOff,
-    /// Begin no more moves or bundles
+    /// Begin no more moves or bundles, except moves that make room for a waiting write
     Pause,
     /// Let moves begin again
     Resume,
@@ -82,6 +82,12 @@ enum Order {
     },
     /// Forget a stopped server that has no seat, so that nothing waits for it
     Retire { server: u32 },
+    /// Restart every server, in waves, while the cluster serves. Install another release first to
+    /// upgrade, or to go back. It may be interrupted, and run again
+    Roll(crate::roll::Args),
+    /// Begin to use the formats of the release that every server and gateway now runs. The earlier
+    /// release can then never come back
+    Finalize,
     #[command(hide = true, alias = "rebuild-coordinator")]
     WriteOff {
         #[arg(allow_hyphen_values = true)]
@@ -110,6 +116,8 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
             println!("{}", target.connect()?.call(&["HUDDLE.ADMIN", "CONFIRM-OFF"])?);
             return Ok(());
         }
+        Order::Roll(args) => return crate::roll::run(args, &target),
+        Order::Finalize => return crate::roll::finalize(&target),
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell { count } => ("ADD-CELL", Some(count.to_string()), UNDER_WAY),
@@ -134,9 +142,14 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Asks a gateway for the state of its cluster.
+pub fn status(target: &Target) -> anyhow::Result<Status> {
+    Ok(serde_json::from_str(&target.connect()?.call(&["HUDDLE.STATUS"])?)?)
+}
+
 fn wait_until_unseated(target: &Target, leaver: ServerId) -> anyhow::Result<()> {
     loop {
-        let status: Status = serde_json::from_str(&target.connect()?.call(&["HUDDLE.STATUS"])?)?;
+        let status = status(target)?;
         let Some(cell) = status.cells.iter().find(|it| it.servers.contains(&leaver)) else {
             return Ok(());
         };

@@ -1,7 +1,7 @@
 //! `huddle certs`: a private authority, and the certificates that it signs.
 //!
 //! There is one certificate for all members, and no revocation: to shut a holder out, make a new
-//! folder and restart the cluster with it. The authority's key is thrown away, so it can't leak.
+//! folder and change over to it. The authority's key is thrown away, so it can't leak.
 
 use std::fs::{DirBuilder, File};
 use std::io::Write;
@@ -79,8 +79,8 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
     write().with_context(|| format!("can't write to {}", dir.display()))?;
     println!(
         "Made certificates in {}:\n  \
-         {AUTHORITY_FILE:<25}the authority, for everybody\n  \
-         {CERTIFICATE_FILE}, {KEY_FILE:<13}for servers and gateways (--certs)\n  \
+         {AUTHORITY_FILE:<25}the authority: the only one of these for applications\n  \
+         {CERTIFICATE_FILE}, {KEY_FILE:<13}for servers and gateways alone (--certs): it bypasses all users' rules\n  \
          {GATEWAY_CERTIFICATE_FILE}, {GATEWAY_KEY_FILE:<12}for gateways to show Redis clients",
         dir.display()
     );

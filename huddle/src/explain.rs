@@ -30,8 +30,6 @@ struct Explanation {
     price: f32,
     move_price: f32,
     #[serde(default)]
-    routers_with_copies: u32,
-    #[serde(default)]
     holders: Vec<u32>,
 }
 
@@ -48,27 +46,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         return Ok(writeln!(output, "{report}")?);
     }
-    let Explanation {
-        key,
-        exists,
-        cell,
-        home,
-        rents,
-        expected_gain,
-        price,
-        move_price,
-        routers_with_copies,
-        holders,
-    } = serde_json::from_str(&report)?;
+    let Explanation { key, exists, cell, home, rents, expected_gain, price, move_price, holders } =
+        serde_json::from_str(&report)?;
     if !exists {
         return Ok(writeln!(output, "\"{key}\" doesn't exist; its home is cell {home}")?);
     }
     let place =
         if cell == home { "its home".into() } else { format!("away from cell {home}, its home") };
     writeln!(output, "\"{key}\" is in cell {cell}, {place}")?;
-    if routers_with_copies > 0 {
-        writeln!(output, "gateways or clients with a copy of it: {routers_with_copies}")?;
-    }
     if !holders.is_empty() {
         let servers: Vec<_> = holders.iter().map(u32::to_string).collect();
         writeln!(output, "servers that may hold a copy: {}", servers.join(", "))?;

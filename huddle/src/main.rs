@@ -8,6 +8,7 @@ mod explain;
 mod hot_keys;
 mod logs;
 mod recover;
+mod roll;
 mod status;
 
 use std::io::{self, ErrorKind, Write};

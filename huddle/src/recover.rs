@@ -39,6 +39,11 @@ pub struct Args {
     /// Confirm that no machine of this cluster runs, or will run, out of this command's reach
     #[arg(long)]
     others_are_off: bool,
+    // Gains a recovery from a tenth of the cells or fewer. Off because the other servers would serve again if they booted.
+    // Give it when the plan asks for it, and it is true. See journal/roll-calls.md.
+    /// Confirm that the folders of the servers which don't answer are emptied or destroyed
+    #[arg(long)]
+    others_are_gone: bool,
     // Gains a plan while another cluster has a lost machine's address. Off because a member that refuses
     // the call would be given up. Give it for no member. See journal/bugs/413-recovery-gives-up-the-old-release.md.
     /// Confirm that what refuses this command at these addresses is no server of this cluster
@@ -90,7 +95,12 @@ async fn recover(
     words: &mut String,
 ) -> anyhow::Result<Option<(Recoverer, Arc<Charter>)>> {
     let keep = args.keep.iter().copied().map(ServerId).collect();
-    let options = Options { apply: args.apply, keep, others_are_off: args.others_are_off };
+    let options = Options {
+        apply: args.apply,
+        keep,
+        others_are_off: args.others_are_off || args.others_are_gone,
+        others_are_gone: args.others_are_gone,
+    };
     let security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let mut recoverer = Recoverer::new(args.cluster.clone(), security);
     recoverer.strangers = args.strangers.clone();
@@ -156,6 +166,11 @@ fn how_to_apply(plan: &Plan) -> String {
         _ => "Nothing has been changed.",
     };
     let (warning, word) = match plan.needs_others_off {
+        _ if plan.needs_others_gone => (
+            "\nSo few cells have two servers left that the silent servers would serve again if they \
+             booted. Make sure that ALL of their folders are emptied or destroyed.",
+            " --others-are-gone",
+        ),
         true => (
             "\nThe old machines of the silent or empty servers could serve by themselves, since they \
              are many or a gateway is silent too. Make sure that NONE of those still runs out of reach.",
@@ -186,6 +201,7 @@ fn describe(plan: &Plan, report: &mut Value) {
         "passed_over": plan.passed_over,
         "silent_gateways": Vec::from_iter(plan.silent_routers.values()),
         "needs_others_off": plan.needs_others_off,
+        "needs_others_gone": plan.needs_others_gone,
         "needless": plan.is_needless,
         "paused": plan.is_paused,
     });

@@ -1,5 +1,6 @@
 //! `huddle status`: the gateway's report on its cluster, for a person or for a script.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -70,12 +71,7 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.generation != "0" {
         writeln!(output, "generation   {}", status.generation)?;
     }
-    write!(output, "formats      version {}", status.format_version)?;
-    if !status.upgrade_awaits.is_empty() {
-        let awaited: Vec<_> = status.upgrade_awaits.iter().map(|server| server.0).collect();
-        write!(output, "; an upgrade awaits servers {awaited:?}")?;
-    }
-    writeln!(output)?;
+    write_programs(output, status)?;
 
     if let Some(step) = status.recovery {
         let step = format!("{step:?}").to_lowercase();
@@ -103,6 +99,29 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
         write!(output, "; falling to {pending}")?;
     }
     writeln!(output, "{paused}")
+}
+
+fn write_programs(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let programs = status.servers.iter().filter_map(|it| it.program.as_ref());
+    let mut counts = BTreeMap::<&str, usize>::new();
+    programs.clone().for_each(|it| *counts.entry(&it.release).or_default() += 1);
+    write!(output, "formats      version {}", status.format_version)?;
+    counts.iter().try_for_each(|(release, count)| write!(output, "; {count} run {release}"))?;
+    writeln!(output)?;
+    let ids = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(|it| it.0));
+    if programs.map(|it| it.format_version).max() > Some(status.format_version) {
+        let state = match (&status.upgrade_awaits[..], &status.old_callers_at[..]) {
+            ([], _) if status.minimum_format_version > status.format_version => {
+                "is being finalized".into()
+            }
+            ([], []) => "can go back, until `huddle admin finalize`".into(),
+            ([], servers) => format!("awaits old gateways, which call servers {:?}", ids(servers)),
+            (servers, _) => format!("awaits servers {:?}", ids(servers)),
+        };
+        writeln!(output, "upgrade      {state}")?;
+    }
+    let mismatch = status.mismatch.map(crate::roll::describe_mismatch);
+    mismatch.into_iter().try_for_each(|it| writeln!(output, "MISMATCH     {it}"))
 }
 
 fn write_price(output: &mut impl Write, status: &Status) -> io::Result<()> {

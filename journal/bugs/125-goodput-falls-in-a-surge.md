@@ -55,3 +55,5 @@ Nor is the crowd of 210 servers and 180 gateways worse. In two alternating runs 
 
 [Cutoffs](../cutoffs.md) have replaced the windows, and `it_refuses_nothing_for_distant_servers_that_report_no_wait` passes.
 But a server takes a longer transit that eight connections share for a queue, until it has lasted for 2 to 4 s. Cutoffs don't help a full gateway.
+
+With 48 servers and 70 gateways, twice the peak now gets 61 to 65% of it, and nothing fails from 2 s afterwards. `gateway_surge` got 47 to 67% on a starved machine, so it stays excused. [The cause](../cutoffs.md#shedding-beside-a-short-queue) is that queries grow dearer.

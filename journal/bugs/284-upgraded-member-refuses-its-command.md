@@ -11,6 +11,6 @@ count as a member.
 **Fix.** Such a map that has a successor counts as having an ordered budget. A cluster that 0.6 has already upgraded
 needs the order given once more.
 
-**Test.** The case `leads/upgraded_member_refuses_its_command`, which needs release 0.5.
+**Test.** `fixtures::states::the_server_that_took_that_seat_may_be_emptied_and_keep_its_lower_budget`, on folders that 0.5 left.
 
 **Cost.** In such a cluster a known spare with a lower budget is overruled too, with a warning.

@@ -13,3 +13,8 @@ Only the operator's `--others-are-off` was false there, for one machine of each 
 But the twin history then lost confirmed writes (`write_offs::nor_do_they_if_one_of_every_cell_was_only_cut_off`), so we undid it. No narrower rule is free, since that history shows the running servers exactly what this bug does. A longer pass only moves the limit.
 
 **Test.** `salvages/sound_cells_stay_down_beside_a_dead_one` in `checks/finds`, which is expected to fail.
+
+## In 0.8
+
+A roll call [does without a tenth of the cells](../roll-calls.md#doing-without-a-tenth), and a recovery that keeps no more than those needs the operator's word on the other folders. So from ten cells on, one dead cell stops no other.
+Smaller clusters are as before, and their case is still expected to fail. `daily/power_cut_leaves_two_of_a_cell_down` in `checks/finds` tests the larger ones.

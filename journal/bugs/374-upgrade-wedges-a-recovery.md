@@ -8,6 +8,6 @@
 
 **Fix.** It takes one of any format that it reads. The new coordinator then raises the map's format, as after any upgrade.
 
-**Test.** `torn_entries::a_commit_that_an_earlier_release_began_is_finished`. The case `salvages/upgrade_wedges_an_interrupted_recovery` needs the program of 0.6, so CI leaves it out.
+**Test.** `torn_entries::a_commit_that_an_earlier_release_began_is_finished`. On real processes, `fixtures::states::a_recovery_that_0_7_left_half_committed_is_finished` opens folders that 0.7 left so.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A server doesn't wait for a host that its map lacks. The fix of [bug 447](447-recovery-gives-up-other-certificates.md) makes the tool stop at such a refusal.
 
-**Test.** The case `salvages/recovery_gives_up_servers_that_wait_to_upgrade` needs the program of 0.6, so CI leaves it out.
+**Test.** `no_upgrade_waits_for_a_host_that_the_map_lacks` and `nor_one_that_waits_to_upgrade_its_folder`, in `huddle/tests/cluster/fixtures/earlier_programs.rs`.
 
 **Cost.** None.

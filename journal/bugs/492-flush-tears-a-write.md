@@ -32,7 +32,6 @@ The others were only argued.
 **Cost.** A flush takes two more round trips, and one more entry in turn, since the deciding cell marks first. Commits on several cells of that database wait for about three entries, and for under 2 s if the gateway dies.
 A flush now fails while a key of its database is locked for a cell that is down.
 
-**What is left.** If the deciding cell is out of reach for 8 s between the holds and the other marks, the others give up, and take no writes to that database for most of that time. If it had marked, only its keys go.
-The client then has `UNKNOWN` or no reply, and another flush deletes the rest. Reads may still see a part of an old write while a flush runs.
+**What is left.** [Bug 545](545-flush-gives-up-and-tears.md) has since closed the case of a deciding cell that is out of reach for 8 s, by the option of never giving up. Reads may still see a part of an old write while a flush runs.
 
 **Checked** by another model, which found [bug 502](502-stalled-flush-deletes-later-writes.md) and [bug 505](505-backup-beside-a-flush.md). Otherwise 163 flushes on real processes tore, left and lost none of 11,700 writes, beside moves, backups, an added cell, the deciding cell's drain, and killed or paused gateways and servers.

@@ -11,7 +11,7 @@
 
 **Tests.** `room_for_writes::` in the node's tests. `GatherUntilFull`, `KeepGuestsUntilFull` and `RefuseBesideGuests` each plant one of the old rules. `finds/mixes/gathering_fills_a_cell.py` is the case on real processes.
 
-**Still so.** Giving room back takes permits. If writes need it faster than the budget allows, they get `UNAVAILABLE` meanwhile. While moves are paused or the budget is zero, they get `FULL`.
+**Still so.** Giving room back takes permits. If writes need it faster than the budget allows, they get `UNAVAILABLE` meanwhile. While the budget is zero they get `FULL`. A `pause` lets items leave for a write that waits.
 
 **Cost.** A read group that is larger than a third of a cell's free room gathers more slowly, since cold items must leave first.
 

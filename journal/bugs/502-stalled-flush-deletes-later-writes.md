@@ -28,4 +28,4 @@ The workload of flushes in [the simulation](../simulation.md#flushes-and-races) 
 
 **Checked** by another model, which found no loss in over 20 flushes on real processes. The deciding cell's disks, or only its followers', hung for 2.5 to 10 s, while that cell, its leader or another's was killed, or another cell or the gateway was paused. No write that began after the flush's reply was deleted, nor one that began much over 1.5 s after the first mark. No link was cut.
 
-**Since replaced.** News no longer has a date, because [no write is taken under a hold](506-frozen-cell-deletes-later-writes.md). A cell that is trying to end its hold still doesn't call it undecided, so that the others give up.
+**Since replaced.** News no longer has a date, because [no write is taken under a hold](506-frozen-cell-deletes-later-writes.md). Since [bug 545](545-flush-gives-up-and-tears.md), the others also no longer give up on a stalled cell.

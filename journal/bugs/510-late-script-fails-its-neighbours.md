@@ -1,13 +1,12 @@
 # 510. Scripts fail beside one that can't meet its own expiry
 
-**Open.** A model testing [bug 500's fix](500-limiters-miss-each-others-expiry.md) found it. Nothing is lost. Release 0.7 doesn't have it, since it came with [bug 479's fix](479-commit-outlives-its-own-expiry.md).
+**Fixed.** A model testing [bug 500's fix](500-limiters-miss-each-others-expiry.md) found it. Nothing is lost. Release 0.7 doesn't have it, since it came with [bug 479's fix](479-commit-outlives-its-own-expiry.md).
 
 **How it showed.** One client's script set a key with `PXAT` to 1 ms after `TIME`, and read it back, so it rightly failed. Four others called a script that declared the same keys, and only incremented the other one.
 They waited about as long as each late call did, and 8 of their 912 calls got `UNAVAILABLE`.
 
 **Cause, as read in the code.** The late call runs again until its deadline, and keeps the queue of its keys and their locks meanwhile. If it is the first of a group, the group isn't parted either.
 
-**A possible cure.** End any attempt after a few misses of its own expiry. A script whose key lives about as long as a commit takes would then fail more often, so the number needs measuring.
-Parting the group wouldn't be enough, since later calls still queue behind the late one.
+**Fix.** After two misses the call goes to the back of its gateway's queue, with a new rank. It still tries until its deadline. [The line for a busy key](../the-line-for-a-busy-key.md) has the options and figures.
 
-**Test.** `finds/record/late_script_fails_its_neighbours.py`.
+**Test.** `finds/record/late_script_fails_its_neighbours.py`, and `calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help`.

@@ -9,6 +9,7 @@ By reading, it also served that copy during the mend, and overwrote the true ite
 
 **Fix.** Until the mend has ended, a salvaged cell sends `Recall` in place of any decision that releases something. The target sends back what is still staged. The source owns those items again, by the entry `TakeBack`, and cancels the move.
 It is then as if its disk lacked the release, which the mend already handles. What the target had adopted stays there, since only a committed release gives a client its proof.
+Since [bug 518's fix](518-salvage-loses-an-item-that-was-moving-out.md), the values come from the source itself.
 
 | option | why it lost |
 |---|---|

@@ -1,16 +1,15 @@
 # 521. A flood of writes starves its leader's reads
 
-**Open.** It is new in 0.8's development. A model that reviewed [cutoffs](../cutoffs.md) reproduced it.
+**Fixed.** It was never released. A model that reviewed [cutoffs](../cutoffs.md) reproduced it.
 
 **How it showed.** `redis-benchmark -c 900 -t set` ran through one gateway, with three servers of a debug build on one core. After 3 s the leader's cutoff for reads was over 2 s deep, and it stayed at 3.9 s.
 At another gateway, every `TTL` and every script then got `UNAVAILABLE` after 3 s, though each client waited for its replies. A `GET` could go to a follower. The earlier control refused none beside a deeper flood.
 
 **Cause.** Both cutoffs went by the mean wait of all requests. That of commits holds it at 50 ms, which is over the 20 ms that the one for reads aims at. So that fell for as long as the writes lasted, however few reads there were.
 
-**A fix that isn't merged.** With [this patch](../runs/reads-share.patch), reads that are under half of the requests answer for less of the wait, in proportion. They still give way first, but keep a fifth of the requests.
+**Fix.** Reads that are under half of the requests answer for less of the wait, in proportion. They still give way first, but keep a fifth of the requests.
 A first fix charged them only their share, however large. That also weakened the cutoff in a surge of reads, and 2 of the simulation's 100 surges then missed their aim, against one without it.
 
-With the patch, that flood failed no command, and those 100 surges ran step for step as without it. But it changes the runs of `--full-servers --surges`, whose seed 7 then answers 79%, where 80 is demanded.
-We didn't trace that. Seed 1041 of `--surges` misses as narrowly without the patch.
+That flood then failed no command. The fix was held back at first, because seed 7 of `--full-servers --surges` then answered 79%. That had [another cause](../cutoffs.md#the-thin-margin).
 
-**Test.** `a_queue_of_commits_holds_reads_back_only_if_they_are_much_of_it` in `crates/node/src/cutoff/tests.rs`.
+**Test.** `a_queue_of_commits_holds_reads_back_only_if_they_are_much_of_it` in `crates/node/src/cutoff/tests.rs`. The simulation's surges end with a flood of writes, which catches `ReadsPayForCommits`.

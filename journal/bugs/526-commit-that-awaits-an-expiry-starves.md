@@ -1,6 +1,6 @@
 # 526. A commit across cells that must wait for an expiry starves on busy keys
 
-**Open.** A model found it while it tested [bug 517's fix](517-prepared-share-passes-for-a-silent-counter.md), and another traced it. Nothing is lost. It is older than [stamps](../stamps.md), which make it likelier.
+**Fixed.** A model found it while it tested [bug 517's fix](517-prepared-share-passes-for-a-silent-counter.md), and another traced it. Nothing is lost. It is older than [stamps](../stamps.md), which make it likelier.
 
 **How it showed.** In the node's simulated cluster, 48 writes were kept under way for 10 s on three keys of three cells. Two keys kept getting a short life, and every fourth write raised both.
 The table has those commits across cells that took effect, and then those that were refused at their deadline. No write to one cell failed.
@@ -23,6 +23,6 @@ Queries probably only add the delay by which a longer life comes near its end. S
 **Tried.** If nobody yields, no commit fails, which confirms the cause. But all writers then queue behind each wait of up to 50 ms. With lives of 1 ms, writes to one cell fell from 1,154 to 421,
 and beside them 5 queries were answered in place of 51. The slowest write took 1.9 s, so a longer queue would fail every kind. We didn't keep that.
 
-**A possible cure.** A commit yields only once for a wait that no doubt has caused, and then keeps its rank.
+**Fix.** We kept that after all. A commit keeps its rank for any wait that agreeing clocks can cause, and a plain write that has waited for a second passes the line. [The line for a busy key](../the-line-for-a-busy-key.md) has the options and figures.
 
-**Test.** `a_commit_across_cells_that_meets_a_near_expiry_gets_its_turn`, in the node's `commits/stamps.rs`, is expected to fail. We haven't tried real processes, nor 0.7 itself.
+**Test.** `a_commit_across_cells_that_meets_a_near_expiry_gets_its_turn`, in the node's `commits/stamps.rs`, failed before. We haven't tried real processes, nor 0.7 itself.

@@ -1,6 +1,6 @@
 # 529. Twelve of 40,000 new seeds fail
 
-**Open, and mostly untraced.** These ran on `a30f3a00`, in the `checked` profile. They are probably several bugs, and some may be faults of the simulation's judges. None was run on 0.7.
+**Fixed.** These ran on `a30f3a00`, in the `checked` profile. None of the eleven with recoveries lost anything beyond its plan, or gave a wrong answer.
 
     huddle-fault-sim --workload transactions --hot-keys --bundles --freezes --first 6000000 --seeds 20000
     huddle-fault-sim --wide --recoveries --freezes --bundles --first 7200000 --seeds 20000
@@ -9,12 +9,11 @@ The first had one failure, and no wrong answer. The second had eleven.
 
 | seed | what the simulation says | what we know |
 |---|---|---|
-| 7215218 | A key's history isn't linearizable. | One cell is salvaged twice. The key then has the value of a write that ended as unknown during the first salvage, in place of several confirmed ones. We didn't check whether the second plan's time allows that. **It may be a loss that the plan doesn't name.** |
-| 7218661 | The same. | Not traced. It begins with the same plot, in which two servers are given up while they are cut off. |
-| 7208560 | The same. | A confirmed transaction's share was prepared in a cell that stayed down, and its deciding cell was then lost. A plan warns that such a transaction may be left half applied, so the judge seems too strict here. |
-| 7206009, 7215609, 7219049 | A new user was confirmed while it was on two or three disks, where two cells need four. | Not traced. A power cut might then undo it. |
-| 7205416 | A mend hasn't ended. | Not traced. |
-| 7200207, 7203416, 7203471, 7209524 | A turn that a server was spared would have sent a message or set a timer. | That came with [spared turns](../a-writes-wake-ups.md), and should cost only time. Two followed a greeting. |
-| 6002132 | Permits are outstanding at rest. | Not traced. |
+| 7215218, 7218661 | A key's history isn't linearizable. | The judge was wrong: [bug 530](530-judge-dates-a-salvaged-write.md). |
+| 7208560 | The same. | The judge was wrong: [bug 531](531-judge-forgets-where-a-key-was.md). |
+| 7206009, 7215609, 7219049 | A new user was confirmed while it was on two or three disks, where two cells need four. | The judge was wrong: [bug 533](533-judge-counts-cells-that-hold-nothing.md). Tracing it found [bug 532](532-drained-cell-vouches-for-an-old-map.md). |
+| 7205416 | A mend hasn't ended. | The operator had lowered the capacity to 202 bytes, and the new home held 192, so its pointers didn't fit. The guide says to raise the capacity then, as 0.7's did. The simulated operator now does, once, and only to the founding figure. The mend then ends. |
+| 7200207, 7203416, 7203471, 7209524 | A turn that a server was spared would have sent a message or set a timer. | Three causes, which cost only time: [bug 534](534-spared-turns-had-work.md). |
+| 6002132 | Permits are outstanding at rest. | A guest was offered for ever: [bug 535](535-placeholders-cannot-be-given-back.md). |
 
-**Test.** Each fails alone with `--first SEED --seeds 1`, until a change alters what it draws. None has a scripted test yet.
+**Test.** Each fails alone on `09068f24`, with `--first SEED --seeds 1`. The bugs that are named above list their scripted tests.

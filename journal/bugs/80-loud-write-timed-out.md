@@ -99,3 +99,8 @@ Long turns, followers that lag and the limit on frames in a turn were wrong gues
 
 With 4% of a core, no sweep succeeded in 60 s, as in CI. There the case had run beside the builds and the simulation, which didn't yield to it. It now has the machine to itself, and its 70 client threads use all that they get.
 In the three pairs above, servers were unready 5.2, 4.6 and 11% of the time before the change of holds, and 1.9, 1.4 and 10% after it. `loud_sets` and `loud_sets_limited` passed on such cores, where no wait for all servers took over 3.5 s.
+
+## A fresh rank for slow queries
+
+We tried a new rank for any query that locks over 0.5 s after it took its last, which bounds how old a lock can be. It worked in a scripted test.
+It wasn't kept, since [the line for a busy key](../the-line-for-a-busy-key.md) needs the opposite: a query that has waited out that line must not join it again.

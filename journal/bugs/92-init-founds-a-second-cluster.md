@@ -37,7 +37,7 @@ One more input can differ: a gateway of the first cluster that is still running 
 
 **The gateway's calls.** We then weighed that the other way. A refusal costs the operator who emptied everything one option, and a founding may cost the other one all three hosts' place in the first cluster. So `init` refuses if a router that names a cluster's id has called an empty server in the last 5 s.
 It does so too for any caller of an earlier release, whose greeting it can't read. A model testing the operator's tools had founded a second cluster beside running members of 0.6, which had missed the upgrade. `--listen-for 0` ignores both.
-The tests are `founding::init_founds_nothing_while_a_gateway_of_the_first_cluster_runs`, and the case `salvages/init_ignores_callers_of_the_old_release`. The cost is that founding anew now takes that option, or stopping the old gateways first.
+The tests are `founding::init_founds_nothing_while_a_gateway_of_the_first_cluster_runs`, and `fixtures::earlier_programs::init_founds_nothing_while_an_old_server_is_calling`. The cost is that founding anew now takes that option, or stopping the old gateways first.
 What is left is the proof's own case: no server and no gateway of the first cluster reaches the three hosts. That cluster's other disks stay untouched, and its gateways refuse the second.
 
 **Outside the promises.** What is left breaks [assumption 4](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.

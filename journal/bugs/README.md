@@ -1,7 +1,7 @@
 # The bugs of 0.4, and those found since
 
 One file for each: how it showed, what caused it, the fix, its test and its cost. Numbers up to 80 were known when work on 0.5 began.
-[The known issues](../../README.md#known-issues) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
+[The known issues](../../docs/known-issues.md) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
 The cases that the files name are in [checks/faults](../../checks/README.md).
 
 | bug | what happens | state |
@@ -498,7 +498,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [497](497-simulate-judges-by-the-format.md) | `simulate` gives the same queries opposite verdicts in two formats | fixed |
 | [499](499-commit-lands-after-subscribers-return.md) | A transaction takes effect after its subscribers have come back, and they never hear of it | fixed |
 | [500](500-limiters-miss-each-others-expiry.md) | Calls of a rate limiter fail because they share a commit | fixed |
-| [510](510-late-script-fails-its-neighbours.md) | Scripts fail beside one that can't meet its own expiry | **open** |
+| [510](510-late-script-fails-its-neighbours.md) | Scripts fail beside one that can't meet its own expiry | fixed |
 | [501](501-report-damages-a-streamed-backup.md) | `backup --to -` exits with 0, though its own report has damaged the stream | fixed |
 | [503](503-simulated-hashing-has-a-cache.md) | `simulate --policy hash` reports a small part of hashing's fan-out | fixed |
 | [502](502-stalled-flush-deletes-later-writes.md) | A flush whose deciding cell stalls deletes writes that came long after it | fixed |
@@ -516,14 +516,30 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [524](524-a-rebuild-outgrows-its-room.md) | A rebuild beside overwrites can need more disk than is kept for it | **open** |
 | [514](514-older-commit-ends-a-querys-lock.md) | Queries fail and writes stall once an older commit has ended a query's lock | fixed |
 | [517](517-prepared-share-passes-for-a-silent-counter.md) | A query pauses, and may fail, after a prepared share has deleted an expired key | fixed |
-| [518](518-salvage-loses-an-item-that-was-moving-out.md) | A salvage loses an item that was moving out, and the plan doesn't say so | **open**; the plan now warns of it |
+| [518](518-salvage-loses-an-item-that-was-moving-out.md) | A salvage loses an item that was moving out, and the plan doesn't say so | fixed |
 | [519](519-earlier-move-is-taken-back.md) | A salvaged cell takes back the earlier of two moves of one item | fixed |
 | [520](520-short-programs-hide-a-dead-gateway.md) | Short programs keep a dead gateway on the rosters | fixed |
 | [523](523-barred-holder-is-fenced-in-a-loop.md) | A holder that is often late is fenced twenty times a second | fixed |
-| [525](525-dead-cells-delay-a-write.md) | A write waits up to a second for the holders of several dead cells | **open** |
-| [526](526-commit-that-awaits-an-expiry-starves.md) | A commit across cells that must wait for an expiry starves on busy keys | **open** |
-| [527](527-older-commit-passes-in-the-last-round.md) | A query fails if an older commit passes its lock in its last rounds | **open** |
-| [521](521-writes-starve-a-leaders-reads.md) | A flood of writes starves its leader's reads | **open** |
+| [525](525-dead-cells-delay-a-write.md) | A write waits up to a second for the holders of several dead cells | **fixed in part** |
+| [526](526-commit-that-awaits-an-expiry-starves.md) | A commit across cells that must wait for an expiry starves on busy keys | fixed |
+| [527](527-older-commit-passes-in-the-last-round.md) | A query fails if an older commit passes its lock in its last rounds | fixed |
+| [521](521-writes-starve-a-leaders-reads.md) | A flood of writes starves its leader's reads | fixed |
 | [522](522-locks-wait-for-cutoffs.md) | Work that holds locks waits for cutoffs | fixed |
 | [528](528-import-goes-on-after-a-swap.md) | An import that has failed goes on, and fills the wrong databases | fixed |
-| [529](529-twelve-seeds-fail.md) | Twelve of 40,000 new seeds fail | **open** |
+| [529](529-twelve-seeds-fail.md) | Twelve of 40,000 new seeds fail | fixed |
+| [530](530-judge-dates-a-salvaged-write.md) | The simulation's judge takes a write that a salvage brought for one that had long taken effect | fixed |
+| [531](531-judge-forgets-where-a-key-was.md) | The simulation's judge forgets that a transaction had a key in the lost cell | fixed |
+| [532](532-drained-cell-vouches-for-an-old-map.md) | A plan doesn't warn of old users if its only whole cell was drained | fixed |
+| [533](533-judge-counts-cells-that-hold-nothing.md) | The simulation's judge wants a new user on the disks of a cell that holds nothing | fixed |
+| [535](535-placeholders-cannot-be-given-back.md) | A filling cell can't give back the placeholders of missing keys | fixed |
+| [536](536-roll-scatters-bundles.md) | A rolling restart scatters all bundles, and leaves the leaders in two zones | **fixed in part** |
+| [534](534-spared-turns-had-work.md) | A turn that a server was spared had work to do | fixed |
+| [537](537-many-late-scripts-fail-their-neighbours.md) | Scripts fail beside dozens that can't meet their own expiries | **open** |
+| [539](539-loud-group-fails-other-queries.md) | A loud written group can fail other queries for seconds | **open** |
+| [540](540-one-router-takes-a-surge.md) | One router can take most of a full network, and a surge makes queries dearer | **open** |
+| [541](541-roll-call-spares-beside-a-drain.md) | Given-up servers pass their roll call if the recovery has missed a drain | fixed |
+| [542](542-roll-call-counts-a-new-holder.md) | Given-up servers pass their roll call if a seat changed hands just before | fixed |
+| [543](543-hiccup-spreads-a-bad-release.md) | A hiccup as a roll begins hands the new release to a server of every cell | fixed |
+| [544](544-two-rolls-run-one-command.md) | Two rolls with `--exec` both run the command for one server | fixed |
+| [545](545-flush-gives-up-and-tears.md) | A flush that loses its deciding cell for 8 s leaves half of a confirmed write | **fixed in part** |
+| [546](546-recovery-trusts-an-old-count-of-cells.md) | Given-up servers pass their roll call if the recovery's only disks have missed growth | fixed |

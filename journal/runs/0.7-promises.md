@@ -1,6 +1,6 @@
 # The check of the promises, for 0.7
 
-The check records what clients send and get back while real processes fail, and judges each of 165 promises by that record. Those are the promises of the brief and of 0.6's manual, and the brief's count without the manual's exceptions.
+The check records what clients send and get back while real processes fail, and judges each of 165 promises by that record. Those are the promises of the requirements and of 0.6's manual, and the former count without the manual's exceptions.
 Models that wrote none of the product made the checks, and ran all but the last, on 2027-01-09, with release builds. **The machine was crowded,** with load averages of 60 to 590 on 32 cores, so a miss of a time limit may be its doing.
 
 ## The method
@@ -22,7 +22,7 @@ That model overruled three verdicts: two that it put down to the crowded machine
 
 ## The first candidate: `f25214ed`, seed 7040
 
-**149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../README.md#known-issues),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
+**149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../docs/known-issues.md),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
 
 The run had 22 minutes, nine jobs at a time, and reached 225 of 648 jobs. It finished 84 of the earlier check's 94 scenarios, 10 of 28 upgrades, and only 35 of 435 cases of known bugs.
 Seven of those we started by hand, because they had failed in the earlier run. So the two runs' counts aren't quite comparable, and several known issues had no case.
@@ -46,7 +46,7 @@ Seven of those we started by hand, because they had failed in the earlier run. S
 
 | unchecked promise | cases | why |
 |---|---|---|
-| The brief's size and rates | 2,690, scaled down | 48 servers ran without an error. At a load of over 450, 399 servers answered only about 20 queries a second, with errors. |
+| The required size and rates | 2,690, scaled down | 48 servers ran without an error. At a load of over 450, 399 servers answered only about 20 queries a second, with errors. |
 | The README's rates on 32 cores | 0 | It needs an idle machine. |
 
 ### The two breaches with no bug

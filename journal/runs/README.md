@@ -5,7 +5,12 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
-| 2027-01-10 | on the way to 0.8 (`191384af`), and 0.7 | [reads after the redesigns](0.8-reads.md) | every run behind BENCHMARKS.md's reads on one machine, with a durable Redis |
+| 2027-01-10 | 0.8, 0.7 and 0.1 | [the release's figures](0.8-benchmarks.md) | every run behind BENCHMARKS.md |
+| 2027-01-10 | 0.8 | [0.8 at Tallow's size](0.8-scale.md) | 399 servers in virtual time only, and the questions that are left for real machines |
+| 2027-01-10 | 0.8 (`94db640b`), and `719c8426` | [the check of the promises](0.8-promises.md) | each promise against what clients saw, two soaks, and the tests that changed |
+| 2027-01-10 | on the way to 0.8 (`3628a7a0`), and 0.3 to 0.7 | [upgrades after a crash](0.8-upgrades.md) | busy clusters of earlier releases, killed and opened by 0.8 |
+| 2027-01-10 | on the way to 0.8 (`084be4da`, `09068f24`) | [reads after the speed work](0.8-reads-again.md) | reads on 48 servers, and `bazaar`'s loss of two thirds |
+| 2027-01-10 | on the way to 0.8 (`191384af`), and 0.7 | [reads after the redesigns](0.8-reads.md) | 399 servers, 0.7 and a durable Redis |
 | 2027-01-10 | 0.6 and 0.7 | [earlier benchmarks](0.7-benchmarks.md) | the CPU time of one read, writes, and 399 separate servers, as BENCHMARKS.md had them |
 | 2027-01-10 | 0.7, and on the way to 0.8 | [what the fixes cost](0.8-costs.md) | reads on one machine, before and after |
 | 2027-01-10 | before 0.8's redesigns (`eefb5672`) | [where the time goes](0.8-where-the-time-goes.md) | each phase on 255 machines beside its limit, and which machines were last |

@@ -10,21 +10,28 @@ use std::path::Path;
 use anyhow::Context;
 
 use crate::shell::{self, command};
+use crate::train;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const OUTPUT: &str = "target/dist";
 const PROGRAM: &str = "target/release/huddle";
 const ROLES: [&str; 2] = ["server", "gateway"];
 
-pub fn run() -> anyhow::Result<()> {
+pub fn run(is_trained: bool) -> anyhow::Result<()> {
     // First, so that a failed build leaves no older package to be tested in its place.
     if Path::new(OUTPUT).exists() {
         fs::remove_dir_all(OUTPUT)?;
     }
-    shell::run(&mut command("cargo build --release --locked -p huddle --target-dir target"))?;
-    let mut made = vec![make_archive()?];
+    let built = if is_trained {
+        train::run()?;
+        train::PROGRAM
+    } else {
+        shell::run(&mut command("cargo build --release --locked -p huddle --target-dir target"))?;
+        PROGRAM
+    };
+    let mut made = vec![make_archive(built)?];
     if shell::is_installed("dpkg-deb") && shell::is_installed("dpkg-shlibdeps") {
-        made.push(make_package()?);
+        made.push(make_package(built)?);
     } else {
         println!("NOT MADE: the Debian package needs dpkg-deb and dpkg-shlibdeps");
     }
@@ -34,19 +41,19 @@ pub fn run() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn make_archive() -> anyhow::Result<String> {
+fn make_archive(built: &str) -> anyhow::Result<String> {
     let name = format!("huddle-{VERSION}-{}-{}", std::env::consts::ARCH, std::env::consts::OS);
     let prefix = format!("{OUTPUT}/{name}");
-    fill_prefix(&prefix, "/usr/local", "site-functions")?;
+    fill_prefix(built, &prefix, "/usr/local", "site-functions")?;
     let tar = format!("tar --owner=0 --group=0 --sort=name -czf {name}.tar.gz {name}");
     shell::run(command(&tar).current_dir(OUTPUT))?;
     fs::remove_dir_all(prefix)?;
     Ok(format!("{name}.tar.gz"))
 }
 
-fn make_package() -> anyhow::Result<String> {
+fn make_package(built: &str) -> anyhow::Result<String> {
     let root = format!("{OUTPUT}/debian/huddle");
-    fill_prefix(&format!("{root}/usr"), "/usr", "vendor-completions")?;
+    fill_prefix(built, &format!("{root}/usr"), "/usr", "vendor-completions")?;
     // Until Debian 13, its tools look for units here.
     fs::rename(format!("{root}/usr/lib"), format!("{root}/lib"))?;
     for role in ROLES {
@@ -84,21 +91,26 @@ fn needed_libraries() -> anyhow::Result<String> {
 }
 
 /// Puts in `prefix` the files that will be installed under `installed_at`.
-fn fill_prefix(prefix: &str, installed_at: &str, zsh_folder: &str) -> anyhow::Result<()> {
+fn fill_prefix(
+    built: &str,
+    prefix: &str,
+    installed_at: &str,
+    zsh_folder: &str,
+) -> anyhow::Result<()> {
     let program = format!("{prefix}/bin/huddle");
     fs::create_dir_all(format!("{prefix}/bin"))?;
-    shell::run(command("strip -o").args([&program, PROGRAM]))?;
+    shell::run(command("strip -o").args([&program, built]))?;
 
     for (shell, path) in [
         ("bash", "bash-completion/completions/huddle"),
         ("fish", "fish/vendor_completions.d/huddle.fish"),
         ("zsh", &format!("zsh/{zsh_folder}/_huddle")),
     ] {
-        let script = shell::read(command(PROGRAM).args(["completions", shell]))?;
+        let script = shell::read(command(built).args(["completions", shell]))?;
         write(&format!("{prefix}/share/{path}"), script)?;
     }
     let manual = format!("{prefix}/share/man/man1");
-    shell::run(command(PROGRAM).args(["manual", &manual]))?;
+    shell::run(command(built).args(["manual", &manual]))?;
     shell::run(command("gzip -9 --no-name --recursive").arg(&manual))?;
 
     let documents = format!("{prefix}/share/doc/huddle");

@@ -10,6 +10,7 @@ mod lint;
 mod shell;
 mod sim;
 mod tidy;
+mod train;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -32,7 +33,13 @@ enum Task {
     /// Fuzz RESP, frames and table files, guided by coverage. It needs cargo-fuzz.
     Fuzz(fuzz::Args),
     /// Make the release archive and the Debian package, in target/dist.
-    Dist,
+    Dist {
+        /// Package the program that `train` builds, which is faster.
+        #[arg(long)]
+        trained: bool,
+    },
+    /// Build a faster program, guided by a profile of a local cluster. It needs llvm-profdata.
+    Train,
     /// List a test program's tests for `ci`, which has Cargo call this.
     #[command(hide = true)]
     ListTests { part: ci::cargo_tests::Part, program: PathBuf },
@@ -51,7 +58,8 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Lint => lint::run(),
         Task::Sim(args) => sim::run(&args),
         Task::Fuzz(args) => fuzz::run(&args),
-        Task::Dist => dist::run(),
+        Task::Dist { trained } => dist::run(trained),
+        Task::Train => train::run(),
         Task::ListTests { .. } => unreachable!("it works in the folder that Cargo chose"),
     }
 }

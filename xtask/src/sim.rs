@@ -17,7 +17,7 @@ const WORKLOADS: [&str; 10] = [
     "--workload flushes",
     "--workload commands --evicts",
 ];
-const MODES: [&str; 11] = [
+const MODES: [&str; 12] = [
     "",
     " --reading-threads",
     " --bundles",
@@ -29,17 +29,24 @@ const MODES: [&str; 11] = [
     " --stalls",
     " --death",
     " --wide",
+    " --rolling",
 ];
 /// Only histories of strings can be judged after a loss.
-const RECOVERY_MODES: [&str; 4] = [
+const RECOVERY_MODES: [&str; 6] = [
     "--wide --recoveries",
+    "--wide --recoveries --rolling",
+    "--wide --recoveries --tails",
     "--wide --recoveries --freezes",
     "--wide --recoveries --freezes --bundles",
     "--wide --recoveries --freezes --bundles --ambushes --peers",
 ];
-/// Races need their own keys, and cells whose servers stay.
-const RACES: [&str; 3] =
-    ["--workload races", "--workload races --stalls", "--workload races --siblings --freezes"];
+/// Races need their own keys, and cells whose servers stay. Drills bring their own faults.
+const RACES: [&str; 4] = [
+    "--workload races",
+    "--workload races --stalls",
+    "--workload races --siblings --freezes",
+    "--daily",
+];
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,7 +5,6 @@
 
 use huddle_base::probe;
 use huddle_router::Reads;
-use huddle_wire::control::Notice;
 use huddle_wire::copies::{GrantorSays, Session};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
@@ -45,9 +44,6 @@ impl World {
         let (holder, message) = match output {
             _ if self.ambushes.as_ref().is_none_or(|it| self.now < it.next_at) => return,
             Output::Peer(to, PeerMessage::ToHolder(it)) => (Process::Server(to.0 as usize), it),
-            Output::Notice(link, Notice::Copies(it)) => {
-                (Process::Router(self.network.links[link.0 as usize].router), it)
-            }
             _ => return,
         };
         let (now, leader) = (self.now, Process::Server(server));
@@ -82,9 +78,8 @@ impl World {
                     self.freeze(holder, until);
                     self.hide_fence(holder, message.cell, until + SECOND / 2);
                 }
-                if let Process::Router(router) = holder {
-                    self.schedule(until, Event::ReadAll(router));
-                }
+                let router = self.random.random_range(0..self.routers.len());
+                self.schedule(until, Event::ReadAll(router));
             }
             _ => return,
         }

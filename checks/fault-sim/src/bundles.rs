@@ -44,7 +44,10 @@ impl World {
         let odds = pick(&mut self.random, &[0.5, 1.0]);
         let keys = self.clients.keys.iter().filter(|_| self.random.random_bool(odds));
         let (id, keys) = (RequestId(self.tally.steps), keys.cloned().collect());
-        let order = Control::Copy { id, holder, keys };
+        self.tell_leaders(&Control::Copy { id, holder, keys })
+    }
+
+    pub fn tell_leaders(&mut self, order: &Control) -> Checked {
         self.note(format_args!("operator -> leaders: {order:?}"));
         let leads = |node: &Node| node.cell().is_some_and(|cell| cell.replica().leads());
         let awake = self.nodes().filter(|&(at, _)| self.servers[at].paused_until <= self.now);

@@ -49,6 +49,7 @@ pub(crate) struct Clients {
 /// A commit that a router has begun.
 struct Write {
     start: u64,
+    began_at: Micros,
     attempts: Vec<Attempt>,
     /// Whether it doesn't ask what its keys held.
     is_blind: bool,
@@ -187,10 +188,9 @@ impl World {
             self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))
         {
             self.note(format_args!("router {router} commits {changes:?} as {ticket:?}"));
-            let start = self.clients.tick();
-            self.clients
-                .writes
-                .insert((router, ticket), Write { start, attempts, is_blind, orphans: Vec::new() });
+            let (start, began_at) = (self.clients.tick(), self.now);
+            let write = Write { start, began_at, attempts, is_blind, orphans: Vec::new() };
+            self.clients.writes.insert((router, ticket), write);
         }
         self.run_router(router)
     }
@@ -260,7 +260,7 @@ impl World {
         ended: Result<Committed, Uncommitted>,
     ) {
         self.note(format_args!("router {router} ended {ticket:?}: {ended:?}"));
-        let Write { start, attempts, is_blind, orphans } =
+        let Write { start, began_at, attempts, is_blind, orphans } =
             self.clients.writes.remove(&(router, ticket)).expect("it was begun");
         self.clients.note_tries(start, &attempts);
         let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
@@ -293,7 +293,8 @@ impl World {
         }
         self.clients.instants.insert(self.now, end);
         let end = is_certain.then_some(end);
-        self.clients.commits.push(Saved { start, attempts, actions, end, is_certain, orphans });
+        let saved = Saved { start, began_at, attempts, actions, end, is_certain, orphans };
+        self.clients.commits.push(saved);
     }
 
     pub fn resolved(&mut self, router: usize, ticket: Ticket, resolution: Resolution) {
@@ -315,8 +316,9 @@ impl World {
         self.clients.risks[key].push(Risk { instant, may_vanish, back_to });
     }
 
-    /// A commit that has one of these keys may lose its share of any key that has had no commit since.
-    pub fn allow_orphans(&mut self, keys: &[usize]) {
+    /// A commit that has one of these keys, and began by the time beside it, may lose its share of any key that has had no
+    /// commit since.
+    pub fn allow_orphans(&mut self, keys: &BTreeMap<usize, Micros>) {
         let Clients { commits, writes, .. } = &mut self.clients;
         let mut last_starts = BTreeMap::<usize, u64>::new();
         for commit in commits.iter().filter(|it| it.is_certain) {
@@ -325,12 +327,14 @@ impl World {
                 *last = commit.start.max(*last);
             }
         }
-        let ended = commits.iter_mut().map(|it| (&it.attempts, it.end, &mut it.orphans));
-        let open = writes.values_mut().map(|it| (&it.attempts, None, &mut it.orphans));
-        for (attempts, end, orphans) in ended.chain(open) {
+        let ended =
+            commits.iter_mut().map(|it| (&it.attempts, it.began_at, it.end, &mut it.orphans));
+        let open = writes.values_mut().map(|it| (&it.attempts, it.began_at, None, &mut it.orphans));
+        for (attempts, began_at, end, orphans) in ended.chain(open) {
+            let is_at_risk = |key| keys.get(&key).is_some_and(|&until| began_at <= until);
             for key in attempts.iter().map(|it| it.key) {
                 let is_last = end.is_none_or(|end| last_starts.get(&key) < Some(&end));
-                if is_last && attempts.iter().any(|it| it.key != key && keys.contains(&it.key)) {
+                if is_last && attempts.iter().any(|it| it.key != key && is_at_risk(it.key)) {
                     orphans.push(key);
                 }
             }
@@ -381,7 +385,7 @@ impl World {
 
     pub fn check_histories(&self) -> Checked {
         let mut histories = self.clients.histories.clone();
-        add_commits(&mut histories, &self.clients.commits);
+        add_commits(&mut histories, &self.clients.commits, &self.clients.risks);
         let Clients { keys, risks, tries, instants, .. } = &self.clients;
         keys.iter().zip(histories).enumerate().try_for_each(|(at, (key, mut history))| {
             let rollbacks = rollbacks::of(&history, &tries[at], &risks[at], instants);

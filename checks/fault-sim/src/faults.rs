@@ -120,6 +120,7 @@ impl World {
         self.note(format_args!("the storm ends"));
         self.is_fault_phase = false;
         self.network.cuts.clear();
+        self.give_in_to_finalizing();
         self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
         for process in self.processes() {
             self.schedule_within(100 * MILLISECOND, Event::Start(process));

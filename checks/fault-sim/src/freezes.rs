@@ -9,11 +9,9 @@ use crate::network::Process;
 use crate::scenario::{Scenario, pick};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
-/// Makes sure that a run has a router with copies, and one that relies on others'.
+/// Makes sure that two routers may read at any replica, and so from bundles.
 pub(crate) fn plan(scenario: &mut Scenario) {
-    for (router, copies) in scenario.routers.iter_mut().zip([100, 0]) {
-        (router.reads, router.copies) = (Reads::AnyReplica, copies);
-    }
+    scenario.routers.iter_mut().take(2).for_each(|router| router.reads = Reads::AnyReplica);
 }
 
 impl World {
@@ -46,7 +44,7 @@ impl World {
             0 => ("sim: a server froze", vec![server]),
             1 => ("sim: a router froze", vec![router]),
             2 => ("sim: a server and a router froze", vec![server, router]),
-            3 => ("sim: a server and a holder of copies froze", vec![server, Process::Router(0)]),
+            3 => ("sim: a server and the first router froze", vec![server, Process::Router(0)]),
             _ => {
                 let mut some = self.processes();
                 some.retain(|_| self.random.random_bool(0.4));

@@ -23,6 +23,7 @@ mod bundles;
 mod checks;
 mod clients;
 mod commands;
+mod daily;
 mod death;
 mod faults;
 mod flushes;
@@ -31,12 +32,15 @@ mod foreign;
 mod founding;
 mod freezes;
 mod hot_keys;
+mod looks;
 mod network;
 mod operator;
 mod peer_ambushes;
 mod races;
 mod reading_threads;
+mod recording;
 mod rollbacks;
+mod rolling;
 mod routers;
 mod scenario;
 mod seat_moves;
@@ -61,6 +65,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 
 pub use checks::{Promise, Violation};
+pub use recording::Recording;
 
 /// What one or more runs did.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -135,12 +140,14 @@ pub struct Options {
     pub evicts: bool,
     /// Whether some routers are threads of one process.
     pub siblings: bool,
-    /// Whether an operator keeps ordering bundles.
+    /// Whether an operator keeps ordering bundles in every run, and not only in two of five.
     pub bundles: bool,
     /// Whether the queries beside transactions ask for whole items, as a script does that only reads.
     pub reads_items: bool,
     /// Whether keys are written so often that most queries are overtaken. Only with a workload of transactions.
     pub hot_keys: bool,
+    /// Whether keys that have had copies count as hot, and forwarders are ambushed. Only with `bundles`.
+    pub looks: bool,
     /// Whether machines are paused with their clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.
@@ -149,6 +156,8 @@ pub struct Options {
     pub peers: bool,
     /// Whether routers' connections stall, and operations follow unknown writes. Not beside `death`.
     pub stalls: bool,
+    /// Whether a drill for a daily fault takes the place of all others. Only with the workload of strings.
+    pub daily: bool,
     /// Whether one server dies for good.
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.
@@ -163,6 +172,8 @@ pub struct Options {
     pub surges: bool,
     /// Whether servers seem full now and then while there are faults. Only with the workload of strings.
     pub full_servers: bool,
+    /// Whether an operator rolls to a made-up next release, goes back, and finalizes. Not beside `death`.
+    pub rolling: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.
@@ -173,8 +184,9 @@ pub struct Options {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
+    huddle_wire::version::made_up::act(false);
     let mut world = world::World::new(seed, options);
-    if !options.wide {
+    if !options.wide && !options.daily {
         // No earlier cluster has only one cell.
         world.foreign_folders = foreign::folders(world.scenario.founders.max(6));
     }

@@ -42,6 +42,9 @@ struct Args {
     /// Write keys so often that most queries are overtaken. Only with a workload of transactions.
     #[arg(long, conflicts_with_all = ["death", "wide"])]
     hot_keys: bool,
+    /// Have keys that have had copies count as hot, and ambush the forwarders of their looks.
+    #[arg(long, requires = "bundles", conflicts_with = "death")]
+    looks: bool,
     /// Pause servers and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
@@ -54,6 +57,9 @@ struct Args {
     /// Stall routers' connections, so that commits' requests come seconds late.
     #[arg(long, conflicts_with = "death")]
     stalls: bool,
+    /// Play one drill: a restart, a crash, a slow disk or a power cut, after which all must be put right.
+    #[arg(long, conflicts_with_all = ["workload", "death", "wide", "freezes", "bundles"])]
+    daily: bool,
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
@@ -72,6 +78,9 @@ struct Args {
     /// Let servers seem full now and then, so that their cutoffs fall.
     #[arg(long, conflicts_with = "workload")]
     full_servers: bool,
+    /// Roll to a made-up next release, go back, and finalize.
+    #[arg(long, conflicts_with = "death")]
+    rolling: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -115,10 +124,12 @@ fn main() -> ExitCode {
         bundles: args.bundles,
         reads_items: args.reads_items,
         hot_keys: args.hot_keys,
+        looks: args.looks,
         freezes: args.freezes,
         ambushes: args.ambushes,
         peers: args.peers,
         stalls: args.stalls,
+        daily: args.daily,
         death: args.death,
         wide: args.wide,
         recoveries: args.recoveries,
@@ -126,6 +137,7 @@ fn main() -> ExitCode {
         wakings: args.wakings,
         surges: args.surges,
         full_servers: args.full_servers,
+        rolling: args.rolling,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

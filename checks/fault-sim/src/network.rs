@@ -95,7 +95,8 @@ impl World {
         }
         let Some(waylaid) = self.waylay(&message) else { return };
         let Some(plotted) = self.plotted_delay(machine, to, &message) else { return };
-        let plotted = plotted + self.delay_of_stamps(&message);
+        let plotted =
+            plotted + self.delay_of_stamps(machine, &message) + self.delay_of_looks(&message);
         let repeat = self.should_inject(self.scenario.repeat_odds).then(|| message.clone());
         for message in repeat.into_iter().chain([message]) {
             let is_delayed = self.should_inject(self.scenario.long_delay_odds);
@@ -131,7 +132,7 @@ impl World {
             let (what, delay) = match what {
                 ToServer::Request(it) => {
                     let Queued { waited, delay, is_old, is_over_cutoff } =
-                        self.join_queue(self.network.links[link].server, it.rank);
+                        self.join_queue(self.network.links[link].server, &it);
                     self.network.links[link].waits.push_back((self.now + delay, waited));
                     let heading = Heading { id: it.id, sent: it.sent, rank: it.rank };
                     match is_old {

@@ -145,7 +145,7 @@ impl World {
     }
 
     /// Sends to any one running server that `suits`.
-    fn awake(&self, suits: impl Fn(&Node) -> bool) -> Vec<usize> {
+    pub fn awake(&self, suits: impl Fn(&Node) -> bool) -> Vec<usize> {
         let awake =
             self.nodes().filter(|&(server, _)| self.servers[server].paused_until <= self.now);
         awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect()

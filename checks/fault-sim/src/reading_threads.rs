@@ -116,7 +116,7 @@ impl World {
         let request = self.network.links[link].to_server.pop_front();
         self.note(format_args!("router {router} -> a thread of server {server}: {request:?}"));
         self.servers[server].reading_threads.get_or_insert_default().served.push(served);
-        let reply = self.add_copy_advice(reply);
+        let reply = self.add_load(reply);
         self.send_to_router(link, ToRouter::Reply(reply));
         true
     }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use huddle_base::Time;
 use huddle_router::{Output, Port, Router};
 use huddle_wire::control::Notice;
-use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::{RouterId, ServerId};
 use rand::Rng;
 
@@ -193,7 +192,10 @@ impl World {
                 self.race_ended(router, output)?;
             }
             Output::Answered(ticket, answered) if self.surge.is_some() => {
-                self.end_surge_query(router, ticket, Some(answered))?;
+                self.end_surge_query(router, ticket, answered)?;
+            }
+            Output::Committed(ticket, ended, _) if self.surge.is_some() => {
+                self.end_surge_call(router, ticket, ended.is_ok());
             }
             Output::Answered(ticket, answered) if self.commands.is_some() => {
                 self.reads_answered(router, ticket, &answered)?;
@@ -207,7 +209,7 @@ impl World {
             }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
             Output::Refused(ticket) if self.surge.is_some() => {
-                self.end_surge_query(router, ticket, None)?;
+                self.end_surge_call(router, ticket, false);
             }
             Output::Refused(ticket) if self.has_full_servers => self.refused(router, ticket)?,
             Output::Refused(_) => {
@@ -215,6 +217,8 @@ impl World {
             }
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Committed(ticket, ended, _) => self.committed(router, ticket, ended),
+            // A flood's write that ended as unknown has counted as failed already.
+            Output::Resolved(..) if self.surge.is_some() => {}
             Output::Resolved(ticket, resolution) => self.resolved(router, ticket, resolution),
         }
         Ok(())
@@ -239,15 +243,6 @@ impl World {
         }
         let Some(what) = self.network.links[link].to_router.pop_front() else { return Ok(()) };
         self.note(format_args!("server {server} -> router {router}: {what:?}"));
-        // A revocation is the worst thing to lose with a connection.
-        if matches!(
-            what,
-            ToRouter::Notice(Notice::Copies(ToHolder { body: GrantorSays::Revoke(_), .. }))
-        ) && self.should_inject(0.02)
-        {
-            self.reset_link(link);
-            return Ok(());
-        }
         if matches!(what, ToRouter::Closed) {
             self.routers[router].links.remove(&(server, port));
         }

@@ -118,7 +118,7 @@ impl Scenario {
         }
     }
 
-    /// So few routers would never make a leader batch its revocations. It does in the runs with the
+    /// So few holders would never make a leader batch its revocations. It does in the runs with the
     /// shortest timers.
     pub fn revocation_interval(&self) -> Duration {
         let batches = self.timing.exclude_after < Duration::from_secs(1);
@@ -146,7 +146,6 @@ fn settings(random: &mut SmallRng, keys_per_cell: usize, is_long: bool) -> Setti
 fn router_options(random: &mut SmallRng) -> huddle_router::Options {
     huddle_router::Options {
         reads: pick(random, &[Reads::Leader, Reads::AnyReplica, Reads::AnyReplica, Reads::Leader]),
-        copies: pick(random, &[0, 3, 100]),
         hint_bytes_max: pick(random, &[0, 80, 1 << 16, 1 << 16]),
         ..Default::default()
     }

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use huddle_base::{Time, WallClock};
 use huddle_node::memory_folder::SharedFolder;
-use huddle_node::{Config, Host, Node};
+use huddle_node::{Config, Host, Node, Turn};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::control::Notice;
-use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
+use huddle_wire::data::Reply;
 use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
@@ -103,11 +103,15 @@ impl World {
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             bundles: crate::bundles::config(server),
+            heat: self.heat_config(server),
+            crowding: self.stamps.crowding(),
             history_bytes: self.history_bytes(server),
-            replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
+            replace_after: (self.scenario.replaces.then_some(Duration::from_secs(3)))
+                .or(self.daily.as_ref().map(|_| Config::REPLACE_AFTER_DEFAULT)),
             ..Config::new(me, hosts, founders, self.random.random())
         };
         let clock = self.clock_at_start(server);
+        self.choose_program(server);
         let host = &mut self.servers[server];
         (host.clock, host.is_stopping) = (clock, false);
         let storage =
@@ -185,22 +189,23 @@ impl World {
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
         self.step_server_if(server, |node, now| {
             input(node, now);
-            Ok(true)
+            Ok(Turn::Whole)
         })
     }
 
-    /// The `input` says whether the node needs a turn, or what one that it was spared would have done.
+    /// The `input` says which turn the node needs, or what one that it was spared would have done.
     fn step_server_if(
         &mut self,
         server: usize,
-        input: impl FnOnce(&mut Node, Time) -> Result<bool, String>,
+        input: impl FnOnce(&mut Node, Time) -> Result<Turn, String>,
     ) -> Checked {
         let wall_clock = self.wall_clock_of(server);
+        self.act_as(Some(server));
         let host = &mut self.servers[server];
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         wall_clock.into_iter().for_each(|it| node.set_wall_clock(it));
         let affiliation_before = node.affiliation();
-        let needs_turn = input(node, now).map_err(|it| {
+        let turn = input(node, now).map_err(|it| {
             Violation::new(
                 Promise::Invariants,
                 format!("a turn that server {server} was spared would have {it}"),
@@ -209,9 +214,15 @@ impl World {
         // A real shell takes in several inputs before it lets the node work.
         if self.random.random_bool(0.05) {
             self.wake_server_at(server, self.now + 50);
+            self.act_as(None);
             return Ok(());
         }
-        if needs_turn {
+        let is_enough = match turn {
+            Turn::None => true,
+            Turn::Brief => now < node.poll_timeout() && node.advance_briefly(now),
+            Turn::Whole => false,
+        };
+        if !is_enough {
             host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
             node.advance(now);
         }
@@ -221,6 +232,12 @@ impl World {
         let (sender, affiliation) = (node.as_sender(), node.affiliation());
         let timeout = node.poll_timeout();
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
+        self.act_as(None);
+        self.check_gates(server, &outputs)?;
+        self.record_log(server);
+        if self.obey_stop(server)? {
+            return Ok(());
+        }
         self.watch_stamps(server, &mut outputs)?;
         let step_taken = self.check_server(server)?.or(offered);
         self.wake_reading_threads(server);
@@ -246,14 +263,20 @@ impl World {
     fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {
         self.ambush(server, &output);
         self.ambush_peers(&output);
+        self.ambush_forwarder(&output);
         let Some(output) = self.take_flush_answer(server, sender, output) else { return };
         let (connection, what) = match output {
             Output::Peer(to, message) => {
                 self.checks.note_sent(self.now, &message);
+                let sender = self.as_in_handshake(server, to.0 as usize, sender);
                 return self.send_to_peer(server, sender, to.0 as usize, message);
             }
             Output::Reply(connection, reply) => {
-                (connection, ToRouter::Reply(self.add_copy_advice(reply)))
+                self.recording.iter_mut().for_each(|it| it.replies.push(reply.clone()));
+                (connection, ToRouter::Reply(self.add_load(reply)))
+            }
+            Output::Notice(crate::daily::CONNECTION, notice) => {
+                return self.daily.iter_mut().for_each(|it| it.notices.push(notice.clone()));
             }
             Output::Notice(call, Notice::Survey(survey)) => return self.answer_tool(call, *survey),
             Output::Notice(crate::operator::CONNECTION, answer) if self.is_current(server) => {
@@ -267,21 +290,10 @@ impl World {
         }
     }
 
-    /// Ledgers seldom advise a copy in so short a run. Any advice is legal, so this adds some.
-    pub fn add_copy_advice(&mut self, mut reply: Reply) -> Reply {
-        // Any load is legal too. Routers find items loud only in a busy cluster.
+    /// Any load is legal, and routers choose otherwise in a busy cluster.
+    pub fn add_load(&mut self, mut reply: Reply) -> Reply {
         if self.seems_busy {
             reply.load = 1000;
-        }
-        if let ReplyBody::Read { answers, .. } = &mut reply.body {
-            for answer in answers {
-                if let Answer::Value { copy: copy @ CopyOffer::None, .. }
-                | Answer::Framed { copy: copy @ CopyOffer::None, .. } = answer
-                    && self.should_inject(0.2)
-                {
-                    *copy = CopyOffer::Advised;
-                }
-            }
         }
         reply
     }
@@ -338,6 +350,23 @@ impl World {
             disk.sync(Writes { log: some(log), table: some(table) });
         }
         self.note_disks(server);
+        let host = &self.servers[server];
+        let has_only_cell = host.node.as_ref().is_some_and(|it| it.coordinator().is_none());
+        match has_only_cell && host.paused_until <= self.now {
+            true => self.step_server_if(server, |_, _| Ok(Turn::Brief)),
+            false => self.step_or_defer(server),
+        }
+    }
+
+    /// Syncs all that a server has written, though its disk is stalled.
+    pub fn sync_disk_fully(&mut self, server: usize) -> Checked {
+        self.servers[server]
+            .folder
+            .borrow()
+            .disks
+            .values()
+            .for_each(|it| _ = it.sync(it.unsynced()));
+        self.note_disks(server);
         self.step_or_defer(server)
     }
 
@@ -355,8 +384,9 @@ impl World {
         }
         self.note(format_args!("server {} -> server {to}: {message:?}", from.server));
         self.note_message_for_survival(from.server.0 as usize, to, &message);
+        self.note_message_for_roll(&message);
+        self.note_message_for_surge(from.server.0 as usize, to, &message);
         self.note_message_for_revivals(from.server.0 as usize, to, &message);
-        self.flushes.iter_mut().for_each(|it| it.silences.note_received(to, &message));
         let checks = self.random.random_bool(CHECKED_MESSAGE_SHARE);
         self.step_server_if(to, |node, now| match checks {
             true => node.receive_and_check(now, from, *message),
@@ -379,6 +409,9 @@ impl World {
         }
         let Some(what) = self.network.links[link].to_server.pop_front() else { return Ok(()) };
         self.note(format_args!("router {router} -> server {server}: {what:?}"));
+        if let (Some(recording), ToServer::Request(request)) = (&mut self.recording, &what) {
+            recording.requests.push(request.clone());
+        }
         // A router's handshake names the cluster's id.
         let cluster_id = self.servers[server].node.as_ref().map(|it| it.affiliation().cluster_id());
         let is_up = cluster_id == Some(self.checks.identity.founded());
@@ -398,9 +431,9 @@ impl World {
                 self.send_to_router(link, ToRouter::Closed);
                 Ok(())
             }
-            ToServer::Request(request) if !is_behind => {
-                self.step_server(server, |node, now| node.handle_request(now, connection, request))
-            }
+            ToServer::Request(request) if !is_behind => self.step_server_if(server, |node, now| {
+                Ok(node.receive_request(now, connection, request))
+            }),
             ToServer::Request(request) | ToServer::OldRequest(request) => self
                 .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
             ToServer::OverCutoff(heading) => {

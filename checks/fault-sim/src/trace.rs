@@ -7,8 +7,7 @@ impl World {
     /// Traces a server's replicas whenever their seats, terms or exclusions change.
     pub fn trace_replicas(&mut self, server: usize) {
         let Some(node) = self.servers[server].node.as_ref().filter(|_| self.trace) else { return };
-        let mut state =
-            format!("map {:?}", node.map().map(|map| (map.version, map.format_version.0)));
+        let mut state = format!("map {:?}", node.map().map(|map| (map.version, map.formats)));
         let mut logs = Vec::new();
         for (group, it) in replicas(node) {
             let (generation, holders) = (it.seats().generation, it.seats().servers.map(|id| id.0));

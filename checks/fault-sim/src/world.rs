@@ -20,12 +20,15 @@ use crate::ambushes::Ambushes;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
+use crate::daily::Daily;
 use crate::death::Death;
 use crate::flushes::{self, Flushes};
 use crate::foreign::ForeignServer;
+use crate::looks::Looks;
 use crate::network::{Network, Process};
 use crate::peer_ambushes::PeerAmbushes;
 use crate::races::{self, Races};
+use crate::rolling::Rolling;
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
@@ -117,6 +120,7 @@ pub(crate) enum Event {
     OperatorMove,
     OperatorBundle,
     OperatorOrder,
+    Roll,
     CancelDrain(CellId),
     Fault,
     SeatMoveFault,
@@ -155,13 +159,17 @@ pub(crate) struct World {
     has_bundles: bool,
     pub reads_items: bool,
     pub has_hot_keys: bool,
+    pub looks: Option<Looks>,
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub peer_ambushes: Option<PeerAmbushes>,
     pub stalls: Option<Stalls>,
     pub stamps: Stamps,
+    pub daily: Option<Daily>,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
+    pub rolling: Option<Rolling>,
+    pub recording: Option<crate::Recording>,
     pub is_injecting_founding_faults: bool,
     pub foreign_folders: Rc<crate::foreign::Folders>,
     pub foreign_server: Option<ForeignServer>,
@@ -185,8 +193,10 @@ impl World {
         if options.freezes {
             crate::freezes::plan(&mut scenario);
         }
+        let daily = options.daily.then(|| Daily::plan(&mut scenario, seed));
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
+        let rolling = options.rolling.then(|| Rolling::plan(&mut scenario, &mut random));
         let ambushes = options.ambushes.then(|| Ambushes::plan(&mut scenario));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
@@ -204,9 +214,12 @@ impl World {
         if options.siblings {
             crate::siblings::plan(&mut scenario);
         }
-        if options.bundles {
+        // Few copies would be made otherwise.
+        let has_bundles = options.bundles || seed % 5 < 2 && !options.daily;
+        if has_bundles {
             crate::bundles::plan(&mut scenario, seed);
         }
+        let looks = options.looks.then(|| Looks::plan(&mut scenario));
         let mut clients = Clients::new(seed, scenario.keys);
         let flushes =
             (workload == Workload::Flushes).then(|| Flushes::new(seed, &mut clients.keys));
@@ -238,19 +251,23 @@ impl World {
             has_full_servers: options.full_servers,
             seems_busy: seed % 8 == 5,
             ends_with_surge: options.surges
-                || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
+                || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide && !options.daily),
             has_reading_threads: options.reading_threads,
             has_freezes: options.freezes,
-            has_bundles: options.bundles,
+            has_bundles,
             reads_items: options.reads_items,
             has_hot_keys: options.hot_keys,
             has_siblings: options.siblings,
             ambushes,
+            looks,
             peer_ambushes: options.peers.then(PeerAmbushes::default),
             stalls: options.stalls.then(Stalls::default),
             stamps: Stamps::new(seed),
+            daily,
             death,
             wide,
+            rolling,
+            recording: None,
             is_injecting_founding_faults: false,
             foreign_folders: Rc::default(),
             foreign_server: None,
@@ -274,9 +291,14 @@ impl World {
         if self.has_bundles {
             self.schedule(self.now, Event::OperatorBundle);
         }
+        if self.rolling.is_some() {
+            self.schedule(self.now, Event::Roll);
+        }
         self.aim_death_at_any_instant();
         if self.wide.is_some() {
             self.play_plots()
+        } else if self.daily.is_some() {
+            self.play_daily_drill()
         } else {
             self.run_for(self.scenario.fault_phase)
         }
@@ -311,6 +333,7 @@ impl World {
         self.await_drains()?;
         self.await_quiescence()?;
         self.await_spread()?;
+        self.finish_roll()?;
         if self.commands.is_some() {
             return self.conclude_commands();
         }
@@ -333,7 +356,7 @@ impl World {
     }
 
     pub fn await_quiescence(&mut self) -> Checked {
-        let deadline = self.now + RECOVERY_PHASE_MAX;
+        let mut deadline = self.now + RECOVERY_PHASE_MAX;
         loop {
             self.run_for(130 * MILLISECOND)?;
             self.empty_servers_left_behind();
@@ -341,6 +364,7 @@ impl World {
                 None => return Ok(()),
                 Some(_) if self.has_revival() => return Ok(()),
                 Some(_) if self.now <= deadline => {}
+                Some(_) if self.make_room_for_mend()? => deadline = self.now + RECOVERY_PHASE_MAX,
                 Some(why) => return Err(Violation::new(Promise::Rest, why)),
             }
         }
@@ -412,12 +436,14 @@ impl World {
             Event::OperatorMove => self.order_move()?,
             Event::OperatorBundle => self.order_bundle()?,
             Event::OperatorOrder => self.order_change()?,
+            Event::Roll => self.roll()?,
             Event::Fault => self.inject_fault()?,
         }
         let mean_gap = match event {
             Event::Operation => self.scenario.operation_gap,
             Event::OperatorMove => self.scenario.move_gap,
             Event::OperatorBundle => crate::bundles::ORDER_GAP,
+            Event::Roll => crate::rolling::STEP_GAP,
             Event::Fault => self.scenario.fault_gap,
             _ => self.scenario.fault_phase / 6,
         };

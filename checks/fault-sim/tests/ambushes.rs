@@ -32,7 +32,7 @@ fn no_copy_is_old_when_holders_and_their_grantors_are_ambushed() {
         "cell: a list had another page",
         "bundles: answered from a copy",
         "holder: a copy was granted again by its version",
-        "router: a copy's session had been fenced",
+        "holder: its session had been fenced",
     ];
     check(100, usual(), &probes);
 }
@@ -41,7 +41,7 @@ fn no_copy_is_old_when_holders_and_their_grantors_are_ambushed() {
 #[ignore = "long"]
 fn nor_has_one_expired_or_a_part_of_a_transaction() {
     for workload in [Workload::Commands, Workload::Transactions] {
-        check(40, Options { workload, ..usual() }, &["router: a copy's session had been fenced"]);
+        check(40, Options { workload, ..usual() }, &["holder: its session had been fenced"]);
     }
 }
 
@@ -52,6 +52,7 @@ fn nor_is_one_old_when_a_holders_peers_are_ambushed() {
         "cell: a holder's peers had fenced it",
         "cell: a holder's process had ended",
         "cell: a session was banned",
+        "router: a witness spoke for copies",
         "bundles: a peer was silent to this server too",
         "bundles: a silent peer was no longer named",
         "bundles: a copy's owner hadn't logged the peer that vouched",
@@ -74,8 +75,6 @@ fn a_planted_bug_in_any_rule_for_copies_is_caught() {
         Bug::GrantWhileChanging,
         Bug::ForgetHolders,
         Bug::ListUndoesGrant,
-        Bug::DismissWithoutFence,
-        Bug::HideUnappliedFence,
         Bug::ForgetPush,
         Bug::TakeLatePush,
         Bug::TakePushOfEndedSession,
@@ -92,7 +91,9 @@ fn so_is_one_in_any_rule_for_peers() {
     for bug in [
         Bug::IgnorePeersFence,
         Bug::FenceMissesPeer,
+        Bug::DismissWithoutFence,
         Bug::CountUnnamedPeer,
+        Bug::CountUnnamedWitness,
         Bug::CountPeerBeforeLogged,
         Bug::BanWithoutRouters,
         Bug::IgnoreBan,
@@ -104,6 +105,15 @@ fn so_is_one_in_any_rule_for_peers() {
 #[cfg(debug_assertions)]
 fn assert_caught(options: Options) {
     const SEEDS: u64 = 1000;
-    let found = run_all(0..SEEDS, threads(), Options { stop_at_first: true, ..options }).violations;
-    assert!(found.values().any(|it| it.promise == Promise::Latest), "{:?}: {found:?}", options.bug);
+    let mut first = 0;
+    // A planted bug may break another promise in an earlier seed.
+    loop {
+        let until_one = Options { stop_at_first: true, ..options };
+        let found = run_all(first..SEEDS, threads(), until_one).violations;
+        if found.values().any(|it| it.promise == Promise::Latest) {
+            return;
+        }
+        let Some(seed) = found.keys().min() else { panic!("{:?} wasn't caught", options.bug) };
+        first = seed + 1;
+    }
 }

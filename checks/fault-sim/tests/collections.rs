@@ -43,15 +43,16 @@ fn with_bundles(workload: Workload) -> Options {
 #[ignore = "long"]
 fn copies_answer_commands_on_every_type_as_their_owners_would() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let hashes = ["bundles: a hash or a set was lent", "router: a command ran on its own copy"];
-    let lists = ["bundles: a list or a sorted set was lent", "cell: an item was stored in pages"];
+    let hashes = ["bundles: a hash or a set was lent"].as_slice();
+    let lists = ["bundles: a list or a sorted set was lent", "cell: an item was stored in pages"]
+        .as_slice();
     for (options, probes) in [
         (Options { evicts: true, ..with_bundles(Workload::Commands) }, hashes),
         (Options { reading_threads: true, ..with_bundles(Workload::Collections) }, lists),
     ] {
         let tally = run_all(0..60, threads, options);
         assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
-        for probe in probes {
+        for &probe in probes {
             let has_run = tally.probes.contains_key(probe);
             assert!(has_run || !cfg!(debug_assertions), "never ran: {probe}");
         }

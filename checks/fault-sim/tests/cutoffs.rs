@@ -19,3 +19,12 @@ fn cutoffs_change_no_answer_beside_faults_or_in_a_surge() {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
     }
 }
+
+#[test]
+#[ignore = "it fails by bug 540"]
+fn each_router_gets_half_of_an_even_share_of_a_surge() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let tally = run_all(0..40, threads, Options { surges: true, ..Options::default() });
+    assert!(tally.probes.contains_key("sim: a surge was survived"));
+    assert_eq!(tally.probes.get("sim: a router got under half of an even share of a surge"), None);
+}

@@ -80,6 +80,7 @@ mod planted_bugs {
             assert_caught(Workload::Flushes, PLAIN, bug, "a write was left in part");
         }
         assert_caught(Workload::Flushes, GROWING, AskForHoldsOnce, "a write was left in part");
+        assert_caught(Workload::Flushes, AWAY, GiveUpHoldUnasked, "a write was left in part");
     }
 
     #[test]

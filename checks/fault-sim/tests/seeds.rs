@@ -54,8 +54,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a follower sent a reader to the leader",
         "cell: a copy was revoked",
         "cell: a copy was refilled",
-        "router: a read waited for a refill",
-        "router: a read waited for several refills",
         "cell: a change waited for a revocation",
         "cell: revocations went out in a batch",
         "cell: a session was fenced",
@@ -228,19 +226,30 @@ fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it
     }
 }
 
-/// A few of these seeds meet bug 518, so a seed counts only if it is clean without the planted bug.
+fn tails() -> Options {
+    Options { wide: true, recoveries: true, tails: true, ..Options::default() }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_release_that_only_a_salvaged_disk_has_loses_nothing() {
+    let tally = run(RECOVERY_SEEDS, tails());
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    assert!(tally.probes.contains_key("cell: took a move back") || !cfg!(debug_assertions));
+}
+
 #[test]
 #[cfg(debug_assertions)]
 #[ignore = "long"]
-fn trust_in_a_release_that_only_a_salvaged_disk_has_is_caught() {
-    let sound = Options { wide: true, recoveries: true, tails: true, ..Options::default() };
-    let planted = Options { bug: Some(Bug::TrustSalvagedRelease), ..sound };
-    let is_mended = |&seed: &u64| {
-        let tally = run_all(seed..seed + 1, 1, sound);
-        tally.violations.is_empty() && tally.probes.contains_key("cell: took a move back")
-    };
-    let mut batches = (0..RECOVERY_SEEDS).step_by(32).map(|it| it..it + 32);
-    assert!(batches.any(|it| run_all(it, threads(), planted).violations.keys().any(is_mended)));
+fn trusting_such_a_release_or_dropping_its_values_is_caught() {
+    for bug in [Bug::TrustSalvagedRelease, Bug::DropSalvagedRelease] {
+        let planted = Options { bug: Some(bug), ..tails() };
+        let mut batches = (0..RECOVERY_SEEDS).step_by(32).map(|it| it..it + 32);
+        assert!(
+            batches.any(|it| !run_all(it, threads(), planted).violations.is_empty()),
+            "{bug:?}"
+        );
+    }
 }
 
 #[test]
@@ -266,7 +275,6 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
             "sim: a router froze",
             "sim: a server and a router froze",
             "sim: many froze together",
-            "router: a copy wasn't confirmed",
         ];
         for probe in probes.into_iter().chain(bundles.then_some("sim: a holder froze with copies"))
         {
@@ -363,7 +371,6 @@ fn every_planted_bug_is_caught() {
                 | Bug::TrustOneCell
                 | Bug::StandBelowFloor
                 | Bug::RecoverPastRouters
-                | Bug::UseUnconfirmedCopy
         );
         let broken: &[Promise] = match bug {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
@@ -374,7 +381,6 @@ fn every_planted_bug_is_caught() {
             | Bug::VouchWithoutPending
             | Bug::ForgetOwnAcknowledgement
             | Bug::ReaderUsesEarlierCheck
-            | Bug::UseUnconfirmedCopy
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
             | Bug::VouchForShorterLog
@@ -383,7 +389,7 @@ fn every_planted_bug_is_caught() {
             | Bug::BundleKeepsRevoked
             | Bug::ForgetRefill
             | Bug::SkipRevocation => &[Promise::Latest],
-            Bug::SpareDueTurn => &[Promise::Invariants],
+            Bug::SpareDueTurn | Bug::EndTurnTooSoon => &[Promise::Invariants],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             // A lost write shows at whichever of these comes first.
@@ -409,15 +415,20 @@ fn every_planted_bug_is_caught() {
             | Bug::TakeEarlierClock
             | Bug::TakeLaterClock
             | Bug::SharpenLateAnswer
-            | Bug::MixCopies
             | Bug::MixBundledCopies
             | Bug::ForgetDelete
             | Bug::OutdoWithoutWriting
             | Bug::IgnoreReadLock => continue,
+            // These cost only answers. `stamps::` in the node's tests catches them.
+            Bug::YieldForUsualWait | Bug::GiveUpWhenPassed | Bug::KeepPlainWriteInLine => continue,
+            // `fence_storms` catches it. It only costs time.
+            Bug::TrustSilenceBehindQueue => continue,
             // `stamps.rs` catches these, or `stamps::` in the tests of the node and of the cell.
             Bug::CompareCounters
             | Bug::StampBeforeQuorum
             | Bug::StampWithoutConfirming
+            | Bug::ReleaseBeforeIssue
+            | Bug::CollectForSentRequest
             | Bug::TakeLateStamp
             | Bug::StampInheritedEntries
             | Bug::ApplyBeforeLeader
@@ -442,14 +453,15 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetHolders
             | Bug::ListUndoesGrant
             | Bug::DismissWithoutFence
-            | Bug::HideUnappliedFence
             | Bug::ExpireWithoutRevoking => continue,
-            // `ambushes.rs` catches these, and `vouching::` in the node's tests the last five.
+            // `ambushes.rs` catches these, and `vouching::` in the node's tests the last six.
             Bug::IgnorePeersFence
             | Bug::FenceMissesPeer
             | Bug::CountUnnamedPeer
+            | Bug::CountUnnamedWitness
             | Bug::CountPeerBeforeLogged
             | Bug::IgnoreBan
+            | Bug::IgnoreWitnessFence
             | Bug::TakeMisnamedGrant
             | Bug::AnswerForOtherFolder
             | Bug::IgnorePeersClock
@@ -462,6 +474,35 @@ fn every_planted_bug_is_caught() {
             | Bug::TakePageForList
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
+            // `rolling.rs` catches these.
+            Bug::SendEarly
+            | Bug::ApplyByProgram
+            | Bug::RaiseFolderAtStart
+            | Bug::ActivateEarly
+            | Bug::AdmitBesideFailure
+            | Bug::CharterByProgram => continue,
+            // `daily.rs` catches these, and `write_offs::` and `other_maps::` in the node's tests the last four.
+            Bug::KeepLeadFromFirstSeat
+            | Bug::ReturnLeadWithoutRest
+            | Bug::HandOverWithoutLedger
+            | Bug::StopWithBundles
+            | Bug::KeepPeersBundles
+            | Bug::KeepSlowServer
+            | Bug::ReplaceBesideSlowPeers
+            | Bug::TakeFullForSlow
+            | Bug::ReplaceIntoCrowdedDomain
+            | Bug::AwaitEveryCell
+            | Bug::RecoverFromSparedCells
+            | Bug::SpareBesideDrainedCells
+            | Bug::AnswerRollCallAsNewHolder
+            | Bug::CountOnNewcomers => continue,
+            // `looks.rs` catches these.
+            Bug::JoinEarlierLook
+            | Bug::TakeOtherLook
+            | Bug::LookWithoutCheck
+            | Bug::TakeAnyVersionForSame
+            | Bug::MixLooks
+            | Bug::JoinLookWithLaterItems => continue,
             // `collections.rs` catches these.
             Bug::LendTimeToLive | Bug::LendLatestForPast => continue,
             // No run's script has two keys. `attempt::` in the tests of scripts catches these.
@@ -496,11 +537,15 @@ fn every_planted_bug_is_caught() {
             | Bug::HoldBesideShares
             | Bug::IgnoreDecidingMark
             | Bug::AskForHoldsOnce
-            | Bug::WriteUnderOldHold => continue,
-            // `flushes::` in the node's tests catches this.
-            Bug::UndecidedBesideMark => continue,
-            // `salvaged_tails::` in the node's tests catches these, and a test above the second.
-            Bug::CompareSalvagedEpochs | Bug::TrustSalvagedRelease => continue,
+            | Bug::WriteUnderOldHold
+            | Bug::GiveUpHoldUnasked => continue,
+            // `salvaged_tails::` in the node's tests catches these, and a test above the last two.
+            Bug::CompareSalvagedEpochs
+            | Bug::ForgetAdoptions
+            | Bug::TrustSalvagedRelease
+            | Bug::DropSalvagedRelease => continue,
+            // `commits::stamps::` in the node's tests catches the first, and `unseen_rollbacks::` the second.
+            Bug::TakeDeposedStamps | Bug::RollCallOmitsCounter => continue,
             // `many_clocks::` in the node's tests catches this.
             Bug::StayCalm => continue,
             // `backups::` in the node's tests catches these.
@@ -517,9 +562,13 @@ fn every_planted_bug_is_caught() {
             | Bug::SwapOvertakenItem
             | Bug::WatchMissesAbsentKey
             | Bug::ForgetPassingKey => &[Promise::Latest],
-            Bug::AdmitEverything => &[Promise::Overload],
-            // A few routers' limits get through a surge without these. `cutoffs::` and `windows::` in the router's tests catch them.
-            Bug::NeverLowerCutoff | Bug::RankNeverAges => continue,
+            Bug::AdmitEverything
+            | Bug::NeverLowerCutoff
+            | Bug::NeverRaiseCutoff
+            | Bug::RankNeverAges
+            | Bug::ReadsPayForCommits
+            | Bug::FullCellTakesAllRoom
+            | Bug::OverlookSharedQueue => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::BundleBeyondCapacity => &[Promise::Capacity],
             Bug::AnswerAnyHistory => &[Promise::Latest],
@@ -572,10 +621,17 @@ fn every_planted_bug_is_caught() {
         };
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
+            rolling: false,
             evicts: false,
             workload,
             reading_threads,
-            bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),
+            bundles: matches!(
+                bug,
+                Bug::BundleKeepsRevoked
+                    | Bug::BundleBeyondCapacity
+                    | Bug::ForgetRefill
+                    | Bug::SkipRevocation
+            ),
             freezes,
             siblings: false,
             reads_items: false,
@@ -585,6 +641,7 @@ fn every_planted_bug_is_caught() {
                 bug,
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause
             ),
+            daily: false,
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug)
                 || matches!(bug, Bug::WitnessWithoutBond | Bug::WitnessForDeposedLeader)
@@ -592,9 +649,10 @@ fn every_planted_bug_is_caught() {
             recoveries: RECOVERY_BUGS.contains(&bug),
             tails: false,
             wakings: bug == Bug::StandBelowFloor,
-            surges: bug == Bug::AdmitEverything,
+            surges: broken == [Promise::Overload],
             full_servers: false,
             hot_keys: false,
+            looks: false,
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

@@ -23,6 +23,7 @@ fn queries_as_of_a_stamp_are_snapshots_and_no_stamp_contradicts_real_time() {
         "sim: stamps were compared with real time",
         "stamps: an earlier version was found",
         "stamps: a request was given up",
+        "stamps: a collector merged requests",
         "stamps: entries went without, since no counter answered",
     ];
     let expiries = Options { workload: Workload::Expiries, reading_threads: true, ..usual() };
@@ -44,6 +45,8 @@ fn planted_bugs_in_stamps_are_caught() {
         Bug::CompareCounters,
         Bug::StampBeforeQuorum,
         Bug::StampWithoutConfirming,
+        Bug::ReleaseBeforeIssue,
+        Bug::CollectForSentRequest,
         Bug::TakeLateStamp,
         Bug::StampInheritedEntries,
         Bug::ApplyBeforeLeader,

@@ -62,7 +62,6 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         Bug::MixOwnersAnswers,
         Bug::JudgeByLaterNews,
         Bug::OrderByOwnStart,
-        Bug::MixCopies,
         Bug::MixBundledCopies,
         Bug::ForgetDelete,
         Bug::ReadPastLock,

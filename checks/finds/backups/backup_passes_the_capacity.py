@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""During a backup, a server holds nearly twice its capacity in values. The brief forbids that (B7).
+"""During a backup, a server holds nearly twice its capacity in values. Promise B7 forbids that.
 
 One cell of 8 MB holds 7 MB of random values. While `backup --run` holds its instant, each is overwritten. The bug
 shows if the cell then gives out both all the old values and all the new ones. A refused write, or a failed backup,

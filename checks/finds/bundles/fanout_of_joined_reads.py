@@ -34,7 +34,7 @@ def observe(data_ports, client, commands):
 
 
 def test():
-    cluster = Cluster(SERVERS, server_options=["--placement", "hash"], gateway_options=["--copies", "0"])
+    cluster = Cluster(SERVERS, server_options=["--placement", "hash"])
     client, data_ports = cluster.client(), set(map(cluster.data_port, range(SERVERS)))
     keys = [names[0] for names in keys_by_cell(client, "product:").values()]
     assert client("MSET", *(word for key in keys for word in (key, "1"))) == "OK"

@@ -13,7 +13,7 @@ BUDGET = 5
 
 
 def test():
-    up = huddle_up(24, "--copies", 0, "--gateways", 1)
+    up = huddle_up(24, "--gateways", 1)
     client = connect(6400, 20)
     groups = [[f"page{group}:{at}" for at in range(40)] for group in range(400)]
     for keys in groups:

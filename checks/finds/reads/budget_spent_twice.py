@@ -25,7 +25,7 @@ def keys_of(client, cell, count, prefix="k"):
 
 
 def test():
-    up = huddle_up(9, "--placement", "hash", "--move-budget", BUDGET, "--copies", 0, "--gateways", 1)
+    up = huddle_up(9, "--placement", "hash", "--move-budget", BUDGET, "--gateways", 1)
     client = connect(6400, 20)
     keys = keys_of(client, 2, 4300)
     client("MSET", *(word for key in keys for word in (key, "value")))

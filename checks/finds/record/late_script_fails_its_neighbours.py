@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Scripts that set no expiry fail beside one on the same keys that can't commit within its own key's life.
 
-With `--control` that life is a minute.
+With `--many`, 100 clients call that one. With `--control` that life is a minute.
 """
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,6 +18,7 @@ return redis.call('INCR', KEYS[2])
 """
 PLAIN = "return redis.call('INCR', KEYS[2])"
 SECONDS = 8
+LATE_CLIENTS = 100 if "--many" in sys.argv else 1
 
 
 def keep_calling(script):
@@ -29,8 +31,8 @@ def keep_calling(script):
 def check():
     huddle_up(6)
     until("the cluster serves", lambda: connect(6400)("DEL", *range(40)) == 0)
-    with ThreadPoolExecutor(5) as pool:
-        _late, *plain = pool.map(keep_calling, [LATE, *[PLAIN] * 4])
+    with ThreadPoolExecutor(LATE_CLIENTS + 4) as pool:
+        plain = list(pool.map(keep_calling, [LATE] * LATE_CLIENTS + [PLAIN] * 4))[LATE_CLIENTS:]
     replies = [it for own in plain for it in own]
     failures = [it for it in replies if not isinstance(it, int)]
     return failures and f"{len(failures)} of {len(replies)} plain calls failed, as with {failures[0]}"

@@ -42,20 +42,41 @@ fn survives_a_round_trip<M: Message>(message: M) {
 /// The frames that a connection yields must be the stream's, in order.
 fn is_cut_into_frames(stream: &[u8]) -> bool {
     let mut reader = Connection::new(Cursor::new(stream.to_vec()), tokio::io::sink()).reader;
-    let (mut context, mut joined) = (Context::from_waker(Waker::noop()), Vec::new());
+    let (mut context, mut frames) = (Context::from_waker(Waker::noop()), Vec::new());
     loop {
         let Poll::Ready(result) = reader.poll_frame(&mut context) else { panic!("it hangs") };
         let Ok(frame) = result else { break };
-        joined.extend((frame.len() as u32).to_le_bytes());
-        joined.extend(frame);
+        frames.push(frame.to_vec());
     }
-    assert!(stream.starts_with(&joined));
-    joined == stream
+    let (expected, is_whole) = frames_of(stream);
+    assert_eq!(frames, expected);
+    is_whole
+}
+
+/// Also says whether nothing is left over. Whole frames may come between the pieces of a long one.
+fn frames_of(mut stream: &[u8]) -> (Vec<Vec<u8>>, bool) {
+    const PIECE: u32 = 1 << 31;
+    const LAST_PIECE: u32 = 1 << 30;
+    let (mut frames, mut pieces) = (Vec::new(), Vec::new());
+    while let Some((&header, rest)) = stream.split_first_chunk() {
+        let header = u32::from_le_bytes(header);
+        let flags = if header & PIECE == 0 { 0 } else { header & (PIECE | LAST_PIECE) };
+        let Some((body, rest)) = rest.split_at_checked((header ^ flags) as usize) else { break };
+        match flags {
+            0 => frames.push(body.to_vec()),
+            PIECE if body.is_empty() => break,
+            PIECE => pieces.extend(body),
+            _ => frames.push([&std::mem::take(&mut pieces), body].concat()),
+        }
+        stream = rest;
+    }
+    (frames, stream.is_empty() && pieces.is_empty())
 }
 
 #[test]
 fn the_target_accepts_messages_and_refuses_junk() {
     assert!(check(&[&[2], &Control::GetMap { known_version: 7 }.to_bytes()[..]].concat()));
     assert!(check(&[6, 1, 0, 0, 0, 9]));
+    assert!(check(&[6, 1, 0, 0, 128, 7, 1, 0, 0, 0, 9, 1, 0, 0, 192, 8]));
     assert!((0..7).all(|kind| !check(&[kind, 255, 255])));
 }

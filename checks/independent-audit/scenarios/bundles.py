@@ -1,4 +1,4 @@
-"""Scenarios in which servers hold bundles of the shared keys. Gateways keep no copies, so that holders get those reads."""
+"""Scenarios in which servers hold bundles of the shared keys."""
 
 import contextlib
 import threading
@@ -16,7 +16,7 @@ from scenarios.leases import stale_reads
 
 
 def start(run, *arguments):
-    run.start("--servers", 12, "--copies", 0, *arguments, copies=0)
+    run.start("--servers", 12, *arguments)
     run.keep_bundled([SHARED])
 
 
@@ -67,7 +67,9 @@ def failing_holders(run):
 
     with bundles_in_use(run), beside(run, sharer, sharer):
         time.sleep(10)
-        run.inflict_all([kill_holder, pause_holder, isolate_holder, faults.kill_leader, cuts.isolate_leader, cuts.lossy])
+        run.inflict_all(
+            [kill_holder, pause_holder, isolate_holder, faults.kill_leader, cuts.isolate_leader, cuts.lossy]
+        )
 
 
 def write_past_holder(run, stops_clock):
@@ -122,7 +124,7 @@ class BundleObserver(CopyObserver):
 
 def fanout_with_bundles(run):
     """Fan-out is counted from a capture, while holders answer some or all of each query. No faults."""
-    run.start("--servers", 12, "--copies", 0, copies=0)
+    run.start("--servers", 12)
     observer = BundleObserver(run.cluster, run.folder, cells=4)
     with bundles_in_use(run):
         time.sleep(40)

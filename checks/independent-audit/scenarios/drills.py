@@ -31,7 +31,7 @@ class Drill:
     """A small cluster with little other load. Its client writes through one gateway, and reads through another."""
 
     def __init__(self, run, *arguments):
-        run.start("--servers", 3 * CELLS, "--server-arg=--replace-after=0", *arguments, threads=2, copies=None)
+        run.start("--servers", 3 * CELLS, "--server-arg=--replace-after=0", *arguments, threads=2)
         self.run, self.cluster, self.client = run, run.cluster, Client(run.record, "drill")
         self.reading, self.writing = run.cluster.gateways[1:]
 
@@ -120,7 +120,7 @@ def drill_follower_reads(run, only_leader=False):
 
     The news of the commit is delayed, and the read is not.
     """
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
@@ -139,7 +139,7 @@ def drill_late_leader(run):
 
 def drill_follower_races(run):
     """The same without a delay, thousands of times. A read then overtakes the news only by chance."""
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
@@ -150,7 +150,7 @@ def drill_follower_races(run):
 
 def drill_stranded(run):
     """A follower, or a leader, is cut off from its cell. Its key is written, and it is asked for that key at once."""
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for seat in [1] * ROUNDS + [0]:
@@ -162,39 +162,31 @@ def drill_stranded(run):
         drill.mended()
 
 
-def drill_stale_copy(run, cut=cuts.cut):
-    """A gateway that has a copy is cut off. The key is written, and that gateway is asked for it at once."""
-    drill = Drill(run)
+def drill_unrevoked_copy(run):
+    """A server that has a copy gets no revocations. The key is written, and read from that server at once."""
+    drill = Drill(run, "--placement", "hash")
     drill.start_load()
-    shared, sets = "drill:shared", [[f"drill:{first}:{n}" for n in range(8)] for first in range(12)]
-    for number, keys in enumerate(sets):
-        write_all(run, drill.client, [shared, *keys], 40)
-        insist(drill.client, drill.writing.address, "HUDDLE.MOVE", number % CELLS, *keys)
-    insist(drill.client, drill.writing.address, "HUDDLE.ADMIN", "PAUSE")
+    keys, own = drill.keys_by_cell()[:2]
+    owners, holder = drill.cluster.cells()[0], drill.cluster.cells()[1][1]
 
-    def sharer(client, _gateway, rng):
-        client.call(drill.reading.address, "MGET", shared, *rng.choice(sets))
-        time.sleep(0.005)
-
-    def has_copy():
-        return "reply" in drill.read(shared) and drill.client.call(drill.reading.address, "HUDDLE.LAST")["reply"] == 0
+    def is_lent():
+        before = holder.metric("huddle_server_bundle_hits_total")
+        insist(drill.client, drill.writing.address, "HUDDLE.BUNDLE", drill.cluster.servers.index(holder), *keys, *own)
+        for _ in range(20):
+            drill.client.call(drill.reading.address, "MGET", *keys, *own)
+        return holder.metric("huddle_server_bundle_hits_total") > before
 
     def renew_copy():
         """The connection for revocations can be silent for seconds. Only if it is used is it marked, and so cut."""
-        drill.write_surely(shared)
-        run.expect("copies were really in use", wait_for(has_copy, WAIT_SECONDS), "no copy was granted")
+        drill.write_surely(keys[0])
+        run.expect("copies were really in use", wait_for(is_lent, WAIT_SECONDS), "no copy was granted")
 
-    with beside(run, sharer, sharer):
-        for _ in range(ROUNDS):
-            with severed(cut([drill.reading], run.cluster.servers), while_marking=renew_copy):
-                drill.write_surely(shared)
-                drill.read(shared)
-            drill.mended()
-
-
-def drill_unrevoked_copy(run):
-    """The same, but only revocations are cut off. The gateway's pings are still answered."""
-    drill_stale_copy(run, cut=cuts.feeds)
+    for _ in range(ROUNDS):
+        with severed(cuts.cut(owners, [holder]), while_marking=renew_copy):
+            drill.write_surely(keys[0])
+            for _ in range(5):
+                drill.client.call(drill.reading.address, "MGET", *keys, *own)
+        drill.mended()
 
 
 def drill_moves(run):
@@ -264,7 +256,7 @@ def cut_off(cluster, servers):
 
 def drill_two_down(run, ways=(killed,)):
     """Two servers of a cell are killed. A read must fail, and name exactly that cell's keys."""
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run)
     drill.start_load()
     insist(drill.client, drill.writing.address, "HUDDLE.ADMIN", "PAUSE")
     lost, reachable = drill.keys_by_cell()
@@ -287,7 +279,7 @@ def drill_two_silent(run):
 
 def drill_one_down(run):
     """A leader is killed, frozen or cut off. Its cell must take a write and answer a read without it."""
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run)
     drill.start_load()
     insist(drill.client, drill.writing.address, "HUDDLE.ADMIN", "PAUSE")
     key = drill.keys_by_cell()[0][0]
@@ -343,7 +335,7 @@ def drill_lost_replies(run):
 
 
 ALL = [
-    drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_stale_copy, drill_moves,
+    drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_moves,
     drill_lost_replies, drill_old_disk, drill_unsynced, drill_one_down, drill_two_down, drill_two_silent,
     drill_capacity, drill_scans, drill_late_leader, drill_unrevoked_copy,
 ]  # fmt: skip

@@ -3,8 +3,8 @@
 import time
 
 import faults
-from expectations import READ_LIMIT, check_pipelines, copies_in_use
-from observer import CopyObserver, Observer, PipelineObserver
+from expectations import READ_LIMIT, check_pipelines
+from observer import Observer, PipelineObserver
 
 
 def fanout(run):
@@ -18,16 +18,6 @@ def fanout(run):
     finally:
         run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
         run.counts.update(observer.counts)
-
-
-def fanout_with_copies(run):
-    """Fan-out is counted from a capture, while copies answer some or all of each query. No faults."""
-    run.start("--servers", 12)
-    observer = CopyObserver(run.cluster, run.folder, cells=4)
-    with copies_in_use(run):
-        time.sleep(40)
-        run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
-    run.counts.update(observer.counts)
 
 
 def cold_gateways(run):
@@ -66,4 +56,4 @@ def fanout_of_pipelines(run):
         run.counts.update(observer.counts)
 
 
-ALL = [fanout_of_pipelines, fanout, fanout_with_copies, cold_gateways]
+ALL = [fanout_of_pipelines, fanout, cold_gateways]

@@ -25,7 +25,9 @@ def peak_memory(process):
 @functools.cache
 def template(count, size):
     """Encoded once: encoding each command would make the clients slower than the cluster."""
-    return encode([["MSET", *[word for n in range(count) for word in (f"@@:{size}:{n}", "#" * 16 + "v" * (size - 16))]]])
+    return encode(
+        [["MSET", *[word for n in range(count) for word in (f"@@:{size}:{n}", "#" * 16 + "v" * (size - 16))]]]
+    )
 
 
 def send_mset(gateway, owner, token, count, size):
@@ -79,7 +81,7 @@ def flooder_of(run, number):
 
 
 def start(run):
-    run.start("--servers", 6, "--server-arg=--replace-after=0", threads=2, copies=None)
+    run.start("--servers", 6, "--server-arg=--replace-after=0", threads=2)
     run.start_load("--clients", "2", "--cells", "2", "--pipeliners", "1", "--write-once", "0.02", census=False)
     return beside(run, *[flooder_of(run, number) for number in range(FLOODERS)], client_type=Session)
 

@@ -15,7 +15,7 @@ DEADLINE_SECONDS = 3
 
 def script_turns(run, gateways=10, loops=LOOPS):
     """Ten gateways run slow scripts on one key, with no fault. No plain write fails, and nobody is elected."""
-    run.start("--servers", 6, threads=1, copies=None)
+    run.start("--servers", 6, threads=1)
     run.start_load("--clients", "1", "--cells", "2", "--think", "0.1", census=False)
     add_gateways(run, gateways)
     before, increments = terms(run), []

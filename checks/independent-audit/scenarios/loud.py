@@ -1,4 +1,4 @@
-"""Scenarios in which loud sets and hot keys are read hard, from copies and bundles, and are written too."""
+"""Scenarios in which loud sets and hot keys are read hard, from bundles, and are written too."""
 
 import contextlib
 import json
@@ -18,7 +18,6 @@ from scenarios.threads import freeze, threads_of
 SETS = [[f"fan:0:set:{first}:{n}" for n in range(20)] for first in range(26)]
 LOUD, HOT = SETS[:2], [f"fan:0:hot:{n}" for n in range(6)]
 WRITTEN, RIVALLED = HOT[2:] + LOUD[0][:8] + LOUD[1][:4], HOT[:2] + LOUD[0][8:10]
-COPIES = "huddle_copy_hits_total", "huddle_copies_revoked_total"
 BUNDLES = "huddle_bundle_hits_total"
 SET_BY_SCRIPT = "return redis.call('set', KEYS[1], ARGV[1])"
 
@@ -93,11 +92,9 @@ def loudness(run, *bench_arguments, is_scripted=True, query=query):
 
 def start(run, *arguments, bundled=False):
     """Gateways have three threads, and all servers share two cores."""
-    run.start("--servers", 12, "--server-arg=--replace-after=0", *arguments, threads=1, copies=None)
+    run.start("--servers", 12, "--server-arg=--replace-after=0", *arguments, threads=1)
     for gateway in run.cluster.gateways:
         gateway.command[gateway.command.index("--threads") + 1] = "3"
-    if bundled and "--copies" not in arguments:
-        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the bundles' place
     run.inflict(lambda cluster, _: faults.restart(cluster.gateways, 0))
     first = run.rng.randrange(64)
     pin(run.cluster.servers, [first, first + 1])
@@ -107,7 +104,7 @@ def start(run, *arguments, bundled=False):
 
 
 def freeze_gateway_thread(cluster, rng):
-    """Its other threads go on answering from the copies that they share."""
+    """Its other threads go on answering."""
     for thread in rng.sample(list(threads_of(rng.choice(cluster.gateways[:2]))), 3):
         freeze(1, 1.2, [thread])
 
@@ -153,12 +150,14 @@ FAULTS = [
 def loud_sets(run, *arguments):
     """With default options, holders, leaders and followers fail while copies are taken and rewritten."""
     start(run, *arguments)
-    # Nothing is loud in an idle cluster, so readers without copies keep the servers' two cores busy.
-    burden = noise(run, SETS[2:], run.cluster.gateways[:1], "--direct", "--copies", 0, "--clients", 16)
-    with counting(run, run.cluster.gateways, *COPIES, at_least=100), burden, loudness(run, query=loud_query):
+    # Nothing is loud in an idle cluster, so other readers keep the servers' two cores busy.
+    burden = noise(run, SETS[2:], run.cluster.gateways[:1], "--direct", "--clients", 16)
+    with counting(run, run.cluster.gateways, BUNDLES, at_least=100), burden, loudness(run, query=loud_query):
         cells = run.cluster.status()["cells"]
         run.counts["mean cell, per cent"] = busy = round(100 * sum(it["utilization"] or 0 for it in cells) / len(cells))
-        run.counts["copies before the faults"] = held = run.cluster.gateways[0].metric("huddle_copies")
+        run.counts["copies before the faults"] = held = sum(
+            it.metric("huddle_server_bundle_copies") for it in run.cluster.servers
+        )
         run.expect("a loud set was really copied", held > len(HOT), f"{held} copies, with cells {busy}% busy")
         run.inflict_all(FAULTS)
 
@@ -201,16 +200,16 @@ def loud_crowd(run):
     """The same with default options and 70 more routers, so that relays and bundles start by themselves."""
     start(run, "--read-limit", 3000)
     crowd = "--direct", "--clients", 70, "--rate", 1500
-    with counting(run, run.cluster.gateways, *COPIES, BUNDLES), loudness(run):
+    with counting(run, run.cluster.gateways, BUNDLES), loudness(run):
         with noise(run, [query(run.rng) for _ in range(2000)], run.cluster.gateways[:1], *crowd):
             time.sleep(10)
             run.inflict_all(FAULTS + [on_a_holder] * 4)
 
 
 def paused_holder(run):
-    """While a gateway with copies is paused, its keys are written, and must be the only ones that wait."""
+    """While a server with copies is paused, its keys are written, and must be the only ones that wait."""
     start(run, "--read-limit", 3000)
-    holder, other = run.cluster.gateways[1], run.cluster.gateways[2].address
+    reader, other = run.cluster.gateways[1], run.cluster.gateways[2].address
     client, waits = Client(run.record, "timer"), []
 
     def bystander(client, _gateway, _rng):
@@ -219,14 +218,16 @@ def paused_holder(run):
         time.sleep(0.01)
 
     write_all(run, client, sum(SETS, HOT), 200)
-    with noise(run, [query(run.rng) for _ in range(2000)], [holder], "--rate", 1500), beside(run, bystander, bystander):
+    with noise(run, [query(run.rng) for _ in range(2000)], [reader], "--rate", 1500), beside(run, bystander, bystander):
         for _ in range(4):
+            holder = run.rng.choice(run.cluster.cells())[1]
+            run.cluster.call("HUDDLE.BUNDLE", run.cluster.servers.index(holder), *HOT)
             time.sleep(12)
             holder.send(signal.SIGSTOP)
             line = client.call(other, "SET", run.rng.choice(HOT), client.fresh(40))
             time.sleep(0.5)
             holder.send(signal.SIGCONT)
-            client.call(holder.address, "MGET", *HOT)
+            client.call(reader.address, "MGET", *HOT)
             held = line["end"] - line["start"]
             beside_it = max(end - start for start, end in waits if end > line["start"])
             run.count("faults")
@@ -251,9 +252,9 @@ class LoudObserver(Observer):
             self.commands.append((start, 0, said))
 
 
-def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_seconds=0.1, is_placed=False):
+def loud_fanout(run, read_limit=1000, rewrite_seconds=0.1, is_placed=False):
     """Fan-out is counted from a capture, while loud sets are copied and rewritten, and servers fail."""
-    start(run, "--read-limit", read_limit, *arguments, bundled=proof == BUNDLES)
+    start(run, "--read-limit", read_limit, bundled=True)
     watched, *others = run.cluster.gateways
     cuts.nft(f"""table ip marks {{
         chain leaving {{ type filter hook output priority 0; meta skgid {watched.group} ip dscp set cs1; }}
@@ -269,7 +270,7 @@ def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_secon
     observer = LoudObserver(run.cluster, run.folder, cells=4)
     try:
         with noise(run, [query(run.rng) for _ in range(2000)], others[:1], "--clients", 4), beside(run, rewrite):
-            with counting(run, [watched], proof, at_least=100):
+            with counting(run, [watched], BUNDLES, at_least=100):
                 time.sleep(15)
                 run.inflict_all([faults.kill_leader, faults.pause_leader, faults.pause_follower, on_a_holder])
     finally:
@@ -278,8 +279,8 @@ def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_secon
 
 
 def bundle_fanout(run):
-    """The same with bundles."""
-    loud_fanout(run, "--copies", 0, proof=BUNDLES, read_limit=3000, rewrite_seconds=0.4, is_placed=True)
+    """The same when each set has been moved to one cell."""
+    loud_fanout(run, read_limit=3000, rewrite_seconds=0.4, is_placed=True)
 
 
 ALL = [loud_sets, loud_sets_limited, loud_bundles, full_bundles, loud_crowd, paused_holder, loud_fanout, bundle_fanout]

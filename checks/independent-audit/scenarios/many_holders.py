@@ -1,4 +1,4 @@
-"""Scenarios in which dozens of gateways hold copies of the same keys. After each write, they are all asked at once."""
+"""Scenarios in which dozens of gateways read copies of the same keys. After each write, they are all asked at once."""
 
 import json
 import threading
@@ -10,7 +10,7 @@ from beside import beside, write_all
 from expectations import counting
 from noise import noise, pin
 from record import Client, GatewayError, shorten
-from scenarios.loud import COPIES, BUNDLES, disorder, on_a_holder
+from scenarios.loud import BUNDLES, disorder, on_a_holder
 from scenarios.written_sets import add_gateways
 
 HELD = [f"held:{n}" for n in range(24)]
@@ -99,9 +99,9 @@ def faults_of(run):
     return [*on_servers, kill_holders, pause_holders, cut_holders, pause_leader_and_holders]
 
 
-def many_holders(run, *arguments, total=60, proofs=COPIES):
-    """60 gateways hold copies. Servers share two cores."""
-    run.start("--servers", 12, "--read-limit", 3000, *arguments, threads=1, copies=None)
+def many_holders(run, *arguments, total=60):
+    """60 gateways read from bundles. Servers share two cores."""
+    run.start("--servers", 12, "--read-limit", 3000, *arguments, threads=1)
     run.start_load("--clients", "0", "--think", "0.5", census=False)
     add_gateways(run, total)
     cluster, first = run.cluster, run.rng.randrange(64)
@@ -110,21 +110,13 @@ def many_holders(run, *arguments, total=60, proofs=COPIES):
     cluster.call("MSET", *[word for keys in OTHER_SETS for key in keys for word in (key, "v" * 200)])
     trace = [HELD if run.rng.random() < 0.8 else run.rng.choice(OTHER_SETS) for _ in range(2000)]
     keepers = cluster.gateways[:2] + cluster.gateways[3:]
-    if BUNDLES in proofs:
-        run.keep_bundled([HELD])
+    run.keep_bundled([HELD])
 
-    def count_holders(run):
-        holders = sum(bool(gateway.metric("huddle_copies")) for gateway in keepers)
-        run.counts["most holders at once"] = max(run.counts.get("most holders at once", 0), holders)
-
-    run.after_each_fault = count_holders
     with noise(run, trace, keepers, "--clients", len(keepers), "--rate", 100 * total):
-        with counting(run, keepers[:10], *proofs, at_least=100):
+        with counting(run, keepers[:10], BUNDLES, at_least=100):
             with beside(run, *[announcer_of(run, HELD[n::WRITERS]) for n in range(WRITERS)]):
                 time.sleep(15)
                 run.inflict_all(faults_of(run))
-    if proofs == COPIES:
-        run.expect("most gateways really held copies", run.counts["most holders at once"] > total / 2, "few did")
 
 
 def more_holders(run):
@@ -132,9 +124,4 @@ def more_holders(run):
     many_holders(run, total=96)
 
 
-def many_at_bundles(run):
-    """The same with 96 gateways, which read from bundles."""
-    many_holders(run, total=96, proofs=(BUNDLES,))
-
-
-ALL = [many_holders, more_holders, many_at_bundles]
+ALL = [many_holders, more_holders]

@@ -42,7 +42,7 @@ def growth(run):
 
 
 def growth_with_copies(run):
-    """As `growth`, but between five cells and six. With three, cells seldom advise a new router to copy."""
+    """As `growth`, but between five cells and six."""
     run.start("--servers", 18, "--read-limit", READ_LIMIT, "--server-arg=--replace-after=0")
     run.start_load("--write-once", "0.02", "--cells", "10")
     with copies_in_use(run):

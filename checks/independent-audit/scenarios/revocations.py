@@ -11,7 +11,7 @@ import shim
 from beside import beside
 from expectations import counting
 from load import ITEMS, SHARED, query
-from scenarios.loud import COPIES, FAULTS, BUNDLES, on_a_holder
+from scenarios.loud import FAULTS, BUNDLES, on_a_holder
 from structures import CELLS, Session, is_error
 
 DATABASE, EXPIRY_MILLIS = 9, 80
@@ -77,12 +77,10 @@ def changer_of(run, writers):
         def gateway():
             return rng.choice(writers).address
 
-        key, token, witness = rng.choice(SHARED), session.token(), run.cluster.gateways[0].address
+        key, token = rng.choice(SHARED), session.token()
         name, (commands, result) = rng.choice(list(changes(key, token).items()))
         if name == "FLUSHDB" and rng.random() < 0.7:
             return
-        if session.send(witness, DATABASE, [["MGET", key], ["HUDDLE.LAST"]])[1] == 0:
-            run.count("changes of a key that had just been read from a copy")
         change(session, gateway(), key, name, commands, result)
         if name == "FLUSHDB":
             session.insist(gateway, DATABASE, [["MSET", *[word for item in ITEMS for word in (item, "v")]]])
@@ -99,33 +97,31 @@ def sharer(session, gateway, rng):
     time.sleep(0.002)
 
 
-def change_shared_keys(run, proof, kinds, writers=None):
+def change_shared_keys(run, kinds, writers=None):
+    run.keep_bundled([SHARED], DATABASE)
     run.start_load("--clients", "2", "--write-once", "0.01", census=False)
     writes = [["MSET", *[word for item in ITEMS for word in (item, "v")]]]
     Session(run.record, "auditor").insist(run.any_gateway, DATABASE, writes)
-    with counting(run, run.cluster.gateways, *proof, at_least=100):
+    with counting(run, run.cluster.gateways, BUNDLES, at_least=100):
         with beside(run, changer_of(run, writers or run.cluster.gateways), *[sharer] * 4, client_type=Session):
             time.sleep(30)
             run.inflict_all(kinds)
 
 
 def changed_copies(run):
-    """Gateways hold the copies. It begins with 30 s without faults, in which every outcome is known."""
+    """It begins with 30 s without faults, in which every outcome is known."""
     run.start("--servers", 12)
-    change_shared_keys(run, COPIES, FAULTS)
-    copied = run.counts.get("changes of a key that had just been read from a copy", 0)
-    run.expect("the changed keys really had copies", copied >= 20, f"{copied} times")
+    change_shared_keys(run, FAULTS)
 
 
 def changed_bundles(run):
-    """The same when bundles hold them."""
-    run.start("--servers", 12, "--copies", 0, copies=0)
-    run.keep_bundled([SHARED], DATABASE)
-    change_shared_keys(run, [BUNDLES], [faults.kill_leader, faults.stutter, on_a_holder, on_a_holder])
+    """The same with faults that are aimed at holders."""
+    run.start("--servers", 12)
+    change_shared_keys(run, [faults.kill_leader, faults.stutter, on_a_holder, on_a_holder])
 
 
 def frozen_copies(run):
-    """A gateway is cut off while its clock stands still, so that it keeps its copies."""
+    """A gateway is cut off while its clock stands still."""
     run.start("--servers", 12, "--gateway-arg=--deadline-ms=700")
     shim.install(run)
 
@@ -135,7 +131,7 @@ def frozen_copies(run):
         cluster.gateways[0].shim.stop_clock(False)
         time.sleep(3)
 
-    change_shared_keys(run, COPIES, [cut_off_timelessly], writers=run.cluster.gateways[1:])
+    change_shared_keys(run, [cut_off_timelessly], writers=run.cluster.gateways[1:])
 
 
 ALL = [changed_copies, changed_bundles, frozen_copies]

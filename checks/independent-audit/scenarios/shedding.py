@@ -40,7 +40,7 @@ def pause_busy_leader(cluster, rng):
 
 def shed_sets(run, cores=1, clients=12):
     """Whole sets are piled on a cell with one core. They stay while the read limit is off, and leave under `auto`."""
-    run.start("--servers", 12, threads=1, copies=None)
+    run.start("--servers", 12, threads=1)
     run.start_load("--clients", "0", "--think", "0.5", census=False)
     cluster = run.cluster
     cluster.call("HUDDLE.ADMIN", "READ-LIMIT", "OFF")

@@ -1,15 +1,13 @@
-"""Scenarios about reading threads, and about the gateways' tables of copies."""
+"""Scenarios about reading threads."""
 
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-import cuts
 import faults
 from beside import beside, write_all
-from expectations import READ_LIMIT, check_pipelines, copies_in_use
-from load import ITEMS, query
+from expectations import check_pipelines
 from record import Client
 
 FREEZE = Path(__file__).parent.parent / "freeze.py"
@@ -80,24 +78,4 @@ def frozen_threads(run):
     check_pipelines(run)
 
 
-def few_copies(run):
-    """Every kind of fault, while the gateways have far less room for copies than there are shared items."""
-    room, threads, shared = 8, 2, ITEMS[::20]
-    run.start("--servers", 12, "--read-limit", READ_LIMIT, f"--gateway-arg=--copies={room}", copies=None)
-    for gateway in run.cluster.gateways:
-        gateway.command[gateway.command.index("--threads") + 1] = str(threads)
-    faults.restart(run.cluster.gateways, 0)
-    run.start_load("--clients", "4")
-
-    def sharer(client, gateway, rng):
-        client.call(gateway(), "MGET", *dict.fromkeys(query(rng) + rng.sample(shared, 6)))
-        time.sleep(0.005)
-
-    with copies_in_use(run), beside(run, sharer, sharer, sharer):
-        time.sleep(10)
-        run.inflict_all(faults.ALL + cuts.ALL)
-    most = max(run.counts[f"most copies in {gateway.name}"] for gateway in run.cluster.gateways[:2])
-    run.expect("the tables of copies were full, and no more", most == room, f"{most} at most")
-
-
-ALL = [frozen_threads, few_copies]
+ALL = [frozen_threads]

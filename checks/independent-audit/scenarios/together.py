@@ -1,4 +1,4 @@
-"""Scenarios with overload, scripts, copies or bundles, and faults, all at once. Each proves that all were at work."""
+"""Scenarios with overload, scripts, bundles, and faults, all at once. Each proves that all were at work."""
 
 import contextlib
 import json
@@ -12,7 +12,7 @@ from expectations import check_pipelines, counting, make_certificates
 from hasty import hasty_of
 from noise import noise, pin
 from record import Client, Connection, GatewayError, lines_of, name_of, value_of
-from scenarios.loud import COPIES, FAULTS, HOT, LOUD, BUNDLES, loudness, on_a_holder, query
+from scenarios.loud import FAULTS, HOT, LOUD, BUNDLES, loudness, on_a_holder, query
 from scenarios.membership import drain_and_add
 from scenarios.power import LAZIER, cut_power, give_disks
 from scenarios.scripts import scripting
@@ -57,20 +57,8 @@ def swapper(client, gateway, rng):
     client.call(gateway(), "MGET", *LOUD[1])
 
 
-def copy_prober(run, is_surging):
-    def prober(client, _gateway, rng):
-        """A query that reads no server was answered from copies."""
-        gateway = rng.choice(run.cluster.gateways[:2]).address
-        if "reply" in client.call(gateway, "MGET", rng.choice(HOT + SWAPPED)):
-            if client.call(gateway, "HUDDLE.LAST").get("reply") == 0:
-                run.count("recorded reads from copies alone" + ", in a surge" * is_surging.is_set())
-        time.sleep(0.02)
-
-    return prober
-
-
 @contextlib.contextmanager
-def everything(run, proofs=COPIES):
+def everything(run):
     """Loud sets, scripts and hasty clients. Yields a context manager for one surge."""
     is_surging, gateways = threading.Event(), run.cluster.gateways
     write_all(run, Client(run.record, "bulkloader"), BULK, 2000)
@@ -79,7 +67,7 @@ def everything(run, proofs=COPIES):
 
     @contextlib.contextmanager
     def surge():
-        names = OVERLOADS, proofs[0]
+        names = OVERLOADS, BUNDLES
         with noise(run, queries, gateways[:2], "--rate", 40_000, "--clients", 12):
             is_surging.set()
             time.sleep(3)
@@ -89,15 +77,15 @@ def everything(run, proofs=COPIES):
             run.counts |= {f"{name}, in surges": before[name] + run.counts[name] for name in names}
             is_surging.clear()
 
-    steps = [*[hasty_of(run, is_surging, BULK, query)] * 3, *[swapper] * 3, copy_prober(run, is_surging)]
-    with counting(run, gateways, OVERLOADS, *proofs, at_least=100), scripting(run):
+    steps = [*[hasty_of(run, is_surging, BULK, query)] * 3, *[swapper] * 3]
+    with counting(run, gateways, OVERLOADS, BUNDLES, at_least=100), scripting(run):
         with (
             counting(run, gateways, "huddle_script_conflicts_total"),
             loudness(run, "--rate", 2000),
             beside(run, *steps),
         ):
             yield surge
-    for name in f"{OVERLOADS}, in surges", f"{proofs[0]}, in surges", "recorded refusals for overload":
+    for name in f"{OVERLOADS}, in surges", f"{BUNDLES}, in surges", "recorded refusals for overload":
         run.expect("all was at work at once", run.counts.get(name, 0) >= 100, f"{name}: {run.counts.get(name)}")
     for line in lines_of(run.record):
         if line["command"][0] == "SET" and line["command"][1] in SWAPPED and len(line["command"]) > 3:
@@ -105,13 +93,11 @@ def everything(run, proofs=COPIES):
     run.expect("all was at work at once", run.counts.get("swaps by script, won"), "no script changed a loud key")
 
 
-def start(run, *arguments, short_of_cpu="servers", bundled=False):
-    run.start("--servers", 12, *arguments, threads=1, copies=None)
+def start(run, *arguments, short_of_cpu="servers"):
+    run.start("--servers", 12, *arguments, threads=1)
     for gateway in run.cluster.gateways:
         gateway.command[gateway.command.index("--threads") + 1] = "2"
-    if bundled:
-        run.keep_bundled([*LOUD, HOT])
-        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the bundles' place
+    run.keep_bundled([*LOUD, HOT])
     run.inflict(lambda cluster, _: faults.restart(cluster.gateways, 0))
     pin(getattr(run.cluster, short_of_cpu), [run.rng.randrange(64)])
     run.start_load("--clients", "1", "--write-once", "0.02", "--think", "0.05", "--pipeliners", "1", census=False)
@@ -133,10 +119,10 @@ def in_waves(run, surge, kinds):
 KINDS = [*FAULTS, faults.wipe, faults.roll_back, faults.kill_two, faults.forget_beside_a_laggard]
 
 
-def together(run, *arguments, proofs=COPIES, kinds=KINDS, **options):
+def together(run, *arguments, kinds=KINDS, **options):
     """With the default settings: surges, scripts, copies of loud sets, and faults. Servers share one core."""
     start(run, *arguments, **options)
-    with everything(run, proofs) as surge:
+    with everything(run) as surge:
         in_waves(run, surge, kinds)
     check_pipelines(run)
 
@@ -147,18 +133,16 @@ def together_at_gateways(run):
 
 
 def together_with_bundles(run):
-    """The same with bundles, faults aimed at them, and mutual TLS."""
+    """The same with faults aimed at holders, and mutual TLS."""
     arguments = "--certs", make_certificates(run, "certificates")
-    together(run, *arguments, proofs=(BUNDLES, *COPIES), kinds=KINDS + [on_a_holder] * 8, bundled=True)
+    together(run, *arguments, kinds=KINDS + [on_a_holder] * 8)
 
 
 def together_in_a_crowd(run):
-    """The same with 70 more routers, so that relays and bundles start by default. One gateway keeps no copies."""
+    """The same with 70 more routers, so that relays start by default."""
     start(run, short_of_cpu="gateways")
-    run.cluster.gateways[0].command += ["--copies", "0"]
-    run.inflict(lambda cluster, _: faults.restart(cluster.gateways[:1], 0))
     crowd = "--direct", "--clients", 70, "--rate", 1000
-    with everything(run, (BUNDLES,)) as surge:
+    with everything(run) as surge:
         with noise(run, [query(run.rng) for _ in range(2000)], run.cluster.gateways[1:2], *crowd):
             time.sleep(15)
             in_waves(run, surge, KINDS + [on_a_holder] * 8)

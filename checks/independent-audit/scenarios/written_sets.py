@@ -15,7 +15,7 @@ from beside import beside, write_all
 from expectations import counting, is_failure
 from noise import noise, pin
 from record import Client, GatewayError, lines_of, shorten
-from scenarios.loud import COPIES, SET_BY_SCRIPT, disorder, expire, stutter_gateway
+from scenarios.loud import BUNDLES, SET_BY_SCRIPT, disorder, expire, stutter_gateway
 from trial import FIRST_GROUP
 
 JUDGED, NOISY = ([f"{name}:{n}" for n in range(30)] for name in ("judged", "noisy"))
@@ -80,7 +80,7 @@ def author_of(keys):
 
 def written_set(run, *arguments, library_clients=LIBRARY_CLIENTS, loads_leader=False):
     """With the default settings and 46 routers. No write fails for 25 s. Then the leader of the set's cell does."""
-    run.start("--servers", 12, *arguments, threads=1, copies=None)
+    run.start("--servers", 12, *arguments, threads=1)
     run.start_load("--clients", "0", "--think", "0.5", census=False)
     add_gateways(run)
     cluster, starter = run.cluster, Client(run.record, "starter")
@@ -121,9 +121,10 @@ def written_set(run, *arguments, library_clients=LIBRARY_CLIENTS, loads_leader=F
     kinds = [on_its_cell(seat, how) for seat in (0, 0, 1) for how in (kill, pause, isolate)]
     authors = [author_of(JUDGED[n::WRITERS]) for n in range(WRITERS)]
     keepers = cluster.gateways[:2] + cluster.gateways[3:]
-    with counting(run, keepers, *COPIES, at_least=100), noise(run, trace, keepers, "--clients", 9, "--rate", 3000):
+    run.keep_bundled([JUDGED + NOISY])
+    with counting(run, keepers, BUNDLES, at_least=100), noise(run, trace, keepers, "--clients", 9, "--rate", 3000):
         with noise(run, trace, keepers[:1], "--direct", "--clients", library_clients, "--rate", 20_000):
-            burden = noise(run, [NOISY], keepers[:1], "--direct", "--clients", 6, "--copies", 0, "--reads", "leader")
+            burden = noise(run, [NOISY], keepers[:1], "--direct", "--clients", 6, "--reads", "leader")
             with burden if loads_leader else contextlib.nullcontext(), beside(run, *authors, *[viewer] * 4, gauge):
                 before = [seconds_waited(server) for server in pinned]
                 time.sleep(CALM_SECONDS + 3)

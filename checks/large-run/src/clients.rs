@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_commands::changes::{Change, commit_of};
-use huddle_router::{Answered, Found, QueryRequest, Rejected, Router, Ticket, Want};
+use huddle_router::{Answered, Found, Load, QueryRequest, Rejected, Router, Ticket, Want};
 use huddle_wire::keys::Keys;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_workload::{Item, Operation};
@@ -23,6 +23,8 @@ use crate::{Run, START};
 
 /// For each gateway, as in `scripts/machines.py`.
 const CONNECTIONS: usize = 64;
+/// A gateway that is short of room reads no further ahead.
+const TURN_KEYS_MIN: usize = 64;
 const LOAD_BATCH_ITEMS: usize = 256;
 /// One in so many of a gateway's queries has its delays traced.
 const QUERIES_FOR_EACH_TRACED: u64 = 4;
@@ -135,15 +137,23 @@ impl<'a> Clients<'a> {
 
     fn begin_batch(&mut self, now: Time, router: &mut Router, number: usize) {
         let Connection { waiting, backlog, .. } = &mut self.connections[number];
-        self.overload.note_batch(now, backlog, router.is_full());
+        let oldest = self.run.traffic.due(waiting[0]);
+        let load = self.overload.note_batch(now, backlog, oldest, router);
+        let keys_max = if load == Load::Light { REQUEST_KEYS_MAX } else { TURN_KEYS_MIN };
         let (mut batch, mut keys) = (Vec::new(), 0);
-        while keys < REQUEST_KEYS_MAX
+        while keys < keys_max
             && let Some(position) = waiting.pop_front()
             && let Operation::Query(items) = self.run.traffic.trace.operation(position)
         {
             let due = self.run.traffic.due(position);
             if self.overload.refuses(now, (number, backlog), due) {
-                self.ended.push(Ended { due, wait: now - due, outcome: Outcome::Shed });
+                self.ended.push(Ended {
+                    has_fast_gateway: self.run.options.has_fast_gateway(position),
+                    due,
+                    wait: now - due,
+                    is_hot: false,
+                    outcome: Outcome::Shed,
+                });
                 continue;
             }
             keys += items.len();
@@ -238,7 +248,13 @@ impl<'a> Clients<'a> {
 
     fn end(&mut self, position: usize, now: Time, outcome: Outcome) {
         let due = self.run.traffic.due(position);
-        self.ended.push(Ended { due, wait: now - due, outcome });
+        self.ended.push(Ended {
+            due,
+            wait: now - due,
+            is_hot: self.run.traffic.is_hot(position),
+            has_fast_gateway: self.run.options.has_fast_gateway(position),
+            outcome,
+        });
     }
 
     pub fn report(&mut self, now: Time, timeline: &mut Timeline) {

@@ -82,6 +82,11 @@ pub(crate) fn latency(random: &mut SmallRng) -> Duration {
     LATENCY_MIN + exponential(random, JITTER_MICROS)
 }
 
+/// Every tenth machine has half the speed.
+pub(crate) fn is_half_speed(seed: u64, machine: usize) -> bool {
+    machine as u64 % 10 == seed % 10
+}
+
 /// Does one thing at a time. Clones are other cores of the same machine, and stall at the same times.
 #[derive(Clone)]
 pub(crate) struct Core {
@@ -100,7 +105,6 @@ pub(crate) struct Core {
 }
 
 impl Core {
-    /// Every tenth machine has half the speed.
     pub fn of_machine(seed: u64, machine: usize) -> Self {
         Self {
             now: Time::ZERO,
@@ -108,7 +112,7 @@ impl Core {
             held_up: Duration::ZERO,
             stalled: Duration::ZERO,
             slowdown: 1,
-            is_half_speed: machine as u64 % 10 == seed % 10,
+            is_half_speed: is_half_speed(seed, machine),
             stall: Time::ZERO..Time::ZERO,
             random: generator(seed, "stalls", machine),
         }

@@ -14,16 +14,18 @@
 //! | `server`, `gateway` | the shells around a node and a router |
 //! | `clients`, `operator` | the load; the founding and ordered moves |
 //! | `checker` | judges every answer |
-//! | `timeline`, `delays` | what is printed |
+//! | `timeline`, `delays`, `busiest`, `hot` | what is printed |
 //!
 //! `journal/large-run.md` says what it leaves out, and how near it comes to real machines.
 
+mod busiest;
 mod checker;
 mod clients;
 mod delays;
 mod engine;
 mod gateway;
 mod hardware;
+mod hot;
 mod machine;
 mod operator;
 mod options;
@@ -39,6 +41,7 @@ use huddle_base::Time;
 
 use crate::checker::Checker;
 use crate::gateway::Gateway;
+pub use crate::hot::HotLoad;
 use crate::machine::{Layout, Machine, Process};
 pub use crate::options::Options;
 use crate::server::Server;
@@ -58,6 +61,8 @@ struct Run<'a> {
     traffic: &'a Traffic,
     checker: Checker<'a>,
     timeline: Mutex<Timeline>,
+    /// The second that has just ended, with `--busiest`.
+    seconds: Mutex<Vec<busiest::Second>>,
 }
 
 impl Run<'_> {
@@ -90,11 +95,16 @@ pub fn run(options: &Options, show: &(dyn Fn(&str) + Sync)) -> Result<Vec<Row>, 
         traffic,
         checker: Checker::new(traffic, options.value_bytes.into()),
         timeline: Mutex::new(Timeline::new(options, traffic)),
+        seconds: Mutex::default(),
     };
     show(timeline::HEADING);
     let end = START + Duration::from_secs(options.seconds()) + PATIENCE;
     let machines = (0..run.layout.machines()).map(|it| run.machine(it)).collect();
     engine::run(options.threads(), machines, end, &|now| {
+        let servers = std::mem::take(&mut *run.seconds.lock().expect("no thread has panicked"));
+        if options.busiest && now > START {
+            show(&format!("until {:?}:\n{}", now - START, busiest::describe(servers)));
+        }
         run.timeline().close_rows(now).iter().for_each(|row| show(&row.to_string()));
     });
     let mut timeline = run.timeline();

@@ -42,7 +42,7 @@ impl Layout {
         first..(first + GATEWAYS_ON_A_MACHINE).min(self.servers + self.gateways)
     }
 
-    fn machine_of(self, address: Address) -> usize {
+    pub fn machine_of(self, address: Address) -> usize {
         let beyond = address.checked_sub(self.servers);
         beyond.map_or(address, |it| self.servers + it / GATEWAYS_ON_A_MACHINE) as usize
     }
@@ -97,6 +97,8 @@ pub(crate) struct Packet {
     pub at: Time,
     /// Whether it is the first of its turn for that process. The others share its cost.
     is_first: bool,
+    /// Its price in the network that has taken it in.
+    pub price: u64,
 }
 
 /// A server or a gateway.
@@ -130,7 +132,7 @@ impl Network {
         self.turn_began
     }
 
-    /// Sends what the process has ready at `now`.
+    /// Sends what the process has ready at `now`, and gives its price.
     pub fn send(
         &mut self,
         now: Time,
@@ -138,24 +140,27 @@ impl Network {
         kind: Kind,
         frame: Bytes,
         mut delays: Delays,
-    ) {
+    ) -> u64 {
         let (last_turn, last_arrival) = self.last_sent[to as usize];
         let is_first = last_turn != self.turn;
         // A process runs ahead of its machine during a turn, and must not keep this core idle meanwhile.
         self.core.wake(self.turn_began);
-        self.core.work(self.prices.in_network(self.side, frame.len(), is_first));
+        let price = self.prices.in_network(self.side, frame.len(), is_first);
+        self.core.work(price);
         delays.network_queues += (self.core.now - now).as_micros() as u32;
         let latency =
             if is_first { hardware::latency(&mut self.random) } else { hardware::LATENCY_MIN };
         let at = (self.core.now.max(now) + latency).max(last_arrival);
         self.last_sent[to as usize] = (self.turn, at);
-        let packet = Packet { from, to, kind, frame, delays, at, is_first };
+        let packet = Packet { from, to, kind, frame, delays, at, is_first, price };
         self.sent.push((self.layout.machine_of(to), packet));
+        price
     }
 
     fn take_in(&mut self, packet: &mut Packet) {
         self.core.wake(packet.at);
-        self.core.work(self.prices.in_network(self.side, packet.frame.len(), packet.is_first));
+        packet.price = self.prices.in_network(self.side, packet.frame.len(), packet.is_first);
+        self.core.work(packet.price);
         packet.delays.network_queues += (self.core.now - packet.at).as_micros() as u32;
         packet.at = self.core.now;
     }

@@ -9,7 +9,8 @@ use huddle_base::Time;
 use huddle_workload::{Mix, Workload};
 
 use crate::START;
-use crate::hardware::Prices;
+use crate::hardware::{self, Prices};
+use crate::machine::Layout;
 
 /// Times are kept as 32 bits of microseconds.
 const SECONDS_MAX: u64 = 3600;
@@ -57,13 +58,22 @@ pub struct Options {
     /// One read group takes a third of all queries and writes
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) loud: Option<Interval>,
+    /// A quarter of all queries read one more key, whose home is the cell of the faults
+    #[arg(long, value_name = "INTERVAL")]
+    pub(crate) hot_key: Option<Interval>,
+    /// Its writes a second
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub(crate) hot_writes: u32,
+    /// Those servers in the first seat of a cell that forward looks at the hot key have no power
+    #[arg(long, value_name = "INTERVAL")]
+    pub(crate) dead_forwarders: Option<Interval>,
     /// The machines of one cell run at a tenth of their speed
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) slow_cell: Option<Interval>,
     /// The machine of one cell's leader has no power
     #[arg(long, value_name = "INTERVAL")]
     pub(crate) dead_leader: Option<Interval>,
-    /// The cell of those two faults
+    /// The cell of those two faults, unless there is a hot key
     #[arg(long, default_value_t = 1)]
     pub(crate) cell: u16,
     /// The servers of one zone have no power
@@ -72,6 +82,9 @@ pub struct Options {
     /// Seconds in each line
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
     pub(crate) step: u64,
+    /// Names the busiest servers as each second ends, with the messages that they sent and received
+    #[arg(long)]
+    pub(crate) busiest: bool,
     /// They change no figure [default: the cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -140,6 +153,13 @@ impl Options {
 
     pub(crate) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
+    /// Whether the operation at this position is given to a gateway on a machine of full speed.
+    pub(crate) fn has_fast_gateway(&self, position: usize) -> bool {
+        let Self { servers, gateways, seed, .. } = *self;
+        let address = servers + (position % gateways as usize) as u32;
+        !hardware::is_half_speed(seed, Layout { servers, gateways }.machine_of(address))
     }
 
     /// Its size, as a share of the full one.

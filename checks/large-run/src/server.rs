@@ -18,18 +18,22 @@ use huddle_wire::codec::Message;
 use huddle_wire::control::CellStatus;
 use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Heading, Refusal, Reply, ReplyBody, Request, RequestBody};
-use huddle_wire::peer::Output;
+use huddle_wire::looks::{LookBody, LookMessage};
+use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{MoveBudget, Port, RequestId, ServerEntry, ServerId};
+use huddle_wire::{CellId, KeyHash, MoveBudget, Port, RequestId, ServerEntry, ServerId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use crate::Run;
+use crate::busiest::{self, Kinds, Second};
 use crate::delays::{Delays, micros};
 use crate::hardware::{self, Core, Side};
+use crate::hot::HotCounts;
 use crate::machine::{Address, Connection, Kind, Network, Packet, Process};
 use crate::timeline::Counts;
+use crate::traffic::with_key;
 
 /// One in each zone.
 pub(crate) const HOSTS: [Address; 3] = [0, 4, 8];
@@ -37,6 +41,8 @@ pub(crate) const HOSTS: [Address; 3] = [0, 4, 8];
 const MOVE_BUDGET: f64 = 3_300_000.0;
 const WALL_CLOCK: WallClock = WallClock { offset_micros: 1_800_000_000_000_000 };
 const SLOW_CELL_SLOWDOWN: u64 = 10;
+/// A server counts as a forwarder for this long after a look.
+const FORWARDS_FOR: Duration = Duration::from_millis(20);
 /// These four are as in `huddle-server`.
 const TIME_SLICE: Duration = Duration::from_millis(2);
 const CONNECTIONS_TURN: Duration = Duration::from_micros(100);
@@ -65,8 +71,8 @@ pub(crate) struct Server<'a> {
     /// The connections that have requests, in turn.
     ready: VecDeque<Connection>,
     cutoff: CutoffControl,
-    /// When each unanswered read was taken, and its delays until then.
-    reads: FxHashMap<(Connection, RequestId), (Time, Delays)>,
+    /// When each unanswered read was taken, its delays until then, and where it has the hot key.
+    reads: FxHashMap<(Connection, RequestId), (Time, Delays, Option<usize>)>,
     /// When the node is next advanced, or started.
     timeout: Time,
     /// When the sync under way ends, and what it covers.
@@ -76,7 +82,11 @@ pub(crate) struct Server<'a> {
     /// The time that its machine's cores had been busy by then.
     busy: Duration,
     faults_judged_at: Time,
+    /// When it last forwarded a look, and to which cell.
+    forwarded: Option<(Time, CellId)>,
     counts: Counts,
+    kinds: Kinds,
+    hot: HotCounts,
     reported: (Duration, CellStatus),
 }
 
@@ -100,7 +110,10 @@ impl<'a> Server<'a> {
             reading: Default::default(),
             busy: Duration::ZERO,
             faults_judged_at: Time::ZERO,
+            forwarded: None,
             counts: Counts::default(),
+            kinds: Kinds::default(),
+            hot: HotCounts::default(),
             reported: Default::default(),
         }
     }
@@ -128,12 +141,18 @@ impl<'a> Server<'a> {
     fn follow_faults(&mut self, now: Time, network: &mut Network) {
         let options = self.run.options;
         let before = std::mem::replace(&mut self.faults_judged_at, now);
-        let cell = self.node.as_ref().and_then(Node::cell).filter(|it| it.id().0 == options.cell);
+        let hot_key = self.run.traffic.hot_key.zip(self.node.as_ref().and_then(Node::map));
+        let hot_key = hot_key.filter(|_| now >= crate::START);
+        let faulty =
+            hot_key.map_or(CellId(options.cell), |(it, map)| map.home(with_key(it, KeyHash::of)));
+        let cell = self.node.as_ref().and_then(Node::cell).filter(|it| it.id() == faulty);
+        let forwards = self.forwarded.is_some_and(|it| now - it.0 < FORWARDS_FOR && it.1 == faulty);
         let is_slow = cell.is_some() && options.slow_cell.is_some_and(|it| it.contains(now));
         self.core.slowdown = if is_slow { SLOW_CELL_SLOWDOWN } else { 1 };
         network.core.slowdown = self.core.slowdown;
         let outages = [
             options.dead_leader.filter(|_| cell.is_some_and(|it| it.replica().leads())),
+            options.dead_forwarders.filter(|_| forwards && self.address.is_multiple_of(3)),
             options.dead_zone.filter(|_| self.address % 3 == 2),
         ];
         let begun = outages.into_iter().flatten().filter(|it| before < it.start && it.start <= now);
@@ -164,8 +183,17 @@ impl<'a> Server<'a> {
         self.pay_for(&packet.frame);
         let now = self.core.now;
         match packet.kind {
-            Kind::Peer(sender) => self.node().handle_peer(now, sender, decode(packet.frame)),
-            Kind::Frame(it) => self.node().handle_control(now, it.0, decode(packet.frame)),
+            Kind::Peer(sender) => {
+                let message = decode(packet.frame);
+                self.count(busiest::gist(&message), packet.price);
+                self.hot.count_message(&message);
+                self.node().handle_peer(now, sender, message);
+            }
+            Kind::Frame(it) => {
+                let control = decode(packet.frame);
+                self.count(&control, packet.price);
+                self.node().handle_control(now, it.0, control);
+            }
             Kind::Open(connection) => {
                 self.sources.insert(connection, Source::default());
                 self.send(network, packet.from, Kind::Open(connection), Bytes::new(), None);
@@ -193,7 +221,8 @@ impl<'a> Server<'a> {
                 self.ready.push_back(connection);
                 return has_left_work;
             }
-            let Packet { frame, at, mut delays, .. } = source.requests.pop_front().expect("some");
+            let Packet { frame, at, mut delays, price, .. } =
+                source.requests.pop_front().expect("some");
             let is_old =
                 (now - at).min(now - *source.behind_since.get_or_insert(now)) > QUEUE_DELAY_MAX;
             let heading = Heading::of(&frame).expect("it was encoded by this build");
@@ -207,10 +236,14 @@ impl<'a> Server<'a> {
             delays.server_queue += micros(now - at);
             delays.computing += self.pay_for(&frame);
             let (now, request) = (self.core.now, decode::<Request>(frame));
+            self.count(&request.body, price);
             let is_read = matches!(request.body, RequestBody::Read(_));
-            if is_read {
+            if let RequestBody::Read(read) = &request.body {
+                let find = |key: &[u8]| read.keys.iter().position(|it| it == key);
+                let hot_at = self.run.traffic.hot_key.and_then(|it| with_key(it, find));
                 self.counts.reads += 1;
-                self.reads.insert((connection, request.id), (now, delays));
+                self.hot.visits += u64::from(!read.keys.is_empty());
+                self.reads.insert((connection, request.id), (now, delays, hot_at));
             }
             match is_old {
                 true => self.node().handle_old_request(now, connection.0, request),
@@ -261,13 +294,23 @@ impl<'a> Server<'a> {
                 Output::Peer(to, message) => {
                     let kind = Kind::Peer(self.node().as_sender());
                     self.counts.peer_messages += 1;
-                    self.send(network, to.0, kind, message.to_bytes(), None);
+                    self.hot.count_message(&message);
+                    if let PeerMessage::Look(LookMessage {
+                        owner, body: LookBody::Read(_), ..
+                    }) = message
+                    {
+                        self.forwarded = Some((self.core.now, owner));
+                    }
+                    let price = self.send(network, to.0, kind, message.to_bytes(), None);
+                    self.count(busiest::gist(&message), price);
                 }
                 Output::Reply(id, reply) => self.send_reply(Connection(id), reply, network),
                 Output::Notice(id, notice) => {
                     let to = Connection(id);
                     self.counts.notices += 1;
-                    self.send(network, to.gateway(), Kind::Frame(to), notice.to_bytes(), None);
+                    let price =
+                        self.send(network, to.gateway(), Kind::Frame(to), notice.to_bytes(), None);
+                    self.count(&notice, price);
                 }
             }
         }
@@ -282,8 +325,18 @@ impl<'a> Server<'a> {
             ReplyBody::Refused(Refusal::Overloaded | Refusal::OverCutoff)
         ));
         let (now, read) = (self.core.now, self.reads.remove(&(to, reply.id)));
-        let delays = read.map(|(taken, it)| Delays { in_server: micros(now - taken), ..it });
-        self.send(network, to.gateway(), Kind::Frame(to), reply.to_bytes(), delays);
+        if let Some((taken, _, Some(position))) = read {
+            self.hot.count_reply(position, &reply.body, now - taken);
+        }
+        let delays = read.map(|(taken, it, _)| Delays { in_server: micros(now - taken), ..it });
+        let price = self.send(network, to.gateway(), Kind::Frame(to), reply.to_bytes(), delays);
+        self.count(&format_args!("Reply "), price);
+    }
+
+    fn count(&mut self, message: &dyn std::fmt::Debug, price: u64) {
+        if self.run.options.busiest {
+            self.kinds.count(message, price);
+        }
     }
 
     /// Receives or sends it, and says how many microseconds that took.
@@ -298,10 +351,10 @@ impl<'a> Server<'a> {
         kind: Kind,
         frame: Bytes,
         delays: Option<Delays>,
-    ) {
+    ) -> u64 {
         let mut delays = delays.unwrap_or_default();
         delays.computing += self.pay_for(&frame);
-        network.send(self.core.now, (self.address, to), kind, frame, delays);
+        network.send(self.core.now, (self.address, to), kind, frame, delays)
     }
 }
 
@@ -358,15 +411,15 @@ impl Process for Server<'_> {
         let (worked, before) = std::mem::replace(&mut self.reported, (self.core.worked, status));
         let mut counts = std::mem::take(&mut self.counts);
         counts.add_server(&before, &self.reported.1);
+        let (address, leads) = (self.address, self.reported.1.leads);
+        let (work, kinds) =
+            ([self.core.worked - worked, network_work], std::mem::take(&mut self.kinds));
+        let second = Second { address, leads, work, kinds };
+        self.run.seconds.lock().expect("no thread has panicked").push(second);
         let mut timeline = self.run.timeline();
+        self.hot.looks = self.reported.1.looks.saturating_sub(before.looks);
+        timeline.add_hot_counts(now, self.address, std::mem::take(&mut self.hot));
         let served = self.reported.1.items_served.saturating_sub(before.items_served);
-        timeline.add_process(
-            now,
-            Side::Servers,
-            self.address,
-            &counts,
-            served,
-            [self.core.worked - worked, network_work],
-        );
+        timeline.add_process(now, Side::Servers, self.address, &counts, served, work);
     }
 }

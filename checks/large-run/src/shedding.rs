@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_router::Shedding;
+use huddle_router::{Load, Router, Shedding};
 
 /// These three are as there.
 const LAGGING_CONNECTIONS_MIN: usize = 4;
@@ -18,6 +18,7 @@ const FULL_FOR: Duration = Duration::from_millis(200);
 pub(crate) struct Backlog {
     pub latest_at: Time,
     had_room_at: Time,
+    batch_began_at: Option<Time>,
     /// Since it last had every reply.
     pub was_refused: bool,
 }
@@ -31,14 +32,28 @@ pub(crate) struct Overload {
 }
 
 impl Overload {
-    /// A batch of that connection has ended.
-    pub fn note_batch(&mut self, now: Time, backlog: &mut Backlog, is_full: bool) {
-        if is_full {
+    /// That connection's next batch begins, with a query that came at `oldest`.
+    pub fn note_batch(
+        &mut self,
+        now: Time,
+        backlog: &mut Backlog,
+        oldest: Time,
+        router: &Router,
+    ) -> Load {
+        if router.is_full() {
             self.full_until = now + FULL_FOR;
         }
-        if now >= self.full_until && !backlog.was_refused {
-            backlog.had_room_at = backlog.latest_at;
+        let load = match now < self.full_until {
+            true => Load::Full,
+            false if router.meets_queue() => Load::Queued,
+            false => Load::Light,
+        };
+        let began_at = backlog.batch_began_at.replace(now).unwrap_or(now);
+        if !backlog.was_refused {
+            let since = backlog.had_room_at.max(oldest);
+            backlog.had_room_at = load.forgive(since, now - began_at, backlog.latest_at);
         }
+        load
     }
 
     /// Whether to refuse a query that came at `arrived_at`.
@@ -58,7 +73,7 @@ impl Overload {
                 self.shedding.begin(now);
             }
         }
-        let is_refused = self.shedding.is_in_spell(now) && Shedding::is_too_old(lag);
+        let is_refused = self.shedding.sheds(now, lag);
         backlog.was_refused |= is_refused;
         is_refused
     }

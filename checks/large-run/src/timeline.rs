@@ -14,13 +14,14 @@ use huddle_workload::Operation;
 
 use crate::delays::{self, Delays};
 use crate::hardware::Side;
+use crate::hot::{self, HotCounts, HotLoad};
 use crate::machine::Address;
 use crate::traffic::Traffic;
 use crate::{Options, PATIENCE, START};
 
 pub(crate) const HEADING: &str = "\
 second offered answered  failed fan-out waited requests visits    p50    p99 | writes/s    p99 failed | \
-moves/s copies/s keyless busiest elections fences";
+moves/s copies/s keyless busiest elections fences | at fast gateways: failed    p99";
 const WORK_HEADING: &str = "\
 second repeated held waited refused  shed | refusals/s at leaders peer messages/s notices/s | \
 cores, and the busiest one's %: servers, their network, gateways, theirs";
@@ -44,6 +45,9 @@ pub(crate) enum Outcome {
 pub(crate) struct Ended {
     pub due: Time,
     pub wait: Duration,
+    /// Whether it is a query for the hot key or the loud group.
+    pub is_hot: bool,
+    pub has_fast_gateway: bool,
     pub outcome: Outcome,
 }
 
@@ -149,6 +153,11 @@ pub struct Row {
     first_second: u64,
     seconds: u64,
     queries: Waits,
+    /// The others, and the hot ones.
+    queries_by_heat: [Waits; 2],
+    /// Those of gateways on machines of full speed. The others' own networks fill first.
+    fast_gateways_queries: Waits,
+    hot: HotLoad,
     writes: Waits,
     refused: u64,
     shed: u64,
@@ -168,7 +177,17 @@ impl Row {
         self.queries.failed()
     }
 
-    /// The other queries.
+    /// Those of them that were for no hot key or loud group.
+    pub fn others_failed(&self) -> u64 {
+        self.queries_by_heat[0].failed()
+    }
+
+    /// What servers have done for those.
+    pub fn hot_load(&self) -> &HotLoad {
+        &self.hot
+    }
+
+    /// The queries that were answered.
     pub fn answered(&self) -> u64 {
         self.queries.done.len()
     }
@@ -221,6 +240,21 @@ impl Row {
         )
     }
 
+    fn describe_heat(&self) -> String {
+        let [others, hot] = &self.queries_by_heat;
+        format!(
+            "{:6} | {:13} {:6} {:6.1} {:6.1} | {:14} {:6.1} | {}",
+            self.first_second,
+            hot.due / self.seconds,
+            hot.failed(),
+            hot.quantile_millis(0.5),
+            hot.quantile_millis(0.99),
+            others.failed(),
+            others.quantile_millis(0.99),
+            self.hot.describe(),
+        )
+    }
+
     fn describe_delays(&self) -> String {
         let count = self.delays.len();
         let typical = Delays::describe(&self.delays[count * 2 / 5..(count * 3).div_ceil(5)]);
@@ -249,7 +283,7 @@ impl fmt::Display for Row {
         )?;
         write!(
             f,
-            "{:8} {:6.1} {:6} | {:7} {:8} {:7.1} {:7.1} {:9} {:6}",
+            "{:8} {:6.1} {:6} | {:7} {:8} {:7.1} {:7.1} {:9} {:6} | {:24} {:6.1}",
             writes.done.len() / seconds,
             writes.quantile_millis(0.99),
             writes.failed(),
@@ -259,6 +293,8 @@ impl fmt::Display for Row {
             served.iter().copied().max().unwrap_or(0) as f64 / mean_served,
             counts.elections,
             counts.fences,
+            self.fast_gateways_queries.failed(),
+            self.fast_gateways_queries.quantile_millis(0.99),
         )
     }
 }
@@ -283,6 +319,9 @@ impl Timeline {
             first_second,
             seconds: step.min(seconds - first_second),
             queries: waits.clone(),
+            queries_by_heat: [waits.clone(), waits.clone()],
+            fast_gateways_queries: waits.clone(),
+            hot: HotLoad::new(options.servers as usize, step.min(seconds - first_second)),
             writes: waits.clone(),
             refused: 0,
             shed: 0,
@@ -299,7 +338,11 @@ impl Timeline {
         for (position, operation) in traffic.trace.operations().enumerate() {
             let row = timeline.row_at(traffic.due(position));
             match operation {
-                Operation::Query(_) => row.queries.due += 1,
+                Operation::Query(_) => {
+                    row.queries.due += 1;
+                    row.fast_gateways_queries.due += u64::from(options.has_fast_gateway(position));
+                    row.queries_by_heat[usize::from(traffic.is_hot(position))].due += 1;
+                }
                 Operation::Write(_) => row.writes.due += 1,
             }
         }
@@ -310,13 +353,18 @@ impl Timeline {
         &mut self.rows[((time - START).as_secs() / self.step) as usize]
     }
 
-    pub fn add_ended(&mut self, Ended { due, wait, outcome }: Ended) {
+    pub fn add_ended(&mut self, ended: Ended) {
+        let Ended { due, wait, is_hot, has_fast_gateway, outcome } = ended;
         let (row, micros) = (self.row_at(due), wait.as_micros() as u64);
         match outcome {
             _ if wait >= PATIENCE => {}
             Outcome::Failed => {}
             Outcome::Answered { fanout, waited_for, delays } => {
                 row.queries.done += micros;
+                row.queries_by_heat[usize::from(is_hot)].done += micros;
+                if has_fast_gateway {
+                    row.fast_gateways_queries.done += micros;
+                }
                 row.fanout += u64::from(fanout);
                 row.waited_for += u64::from(waited_for);
                 row.delays.extend(delays.map(|it| it.with_rest_in_gateway(wait)));
@@ -345,6 +393,13 @@ impl Timeline {
         }
     }
 
+    /// The same for a server's part in hot keys.
+    pub fn add_hot_counts(&mut self, now: Time, address: Address, counts: HotCounts) {
+        if START < now && now <= self.end {
+            self.row_at(Time { micros: now.micros - 1 }).hot.add(address as usize, counts);
+        }
+    }
+
     pub fn add_flaw(&mut self, flaw: String) {
         self.wrong_answers += 1;
         self.flaws.push(flaw);
@@ -370,6 +425,8 @@ impl Timeline {
         );
         lines.push(format!("second {0} | {0}", delays::HEADING));
         lines.extend(self.rows.iter().map(Row::describe_delays));
+        lines.extend([String::new(), hot::HEADING.into()]);
+        lines.extend(self.rows.iter().map(Row::describe_heat));
         let answers: u64 = self.rows.iter().map(Row::answered).sum();
         lines.push(format!("\n{} of {answers} answers were wrong", self.wrong_answers));
         lines

@@ -14,6 +14,7 @@ use crate::{Options, START};
 const CATALOGUE_ITEMS_FOR_EACH_MOVABLE: usize = 50;
 /// They take about 450 bytes each.
 const QUERIES_MAX: usize = 40_000_000;
+const QUERIES_FOR_EACH_HOT: usize = 4;
 const TICK: Duration = Duration::from_micros(100);
 
 pub(crate) struct Traffic {
@@ -25,6 +26,9 @@ pub(crate) struct Traffic {
     /// These two are in the order of their keys' hashes, so that neighbours share a home.
     pub used: Vec<Item>,
     pub movable: Vec<Item>,
+    pub hot_key: Option<Item>,
+    /// For each operation, whether it is a query for the hot key or the loud group.
+    is_hot: Vec<bool>,
 }
 
 pub(crate) fn with_key<T>(item: Item, take: impl FnOnce(&[u8]) -> T) -> T {
@@ -39,10 +43,27 @@ impl Traffic {
         if !loud.is_empty() && !recipe.can_be_loud() {
             return Err("this workload has no --loud group".into());
         }
-        let item_count = recipe.item_count() as usize;
+        let hot_key = options.hot_key.map(|_| recipe.item_count());
+        let item_count = recipe.item_count() as usize + usize::from(hot_key.is_some());
+        let (mut hot_writes, mut with_hot_key) = (0, Vec::new());
         let (mut trace, mut due) = (Trace::default(), Vec::new());
         let mut is_used = vec![false; item_count];
         let drawn = recipe.generate_with_loud(loud, |operation| {
+            let at = queries_due.get(trace.query_count()).copied().unwrap_or(Time::NEVER);
+            if let (Operation::Query(items), Some((key, hot))) =
+                (operation, hot_key.zip(options.hot_key).filter(|it| it.1.contains(at)))
+            {
+                let owed = (at - hot.start).as_secs_f64() * f64::from(options.hot_writes);
+                for _ in std::mem::replace(&mut hot_writes, owed as u64)..owed as u64 {
+                    trace.push(Operation::Write(key));
+                    due.push(at.micros as u32);
+                }
+                if trace.query_count().is_multiple_of(QUERIES_FOR_EACH_HOT) {
+                    with_hot_key = [items, &[key]].concat();
+                }
+            }
+            let query = std::mem::take(&mut with_hot_key);
+            let operation = if query.is_empty() { operation } else { Operation::Query(&query) };
             let items = match &operation {
                 Operation::Query(_) if trace.query_count() == queries_due.len() => return Err(()),
                 Operation::Query(items) => items,
@@ -56,11 +77,38 @@ impl Traffic {
         if drawn.is_ok() && trace.query_count() < queries_due.len() {
             return Err(format!("at this --scale there are only {} queries", trace.query_count()));
         }
-        let movable = (0..item_count).step_by(CATALOGUE_ITEMS_FOR_EACH_MOVABLE);
+        let movable = (0..recipe.item_count() as usize).step_by(CATALOGUE_ITEMS_FOR_EACH_MOVABLE);
         let movable = by_hash(movable.filter(|_| options.moves > 0.0));
         movable.iter().for_each(|&item| is_used[item as usize] = true);
         let used = by_hash((0..item_count).filter(|&item| is_used[item]));
-        Ok(Self { trace, due, item_count, used, movable })
+        let mut traffic = Self { trace, due, item_count, used, movable, hot_key, is_hot: vec![] };
+        traffic.is_hot = traffic.find_hot_queries(options);
+        Ok(traffic)
+    }
+
+    /// A query's first item is of its set, and only the loud set's are in a tenth of all queries.
+    fn find_hot_queries(&self, options: &Options) -> Vec<bool> {
+        let all = || (0..).map(|at| self.due(at)).zip(self.trace.operations());
+        let is_loud = |at| options.loud.is_some_and(|it| it.contains(at));
+        let (mut reads, mut queries) = (vec![0_u32; self.item_count], 0);
+        for (_, operation) in all().filter(|it| is_loud(it.0)) {
+            if let Operation::Query(items) = operation {
+                items.iter().for_each(|&item| reads[item as usize] += 1);
+                queries += 1;
+            }
+        }
+        let is_hot = |(at, operation)| match operation {
+            Operation::Query(items) => {
+                items.last() == self.hot_key.as_ref()
+                    || is_loud(at) && 10 * reads[items[0] as usize] > queries
+            }
+            Operation::Write(_) => false,
+        };
+        all().map(is_hot).collect()
+    }
+
+    pub fn is_hot(&self, position: usize) -> bool {
+        self.is_hot[position]
     }
 
     /// When the operation at this position is due; never, beyond the last.
@@ -93,6 +141,7 @@ impl Traffic {
     pub fn of<'a>(item_count: usize, all: impl Iterator<Item = (Operation<'a>, Time)>) -> Self {
         let mut trace = Trace::default();
         let due = all.inspect(|it| trace.push(it.0)).map(|it| it.1.micros as u32).collect();
-        Self { trace, due, item_count, used: Vec::new(), movable: Vec::new() }
+        let (used, movable, hot_key, is_hot) = Default::default();
+        Self { trace, due, item_count, used, movable, hot_key, is_hot }
     }
 }

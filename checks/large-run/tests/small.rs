@@ -47,3 +47,53 @@ fn options_that_cannot_be_played_are_refused() {
         assert!(try_play(words).is_err(), "{words}");
     }
 }
+
+fn play_on_48(words: &str) -> Vec<Row> {
+    let words =
+        format!("large-run --servers 48 --scale 0.05 --moves 0 --step 1 --threads 1 {words}");
+    run(&Options::parse_from(words.split(' ')), &|line| println!("{line}")).unwrap()
+}
+
+#[test]
+#[ignore = "long"]
+fn a_hot_written_key_leaves_its_owner_and_outlasts_its_forwarders() {
+    let rows = play_on_48(
+        "--gateways 24 --workload steady --value-bytes 16 --rates 1:8000,4:8000 --hot-key 1+3 \
+         --hot-writes 1000 --dead-forwarders 3+1",
+    );
+    assert!(rows.iter().all(|row| row.failed() == 0 && row.hot_load().busiest_messages() < 7000));
+    let [calm, beside_deaths] = [2, 3].map(|at| rows[at].hot_load());
+    // Its owner is a sixteenth of the cluster, and answers for it whenever it is visited for a set.
+    assert!(calm.owners_share() < 0.25, "{}", calm.owners_share());
+    assert!(beside_deaths.wait_millis(0.99) < calm.wait_millis(0.99) + 50.0);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_loud_written_group_fails_no_other_query() {
+    let rows = play_loud_group();
+    assert!(rows.iter().all(|row| row.others_failed() == 0));
+    assert_eq!(rows[4].failed(), 0);
+}
+
+fn play_loud_group() -> Vec<Row> {
+    play_on_48("--gateways 48 --rates 1:4500,5:4500 --loud 2+3")
+}
+
+#[test]
+#[ignore = "it fails by bug 539"]
+fn a_loud_written_group_spreads() {
+    let rows = play_loud_group();
+    // Best-sellers' owners have over twice the mean anyway, in so small a cluster. One holder would have five times.
+    let busiest = rows[4].hot_load().busiest_visits();
+    assert!(busiest < 3.0, "{busiest}");
+}
+
+#[test]
+#[ignore = "it fails by bug 539"]
+fn one_on_99_servers_fails_no_other_query() {
+    let words = "large-run --servers 99 --gateways 100 --scale 0.4 --moves 0 --step 1 --seed 3 \
+                 --rates 2:9000,7:9000 --loud 3+4";
+    let rows = run(&Options::parse_from(words.split(' ')), &|line| println!("{line}")).unwrap();
+    assert!(rows.iter().all(|row| row.others_failed() == 0));
+}

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use huddle_client::peer_calls::{ANSWER_TIMEOUT, Located, REQUEST_ID};
 use huddle_client::{Client, Error};
-use huddle_wire::bundles::CopyHolders;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
@@ -36,8 +35,8 @@ pub struct Explanation {
     pub price: f32,
     /// What moving one item costs the cluster, in visits.
     pub move_price: f32,
-    /// Who holds leased copies of it.
-    pub holders: CopyHolders,
+    /// The servers that may hold a copy of it.
+    pub holders: Vec<ServerId>,
 }
 
 /// Says where an item is, and the rent for moving it.
@@ -47,7 +46,7 @@ pub async fn explain(client: &Client, key: Bytes) -> Result<Explanation, Error> 
     let question = Control::GetCopyHolders { id: REQUEST_ID, item };
     let holders = match client.ask_leader(group, &question, ANSWER_TIMEOUT).await {
         Ok(Notice::CopyHolders { holders, .. }) => holders,
-        _ => CopyHolders::default(),
+        _ => Vec::new(),
     };
     let home = client.map().home(item);
     match client.ask_leader(group, &Control::Explain { id: REQUEST_ID, key }, ANSWER_TIMEOUT).await

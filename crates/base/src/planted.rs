@@ -19,6 +19,8 @@ pub enum Bug {
     VouchForShorterLog,
     /// A node takes no turn after any message of its cell's log.
     SpareDueTurn,
+    /// A brief turn isn't followed by a whole one, though an entry can be applied.
+    EndTurnTooSoon,
     /// A replica serves reads after its lease has run out.
     ReadOnExpiredLease,
     /// A replica answers on its lease, without the check that its router relies on.
@@ -47,8 +49,6 @@ pub enum Bug {
     BelieveDeposedLeader,
     /// A reading thread counts on the check that passed for the read before.
     ReaderUsesEarlierCheck,
-    /// A router uses its own copy before any cell has shown that its session has no fence.
-    UseUnconfirmedCopy,
     /// A server lends copies of a session that its peer has fenced.
     IgnorePeersFence,
     /// A leader grants copies to a session that isn't on the roster yet.
@@ -65,16 +65,20 @@ pub enum Bug {
     ListUndoesGrant,
     /// A leader takes a silent session off the roster, and logs no fence.
     DismissWithoutFence,
-    /// A replica shows only the fences that it has applied.
-    HideUnappliedFence,
     /// A leader deletes an expired item without revoking its copies.
     ExpireWithoutRevoking,
     /// A leader takes one named peer's fence for both.
     FenceMissesPeer,
+    /// A leader that hears everybody late takes its holders' cells for dead.
+    TrustSilenceBehindQueue,
     /// A server lends on the word of a peer that it doesn't name.
     CountUnnamedPeer,
     /// It does so on the word of one that the owner hasn't logged yet.
     CountPeerBeforeLogged,
+    /// A router takes copies, although their witness has fenced the session.
+    IgnoreWitnessFence,
+    /// A router takes any peer's word for copies.
+    CountUnnamedWitness,
     /// It takes a grant that was made under an earlier naming.
     TakeMisnamedGrant,
     /// A server says that another machine's process has ended, because that had its id.
@@ -95,6 +99,8 @@ pub enum Bug {
     DropStagedOnTimeout,
     /// A restarted replica trusts its disk, and votes without catching up.
     VoteFromOldDisk,
+    /// A roll call doesn't ask the counter, which alone may have heard of a cell's last write.
+    RollCallOmitsCounter,
     /// The coordinator hands out a spent permit again within the minute.
     ReusePermitEarly,
     /// A server takes messages from servers of another cluster.
@@ -109,6 +115,14 @@ pub enum Bug {
     NeverLowerCutoff,
     /// An operation's rank doesn't fall while it waits.
     RankNeverAges,
+    /// A server's cutoffs never rise again.
+    NeverRaiseCutoff,
+    /// A server's cutoff for reads goes by a queue that is nearly all commits.
+    ReadsPayForCommits,
+    /// The queries that need a full server take the other queries' room under the limit.
+    FullCellTakesAllRoom,
+    /// A router doesn't notice a queue that is too short for any cutoff.
+    OverlookSharedQueue,
     /// A router leaves the servers that it was redirected to out of the fan-out.
     UncountedRedirect,
     /// A follower serves a key although its log holds a write to it that isn't applied yet.
@@ -155,6 +169,18 @@ pub enum Bug {
     KeepGuestsUntilFull,
     /// A write gets `FULL` though guests could make room for it.
     RefuseBesideGuests,
+    /// A read joins a look that had been sent before it came.
+    JoinEarlierLook,
+    /// The answer to one look is taken for another's.
+    TakeOtherLook,
+    /// An owner answers a look from its table as it is.
+    LookWithoutCheck,
+    /// Whoever has any version of a hot item is told that it is the latest.
+    TakeAnyVersionForSame,
+    /// The items of several looks are said to have held together.
+    MixLooks,
+    /// So are a look's items and the copies or items that came while it was under way.
+    JoinLookWithLaterItems,
     /// A leader doesn't record a copy that it has pushed.
     ForgetPush,
     /// A server takes a pushed copy that a revocation has overtaken.
@@ -197,12 +223,16 @@ pub enum Bug {
     WriteUnderOldHold,
     /// A flush's caller doesn't ask the cells again for new ones, once all hold.
     AskForHoldsOnce,
-    /// The deciding cell calls a flush undecided while its mark is in the log.
-    UndecidedBesideMark,
+    /// A cell gives a flush up once the deciding cell has been silent for 8 s.
+    GiveUpHoldUnasked,
     /// A salvaged cell's item outranks a whole cell's if its epoch is no lower.
     CompareSalvagedEpochs,
     /// A salvaged cell has its targets adopt what its disk says that it has released.
     TrustSalvagedRelease,
+    /// It keeps no value of such a Release, so that a move which a later leader has cancelled loses its items.
+    DropSalvagedRelease,
+    /// A target forgets what it has adopted, so that a salvaged source takes back items that were since deleted.
+    ForgetAdoptions,
     /// A backup's cut is confirmed while a flush is under way.
     CutBesideFlush,
     /// A transaction takes no cell to be ahead that it hasn't heard to be.
@@ -299,8 +329,6 @@ pub enum Bug {
     JudgeOnlyLastLanding,
     /// A cell doesn't store where commits in turns have taken effect.
     ForgetLandings,
-    /// A router takes its own copies to be no newer than the query.
-    MixCopies,
     /// It takes a bundle's copies to be.
     MixBundledCopies,
     /// A cell dates an absent key as if it had always been absent.
@@ -311,6 +339,12 @@ pub enum Bug {
     StampBeforeQuorum,
     /// A leader uses stamps without confirming that it still led when they were issued.
     StampWithoutConfirming,
+    /// A leader lets its followers apply the entries whose stamps it has only asked for.
+    ReleaseBeforeIssue,
+    /// A follower takes stamps from the leader of an earlier term.
+    TakeDeposedStamps,
+    /// A collector serves a request from the answer to one that it had sent before.
+    CollectForSentRequest,
     /// A leader takes the answer to an earlier request for that to its last.
     TakeLateStamp,
     /// A new leader takes stamps for entries of earlier terms.
@@ -345,6 +379,12 @@ pub enum Bug {
     TakeUnstampedForOld,
     /// A leader doesn't keep the keys still that a query has locked.
     IgnoreReadLock,
+    /// A commit ranks behind all others for any wait for an expiry.
+    YieldForUsualWait,
+    /// A query ends after six rounds, though an older commit has passed its locks.
+    GiveUpWhenPassed,
+    /// A commit of one share never passes older shares at the gate.
+    KeepPlainWriteInLine,
     /// A recovery calls a cell whole if any of its disks answers.
     WholeFromOneDisk,
     /// A replica takes itself for complete whenever it runs, even if it is cut off.
@@ -355,6 +395,18 @@ pub enum Bug {
     NeverAskForOthersOff,
     /// A setting that steers the cluster is confirmed before the servers have saved it.
     ConfirmUnsavedSetting,
+    /// A new program sends in its own format, whatever the map says.
+    SendEarly,
+    /// It applies entries by its own format, whatever the cell's log says.
+    ApplyByProgram,
+    /// It raises its folder to its own format as it starts.
+    RaiseFolderAtStart,
+    /// A format becomes active before every server has synced it as its minimum.
+    ActivateEarly,
+    /// A wave is admitted though another server of one of its groups isn't ready.
+    AdmitBesideFailure,
+    /// A recovery's charter has the format of the program that wrote it.
+    CharterByProgram,
     /// A recovery forgets the price of a move.
     RecoverWithoutSetting,
     /// Any command on the key `panic` panics.
@@ -375,6 +427,34 @@ pub enum Bug {
     SharpenLateAnswer,
     /// A server that has asked only some outside clocks asks the others no sooner, though those disagree.
     StayCalm,
+    /// A leader never gives the lead back to the first seat.
+    KeepLeadFromFirstSeat,
+    /// It does so though that server has just lost it.
+    ReturnLeadWithoutRest,
+    /// A leader that hands over by plan keeps its ledger to itself.
+    HandOverWithoutLedger,
+    /// A server stops without giving its bundles to a peer.
+    StopWithBundles,
+    /// That peer never gives them back.
+    KeepPeersBundles,
+    /// The coordinator never replaces a slow server.
+    KeepSlowServer,
+    /// It replaces one though its peers are slow too.
+    ReplaceBesideSlowPeers,
+    /// A server that is given more than it can do doesn't say so.
+    TakeFullForSlow,
+    /// A slow server's seat goes to a spare in a domain that the cell has already.
+    ReplaceIntoCrowdedDomain,
+    /// A roll call waits for every cell of a large cluster.
+    AwaitEveryCell,
+    /// A recovery goes on from no more cells than a roll call spares.
+    RecoverFromSparedCells,
+    /// A roll call does without a tenth of the cells, beside those that were drained.
+    SpareBesideDrainedCells,
+    /// A seat's new holder answers a roll call for its cell before it has caught up.
+    AnswerRollCallAsNewHolder,
+    /// A recovery takes the given-up servers to know of the same new cells and holders as it does.
+    CountOnNewcomers,
 }
 
 impl Bug {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_replica::Event;
 use huddle_state::{Applied, Command, CommitCommand, State};
 use huddle_wire::KeyHash;
@@ -40,6 +41,10 @@ impl Cell {
         let shares = &self.context.state.shares;
         self.context.replica.note_unsettled(|index| shares.has_any_through(index));
         self.context.replica.advance(now);
+        self.take_replicas_events();
+    }
+
+    pub(crate) fn take_replicas_events(&mut self) {
         let mut news = None;
         while let Some(event) = self.context.replica.poll_event() {
             match event {
@@ -69,14 +74,19 @@ impl Cell {
         self.context.abandon_proposals();
     }
 
+    /// No later entry may be applied yet.
+    pub(crate) fn apply_limit(&mut self) -> u64 {
+        let limit_index = self.pending.tracked_through().min(self.context.fetching.apply_limit());
+        limit_index.min(self.context.stamps.apply_limit(&self.context.replica))
+    }
+
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
         // Nothing is sent before its turn ends. So a long turn is followed by one that only talks, or
         // each ping and each answer would wait for a second long one, and leases would lapse.
         if self.full_turn_began.take().is_some_and(|began| now - began >= LONG_TURN) {
             return false;
         }
-        let limit_index = self.pending.tracked_through().min(self.context.fetching.apply_limit());
-        let limit_index = limit_index.min(self.context.stamps.apply_limit(&self.context.replica));
+        let limit_index = self.apply_limit();
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
@@ -85,6 +95,8 @@ impl Cell {
         while !self.has_backlog
             && let Some(entry) = self.context.replica.next_to_apply(now, limit_index)
         {
+            self.context.state.doubts.is_in_tail =
+                self.context.awaits_mend() && !planted::is_on(Bug::TrustSalvagedRelease);
             let Context { state, replica, .. } = &mut self.context;
             state.begin_events(entry.index, self.announcing.term == Some(entry.term));
             let command = self.pending.take_command(&entry);
@@ -107,7 +119,12 @@ impl Cell {
                 self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
+            state.format.note_applied(entry.index);
             let needed_stamp = self.pending.needs_stamp(entry.index);
+            if self.hot.heat.is_watching() {
+                let written = self.context.state.written.iter().flatten();
+                written.for_each(|(key, _)| self.hot.heat.note_write(KeyHash::of(key)));
+            }
             self.context.remember_changes(now, (entry.index, needed_stamp), (settled, &applied));
             self.pending.applied(entry.index);
             self.context

@@ -4,7 +4,6 @@
 //! operators who leads, and drops the rest.
 
 use huddle_base::{Time, probe};
-use huddle_copies::Address;
 use huddle_wire::backup::BackupRequest;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
@@ -15,6 +14,7 @@ use huddle_wire::{ConnectionId, RequestId, ServerId};
 
 use crate::Cell;
 use crate::copies::Change;
+use crate::health::FULL_FOR;
 use crate::health::reachability::Complaint::{LosesPackets, SilentFor};
 use crate::locate::hints;
 use crate::log::proposal::Requester;
@@ -28,11 +28,16 @@ impl Cell {
         if let CellMessage::Replica(message) = &message {
             self.take_voucher(now, message);
         }
-        let context = &mut self.context;
+        let (context, is_check) = (&mut self.context, message.is_check());
         match (message, &mut self.leader) {
-            (CellMessage::Replica(mut message), _) => {
-                context.take_stamp_news(&mut message);
-                context.replica.handle_message(now, from, message)
+            (CellMessage::Replica(message), _) => {
+                if let Some(news) = context.replica.handle_message(now, from, message) {
+                    context.stamps.handle_news(*news);
+                }
+                // Its answer needs no turn.
+                if is_check {
+                    self.take_replicas_events();
+                }
             }
             (CellMessage::Move { from: cell, term, sender, messages }, Some(leader))
                 if cell != context.state.id && !context.map.losses.has_left_behind(cell, term) =>
@@ -66,6 +71,7 @@ impl Cell {
                 context.send_frame(cell, to, messages);
             }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
+                context.replica.note_use(now);
                 leader.ledger.served(items_served);
                 self.traffic.meter.work.items_observed += items_served.min(u32::MAX.into());
                 evidence::decode(&queries, |summary, items| {
@@ -106,7 +112,14 @@ impl Cell {
                 self.signs.handle_message(now, context, &mut self.feed.signs, (from, message));
             }
             (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
-            (CellMessage::Move { .. } | CellMessage::Detour { .. }, _) | (_, None) => {}
+            (CellMessage::Gift(message), _) if context.replica.seats().servers.contains(&from) => {
+                self.bundles.handle_gift(now, from, message)
+            }
+            (CellMessage::ClaimsLead, Some(_)) => self.handle_claim(now, from),
+            (CellMessage::Stops { term }, _) => self.first_seat.handle_stop(from, term),
+            (CellMessage::Ledger(page), Some(leader)) => leader.take_ledger_page(now, &page),
+            (CellMessage::Move { .. } | CellMessage::Detour { .. } | CellMessage::Gift(_), _)
+            | (_, None) => {}
         }
     }
 
@@ -117,7 +130,11 @@ impl Cell {
 
     /// The server's cutoff holds reads back, so work that no client waits for gives way.
     pub fn note_full(&mut self, now: Time) {
+        self.full_until = now + FULL_FOR;
+        self.hot.heat.note_load(now, 1.0);
         self.leader.iter_mut().for_each(|leader| leader.backpressure.note_full(now));
+        self.signs.note_full(now);
+        self.bundles.note_full(now);
     }
 
     /// Takes a request from the data port.
@@ -125,6 +142,7 @@ impl Cell {
         let requester = Requester::new(connection, request.id);
         self.requests += 1;
         self.reachability.note_request(now);
+        self.context.replica.note_use(now);
         match request.body {
             _ if request.cell != self.context.state.id => {
                 self.context.refuse(requester, Refusal::WrongCell)
@@ -170,9 +188,6 @@ impl Cell {
             }
             (Control::GetSigns(request), _) => {
                 self.signs.handle_request(context, connection, request)
-            }
-            (Control::Copies { message, .. }, _) => {
-                self.copies.handle_message(now, context, Address::Router(connection), message)
             }
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
                 let me = context.config.me;
@@ -278,8 +293,7 @@ impl Cell {
     }
 
     /// Forgets a connection to either port.
-    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        self.copies.handle_closed(now, connection);
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.routers.handle_closed(connection);
         self.feed.unsubscribe(connection);
         self.backlog.undated.handle_closed(connection);

@@ -103,9 +103,11 @@ impl Cell {
             items: totals.keys(),
             moved: self.context.state.items_moved(),
             bundles: self.bundles.counts(),
+            removed: self.context.state.removals.counts,
             open_moves: open_moves as u32,
             items_served: self.traffic.evidence.items_served + self.bundles.counts().hits,
             pings: self.traffic.pings,
+            looks: self.traffic.looks,
             check_messages: replica.check_messages(),
         }
     }

@@ -88,8 +88,10 @@
 //! `expiry.md`.
 
 mod applying;
+mod brief_turns;
 mod copies;
 mod health;
+mod hot;
 mod inputs;
 mod inspect;
 mod locate;
@@ -98,6 +100,7 @@ mod moves;
 mod read;
 mod routers;
 mod stamps;
+mod stopping;
 mod upkeep;
 mod write;
 
@@ -118,9 +121,12 @@ use huddle_wire::{CellId, Map, RouterId, ServerId};
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
 use copies::vouching::Vouching;
+use health::first_seat::FirstSeat;
 use health::losses::Losses;
 use health::reachability::Reachability;
 use health::starvation::Starvation;
+pub use hot::HeatConfig;
+pub use huddle_placement::LARGE_CELLS_MIN;
 pub use inspect::{Inspection, survey_routers, survey_table};
 use locate::feed::Feed;
 pub use locate::feed::Told;
@@ -128,6 +134,7 @@ use locate::signs::OwnSigns;
 use log::context::Context;
 use log::pending::Pending;
 use moves::Leader;
+use moves::ledger_handover::LedgerHandover;
 pub use read::{Arrival, Attempt, Reader, Served, WaitCounts};
 use read::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
 pub use stamps::{HISTORY_BYTES_DEFAULT, counter_candidates};
@@ -152,6 +159,8 @@ pub struct CellConfig {
     pub revocation_interval: Duration,
     /// How this server keeps copies of other cells' items.
     pub bundles: BundleConfig,
+    /// When items count as hot.
+    pub heat: HeatConfig,
     /// The memory for recent changes, from which it answers as of a stamp.
     pub history_bytes: usize,
 }
@@ -166,6 +175,7 @@ pub struct Cell {
     bundles: Bundles,
     vouching: Vouching,
     borrowers: Borrowers,
+    hot: hot::Hot,
     backlog: Backlog,
     feed: Feed,
     signs: OwnSigns,
@@ -181,6 +191,12 @@ pub struct Cell {
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,
+    first_seat: FirstSeat,
+    /// Until then it counts as full, because its cutoff has held reads back.
+    full_until: Time,
+    /// Since its last heartbeat.
+    had_slow_disk: bool,
+    ledger_handover: LedgerHandover,
     leader: Option<Leader>,
     /// There is one while there is a leader.
     committing: Option<Committing>,
@@ -190,6 +206,9 @@ pub struct Cell {
     has_backlog: bool,
     /// If so, when that turn began.
     full_turn_began: Option<Time>,
+    /// As the last whole turn left it.
+    standing: brief_turns::Standing,
+    has_news_for_bundles: bool,
     /// Requests since the last turn.
     requests: usize,
 }
@@ -211,6 +230,7 @@ impl Cell {
             vouching: Vouching::default(),
             routers: Default::default(),
             borrowers: Borrowers::default(),
+            hot: hot::Hot::new(config.heat, config.seed),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
             eviction: Default::default(),
@@ -220,12 +240,18 @@ impl Cell {
             reachability: Reachability::default(),
             losses: Losses::default(),
             starvation: Starvation::default(),
+            first_seat: FirstSeat::default(),
+            full_until: Time::ZERO,
+            had_slow_disk: false,
+            ledger_handover: LedgerHandover::default(),
             leader: None,
             committing: None,
             backing_up: None,
             locked_out: LockedOut::default(),
             has_backlog: false,
             full_turn_began: None,
+            standing: Default::default(),
+            has_news_for_bundles: false,
             requests: 0,
         };
         cell.context.floor = cell.pending.floor(&cell.context.state);
@@ -241,6 +267,7 @@ impl Cell {
         }
         if map.mark_of_losses() != self.context.map.mark_of_losses() {
             self.context.forget_stamps();
+            self.hot.forget_versions();
         }
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
@@ -259,6 +286,8 @@ impl Cell {
     pub fn advance(&mut self, now: Time) {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
         self.context.replica.set_read_delay(self.context.fetching.delay(now));
+        self.had_slow_disk |= self.context.replica.has_slow_disk(now);
+        self.advance_looks(now);
         self.writing().advance(now);
         self.writing().advance_commits(now);
         let shares_write = self.context.take_has_proposed();
@@ -270,6 +299,8 @@ impl Cell {
         self.context.advance_stamps(now, &self.pending);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
+        self.claim_lead(now);
+        self.ledger_handover.advance(now, &mut self.context);
         self.context.warn_leader_of_space(now);
         let clock = self.context.clock;
         self.context.advance_idle_through(now);
@@ -282,6 +313,7 @@ impl Cell {
         }
         self.advance_bundles(now);
         self.reading().advance(now);
+        self.advance_heat(now);
         self.evict(now);
         if self.leader.is_some() {
             self.flushing.advance(now, &mut self.context, &mut self.copies);
@@ -317,6 +349,7 @@ impl Cell {
         self.packing.advance(now, &mut self.context);
         self.traffic.evidence.send_if_due(now, &mut self.context);
         self.feed.advance(now, &mut self.context);
+        self.standing = self.standing(now);
     }
 
     /// The next thing to send.
@@ -393,6 +426,7 @@ impl Cell {
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
             .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
+            .min(self.ledger_handover.poll_timeout())
             .min(self.locked_out.poll_timeout())
             .min(self.context.pause.poll_timeout())
             .min(self.context.read_locks.poll_timeout())
@@ -400,6 +434,7 @@ impl Cell {
             .min(self.routers.poll_timeout())
             .min(self.bundles.poll_timeout())
             .min(self.borrowers.poll_timeout())
+            .min(self.hot.poll_timeout())
             .min(self.traffic.evidence.poll_timeout())
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
@@ -417,6 +452,16 @@ impl Cell {
         self.context.state.id
     }
 
+    /// The format of the entries that it applies next.
+    pub fn format(&self) -> huddle_wire::version::FormatVersion {
+        self.context.state.format.version
+    }
+
+    /// What shows whether its peers have got the same results from the log.
+    pub fn marks(&self) -> Vec<huddle_wire::rolling::Mark> {
+        self.context.state.format.marks(self.context.replica.applied())
+    }
+
     /// The replica that the cell runs on.
     pub fn replica(&self) -> &Replica {
         &self.context.replica
@@ -429,7 +474,7 @@ impl Cell {
 
     /// Its replica alone, for a server that has lost its seat. Every order that it has taken is answered.
     pub fn into_replica(mut self, last_words: &mut VecDeque<Output>) -> Replica {
-        self.leader.into_iter().for_each(|leader| leader.step_down(&mut self.context));
+        self.leader.into_iter().for_each(|leader| _ = leader.step_down(&mut self.context));
         let outputs = std::iter::from_fn(|| self.context.poll_output());
         last_words.extend(outputs.filter(|it| matches!(it, Output::Notice(..))));
         self.context.replica
@@ -451,6 +496,7 @@ impl Cell {
             bundles: &mut self.bundles,
             vouching: &self.vouching,
             borrowers: &mut self.borrowers,
+            hot: &mut self.hot,
         }
     }
 
@@ -469,7 +515,7 @@ impl Cell {
     /// Refuses whatever waits for a leader, and forgets what only a leader keeps.
     fn stop_leading(&mut self) {
         if let Some(leader) = self.leader.take() {
-            leader.step_down(&mut self.context);
+            self.ledger_handover.keep(leader.term, leader.step_down(&mut self.context));
         }
         self.routers.follow_role(None);
         self.context.abandon_round();

@@ -51,7 +51,7 @@ pub(crate) enum Call {
     MakeWay,
     NoteWaitingCommands,
     /// The sender is dropped once that has been said.
-    CloseSession(oneshot::Sender<()>),
+    Withdraw(oneshot::Sender<()>),
 }
 
 /// How long a call waits for the cluster.
@@ -138,9 +138,7 @@ impl Driver {
         self.router.set_waker(context.waker());
         while self.taken.len() < CALLS_PER_TURN_MAX {
             match self.calls.poll_recv(context) {
-                Poll::Ready(Some((Call::CloseSession(_caller), _))) => {
-                    self.close_session(clock::now())
-                }
+                Poll::Ready(Some((Call::Withdraw(_caller), _))) => self.withdraw(clock::now()),
                 Poll::Ready(Some(call)) => self.taken.push(call),
                 Poll::Ready(None) => return Poll::Ready(()),
                 Poll::Pending => break,
@@ -185,7 +183,7 @@ impl Driver {
                 Call::Lock(lock, caller) => {
                     register(self.router.lock(now, lock, Time::NEVER), caller, &mut self.lockers)
                 }
-                Call::CloseSession(_) => None,
+                Call::Withdraw(_) => None,
                 Call::NoteWaitingCommands => {
                     self.router.note_waiting_commands();
                     None
@@ -204,8 +202,8 @@ impl Driver {
         }
     }
 
-    fn close_session(&mut self, now: Time) {
-        self.router.close_session(now);
+    fn withdraw(&mut self, now: Time) {
+        self.router.withdraw(now);
         self.carry_out(now);
         self.connections.flush(now, &mut self.router);
     }
@@ -271,7 +269,7 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            self.close_session(clock::now());
+            self.withdraw(clock::now());
         }
     }
 }

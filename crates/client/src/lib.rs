@@ -54,8 +54,8 @@ pub use huddle_commands::changes::{Change, Edit, Written};
 pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Answered, Contact, Counters, Found, LongestWait, Options as RouterOptions, Reads, Rejected,
-    Resolution, Shedding, Uncommitted, Waits,
+    Answered, Contact, Counters, Found, Load, LongestWait, Options as RouterOptions, Reads,
+    Rejected, Resolution, Shedding, Uncommitted, Waits,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 pub use huddle_wire::data::Condition;
@@ -138,7 +138,7 @@ impl Client {
     }
 
     /// A client with a task and data connections of its own, on the runtime that calls this. It
-    /// shares this one's hints, copies and leases, so the cluster does no more for both than for
+    /// shares this one's hints and enrolment, so the cluster does no more for both than for
     /// one. This one's runtime keeps those fresh, and must go on running.
     ///
     /// # Panics
@@ -205,13 +205,13 @@ impl Client {
             self.inner.task.calls.try_send((Call::NoteWaitingCommands, Patience::default()));
     }
 
-    /// Stops using copies, in this client and its siblings, and leaves the cells' rosters. Call it just before the program
-    /// ends, since later calls are slower. Otherwise the next write to one of those keys waits a quarter of a second, and
-    /// the program counts as a silent gateway for ten seconds. Dropping the last handle, or its runtime, does it too.
+    /// Stops using bundles, in this client and its siblings, and leaves the cells' rosters. Call it just before the program
+    /// ends, since later calls are slower. Otherwise the program counts as a silent gateway for ten seconds. Dropping the
+    /// last handle, or its runtime, does it too.
     pub async fn give_up_copies(&self) {
         let first = std::iter::successors(Some(&self.inner), |it| it.first.as_ref()).last();
         let (caller, said) = oneshot::channel();
-        let call = (Call::CloseSession(caller), Patience::default());
+        let call = (Call::Withdraw(caller), Patience::default());
         drop(first.unwrap_or(&self.inner).task.calls.send(call).await);
         _ = said.await;
     }

@@ -26,7 +26,7 @@ pub struct Options {
     /// Without an id, take whichever cluster the seeds belong to. Even then a client never changes
     /// cluster: if its own is gone, its calls fail.
     pub takes_any_cluster: bool,
-    /// Deadlines, replicas, copies, hints and bounds.
+    /// Deadlines, replicas, hints and bounds.
     pub router: huddle_router::Options,
     /// How long [`Client::connect`](crate::Client::connect) keeps asking the seeds for the map.
     pub connect_timeout: Duration,

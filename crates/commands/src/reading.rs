@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::commit::Seen;
-use huddle_wire::data::{Answer, CopyOffer};
+use huddle_wire::data::Answer;
 use huddle_wire::item::Kind;
 use huddle_wire::limits::RESULTS_BYTES_MAX;
 use huddle_wire::step::Call;
@@ -81,7 +81,7 @@ pub fn answer_string(mut stored: Bytes) -> Answer {
         return Answer::NotAString;
     };
     stored.advance(stored.len() - payload.len());
-    Answer::Value { value: stored, copy: CopyOffer::None }
+    Answer::Value { value: stored }
 }
 
 /// The answer to all that is asked of one qualified key, and the work that it took. The replies take at
@@ -126,7 +126,7 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answ
     let told = asks.iter().map(tell).collect();
     let credited_bytes = count * ENTRY_BYTES - context.meter.entry_credit_bytes;
     (
-        Answer::Told { exists: seen.stored.is_some(), told, copy: CopyOffer::None },
+        Answer::Told { exists: seen.stored.is_some(), told },
         context.meter.spent_bytes + credited_bytes,
     )
 }

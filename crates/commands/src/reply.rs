@@ -133,8 +133,14 @@ impl Reply {
     fn likely_encoded_bytes(&self) -> usize {
         WORD_OVERHEAD_BYTES
             + match self {
-                Self::Bulk(string) => string.len(),
-                Self::Array(replies) => replies.iter().map(Self::likely_encoded_bytes).sum(),
+                Self::Bulk(string) | Self::Double(string) => string.len(),
+                Self::Array(replies) | Self::Set(replies) => {
+                    replies.iter().map(Self::likely_encoded_bytes).sum()
+                }
+                Self::Map(pairs) | Self::Pairs(pairs) => {
+                    let all = pairs.iter().flat_map(|pair| [&pair.0, &pair.1]);
+                    all.map(Self::likely_encoded_bytes).sum()
+                }
                 _ => 0,
             }
     }

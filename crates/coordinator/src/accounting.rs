@@ -19,6 +19,8 @@ use crate::SILENCE;
 const SAMPLE_SPAN_MIN: Duration = Duration::from_millis(750);
 /// Utilization is averaged over this long. Derived: so is the load that it is compared with.
 const UTILIZATION_SECONDS: f32 = 5.0;
+/// A holder's is averaged over this long. Derived: so is its load, in a busy cluster.
+const RECENT_SECONDS: f32 = 1.5;
 /// The savings that operators see are averaged over this long. Guessed.
 const RATE_SECONDS: f64 = 10.0;
 
@@ -27,6 +29,7 @@ struct Server {
     usage: Usage,
     heard_at: Time,
     utilization: DecayingAverage,
+    recent_utilization: DecayingAverage,
 }
 
 #[derive(Default)]
@@ -44,8 +47,8 @@ pub(crate) struct Accounting {
 impl Accounting {
     /// Takes the reading in a heartbeat of a server that is in the map.
     pub fn record_usage(&mut self, now: Time, id: ServerId, incarnation: u64, usage: Usage) {
-        let new =
-            Server { incarnation, usage, heard_at: now, utilization: DecayingAverage::default() };
+        let (utilization, recent_utilization) = Default::default();
+        let new = Server { incarnation, usage, heard_at: now, utilization, recent_utilization };
         let Some(server) =
             self.servers.get_mut(&id).filter(|server| server.incarnation == incarnation)
         else {
@@ -59,7 +62,8 @@ impl Accounting {
         let busy_micros = usage.cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros);
         let busy_share = (busy_micros as f32 / span.as_micros() as f32).min(1.0);
         server.utilization.add_for(busy_share, span.as_secs_f32(), UTILIZATION_SECONDS);
-        *server = Server { utilization: server.utilization, ..new };
+        server.recent_utilization.add_for(busy_share, span.as_secs_f32(), RECENT_SECONDS);
+        (server.usage, server.heard_at) = (usage, now);
 
         if let Some(work) = usage.work.since(&earlier.work)
             && let Some(cpu_micros) =
@@ -85,6 +89,11 @@ impl Accounting {
         let servers = seats.servers.iter().filter_map(|id| self.servers.get(id));
         let running = servers.filter(|server| now - server.heard_at < SILENCE);
         running.map(|server| server.utilization.get()).fold(0.0, f32::max)
+    }
+
+    /// How busy a server has lately been, from 0 to 1.
+    pub fn recent_utilization(&self, id: ServerId) -> f32 {
+        self.servers.get(&id).map_or(0.0, |server| server.recent_utilization.get())
     }
 
     /// Brings the price and the savings up to date. `moved_total` counts every item ever moved.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use huddle_base::Time;
 use huddle_placement::{Bid, Market, Supply};
-use huddle_wire::coordination::{Directive, Drain, Report};
+use huddle_wire::coordination::{Directive, Drain, Removed, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::{ClusterPrices, SeatId, ShelfReport};
 use huddle_wire::usage::Accounts;
@@ -40,6 +40,7 @@ pub(crate) struct Bids {
     market: Market,
     census: Census,
     pub epochs: Epochs,
+    pub removed: Removed,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
     first_cycle_at: Option<Time>,
@@ -60,6 +61,9 @@ impl Bids {
         if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
             return;
         }
+        let last = self.latest.get(&report.cell).filter(|it| it.from == from);
+        let added = last.and_then(|it| report.removed.since(it.report.removed));
+        self.removed.add(added.unwrap_or(report.removed));
         self.market.record(&report.demand);
         self.census.record(report.cell, report.tally);
         self.accounting.record_traffic(report.demand.traffic);
@@ -100,10 +104,15 @@ impl Bids {
             map.live_cells().map(|(cell, _)| Some(self.latest.get(&cell)?.report.items));
         self.items_total = items.try_fold(0, |total, items| Some(items?.saturating_add(total)));
         let settings = &map.settings;
-        let is_paused = settings.moves_paused || permits.unaccounted(map);
-        let mut free = if is_paused { 0 } else { permits.free(map.asked_move_budget()) };
+        let mut free =
+            if permits.unaccounted(map) { 0 } else { permits.free(map.asked_move_budget()) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
+        if settings.moves_paused {
+            // Needs come before bids, so no bid wins.
+            let fresh = bids.iter().filter(|bid| bid.fresh);
+            free = free.min(fresh.map(|bid| u64::from(bid.permits_needed)).sum());
+        }
         let supply = Supply {
             free_permits: free,
             returned_permits: permits.returned_total(),
@@ -159,6 +168,7 @@ impl Bids {
         let seat = |cell| Some(SeatId::new(cell, map.cell(cell)?.seats.seat_of(server)?));
         if let Some(seat) = map.cell_of(server).and_then(seat) {
             self.market.record_shelf(seat, shelf);
+            self.market.record_utilization(seat, self.accounting.recent_utilization(server));
             self.accounting.record_traffic(shelf.traffic());
         }
     }
@@ -238,11 +248,12 @@ impl LatestReport {
     fn bid(&self, now: Time, map: &Map) -> Option<Bid<'_>> {
         let report = &self.report;
         let stage = map.cell(report.cell)?.stage;
+        let has_missed_pause = map.settings.moves_paused && !report.is_paused;
         (stage != CellStage::Removed).then(|| Bid {
             cell: report.cell,
             open: stage == CellStage::Active && report.founded && now - self.at < SILENCE,
             demand: &report.demand,
-            permits_needed: report.permits_needed,
+            permits_needed: if has_missed_pause { 0 } else { report.permits_needed },
             fresh: self.fresh,
         })
     }

@@ -86,6 +86,7 @@ impl Observations<'_> {
         match order {
             // A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
             Order::PauseMoves(true) => !self.has_permits_out || is_known_to_all(),
+            Order::Finalize => self.is_finalized(map),
             Order::Configure(changes) => changes.iter().all(|change| match change {
                 Change::User { .. } => true,
                 // Even a cell that is salvaged from any one disk must not evict keys that are no longer a cache's.

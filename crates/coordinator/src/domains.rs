@@ -119,13 +119,18 @@ impl Observations<'_> {
         heartbeat.is_some_and(|it| map.seating.dismissed.get(&server) != Some(&it.incarnation))
     }
 
-    fn is_steady(self, map: &Map, server: ServerId) -> bool {
+    pub fn is_steady(self, map: &Map, server: ServerId) -> bool {
         self.is_available(map, server) && self.liveness.heard_for(self.now, server) >= STEADY_FOR
     }
 }
 
 /// In how many more domains `holders` would be, with `successor` in the place of `leaver`.
-fn gain(map: &Map, holders: [ServerId; 3], leaver: ServerId, successor: ServerId) -> isize {
+pub(crate) fn gain(
+    map: &Map,
+    holders: [ServerId; 3],
+    leaver: ServerId,
+    successor: ServerId,
+) -> isize {
     let after = holders.map(|holder| if holder == leaver { successor } else { holder });
     map.domains_of(after).len() as isize - map.domains_of(holders).len() as isize
 }

@@ -14,7 +14,7 @@ use huddle_base::Time;
 use huddle_replica::Position;
 use huddle_wire::coordination::Report;
 use huddle_wire::seating::Succession;
-use huddle_wire::version::Supported;
+use huddle_wire::version::Formats;
 use huddle_wire::{
     CellEntry, CellId, CellStage, EarlierMap, Group, Homes, Map, Promised, SeatChange, Seats,
     ServerEntry, ServerId, Settings,
@@ -70,6 +70,7 @@ impl Layout {
         coordinator: Seats,
         settings: Settings,
         places_by_tag: bool,
+        formats: Formats,
     ) -> Self {
         let trios = seat_assignment::form_trios(&servers[..founders]);
         let homes =
@@ -83,8 +84,7 @@ impl Layout {
         let promised = Promised::at_founding(&settings, cells.len());
         let map = Map {
             version: 1,
-            // Every founder can read it, and `upgrading` raises it as far as they allow.
-            format_version: Supported::by_this_build().oldest,
+            formats,
             servers,
             cells,
             coordinator,

@@ -37,7 +37,8 @@
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
 //! - A setting or a user is confirmed only once it would outlast the coordinator (`confirming`).
 //! - A delayed order never undoes a later one (`tickets`, `pending_orders`).
-//! - The format version rises only once every server supports the next (`upgrading`).
+//! - A format becomes active only on an order, and once no seated server can go back (`upgrading`).
+//! - A roll stops at most one server of a group, and only while all others are ready (`waves`).
 //! - A seat gets a new holder only while its group's other two are caught up (`seat_assignment`).
 //!   If its holder runs, the new one has first copied the cell, unless an operator says not to wait (`successions`).
 //! - A seat that moves by itself never leaves its group in fewer domains, unless its holder is dead (`domains`).
@@ -47,6 +48,7 @@
 //! `drains.md` and `recovery.md`.
 
 mod accounting;
+mod agreement;
 mod bids;
 mod census;
 mod confirming;
@@ -54,6 +56,7 @@ mod data_ports;
 mod domains;
 mod draining;
 mod epochs;
+mod health_record;
 mod homes;
 mod layout;
 mod leader;
@@ -65,12 +68,14 @@ mod permits;
 mod rebuilding;
 mod recovery;
 mod seat_assignment;
+mod slow_servers;
 mod spread;
 mod state;
 mod successions;
 mod tickets;
 mod unconfirmed;
 mod upgrading;
+mod waves;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -87,6 +92,7 @@ use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings}
 use crate::leader::{Context, Leader};
 pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
+pub use crate::state::Stored;
 use crate::unconfirmed::Unconfirmed;
 
 /// How often servers send heartbeats, and cells reports, when they have no news. Guessed.
@@ -181,12 +187,7 @@ impl Coordinator {
 
     /// Does whatever is due. Call it after each batch of inputs.
     pub fn advance(&mut self, now: Time) {
-        let version_before = self.state.format_version();
         self.apply_committed(now);
-        // The server must save a new format version before anything is logged in it.
-        if self.state.format_version() != version_before {
-            return;
-        }
         self.unconfirmed.advance(now, &mut self.replica, &mut self.outputs);
         if self.leader.is_none() && self.replica.leads() {
             let leader =
@@ -198,7 +199,7 @@ impl Coordinator {
         let decisions = leader.advance(&mut context);
         self.unconfirmed.hold(now, &mut self.replica, &mut self.outputs, first);
         if let Some(decisions) = decisions {
-            let position = self.replica.propose(decisions.encode().into());
+            let position = self.replica.propose(decisions.encode(self.state.format()).into());
             if let Some(leader) = &mut self.leader {
                 leader.proposed(position.ok(), &mut self.outputs);
             }

@@ -13,6 +13,7 @@ use huddle_wire::{CellId, Group, Map, Seats, ServerEntry, ServerId};
 
 use crate::SILENCE;
 use crate::data_ports::DataPorts;
+use crate::health_record::Record;
 
 /// Bounds the map, so that it always fits in a frame. Guessed.
 const SERVERS_MAX: usize = 16_384;
@@ -24,6 +25,8 @@ struct LastHeartbeat {
     at: Time,
     /// When its last silence ended.
     since: Time,
+    /// Since then, or since its process began.
+    record: Record,
 }
 
 pub(crate) struct Liveness {
@@ -62,7 +65,17 @@ impl Liveness {
             ports.watch(now, &heartbeat);
         }
         let since = self.lately(now, server.id).map_or(now, |heard| heard.since);
-        self.heard.insert(server.id, LastHeartbeat { heartbeat, at: now, since });
+        let same = self
+            .lately(now, server.id)
+            .filter(|it| it.heartbeat.incarnation == heartbeat.incarnation);
+        let mut record = same.map_or(Record::default(), |it| it.record);
+        record.note(now, heartbeat.health);
+        self.heard.insert(server.id, LastHeartbeat { heartbeat, at: now, since, record });
+    }
+
+    /// How a server has lately fared. One that is silent has been neither slow nor sound.
+    pub fn record_of(&self, now: Time, server: ServerId) -> Record {
+        self.lately(now, server).map_or(Record::default(), |it| it.record)
     }
 
     /// Why routers may be unable to reach a server that has no seat in a cell, if they may.

@@ -15,6 +15,7 @@ use crate::bids::Bids;
 use crate::layout::{Draft, Layout};
 use crate::liveness::Liveness;
 use crate::seat_assignment::SeatAssigner;
+use crate::waves::Waves;
 use crate::{SILENCE, draining};
 
 /// Why an order wasn't carried out.
@@ -81,13 +82,16 @@ impl<'a> Observations<'a> {
             Order::Replace(server) => self.replace(draft, server, overdue)?,
             Order::ReplaceAtOnce(server) => self.replace_at_once(draft, server, overdue)?,
             Order::Retire(server) => self.retire(draft, server)?,
+            Order::Finalize => self.finalize(draft)?,
+            Order::Restart(_) => unreachable!("a wave changes no layout, and is answered at once"),
         }
         Ok(())
     }
 
     /// Gives away whichever seats it safely can of the servers that have been silent for `span`.
-    pub fn replace_silent(self, draft: &mut Draft<'_>, span: Duration) {
-        for server in self.liveness.silent(self.now, &draft.map, span) {
+    pub fn replace_silent(self, draft: &mut Draft<'_>, span: Duration, waves: &Waves) {
+        let silent = self.liveness.silent(self.now, &draft.map, span).into_iter();
+        for server in silent.filter(|&it| !waves.excuses(self.now, it, span)) {
             for group in self.assigner(draft).groups_of(server) {
                 let assigner = self.assigner(draft);
                 // Nobody is there to be told, and a third disk is worth having even if routers can't reach it.

@@ -237,7 +237,10 @@ impl<'a> SeatAssigner<'a> {
                 (domain_conflicts(it), lacks_copy.into(), self.shutdown_risk(it.id).into())
             }
             Group::Coordinator => {
-                (self.shutdown_risk(it.id).into(), domain_conflicts(it), cell_conflicts(it))
+                // A spare that is copying a cell counts as replaced until it has the seat, but will stay.
+                let is_copying = self.map.seating.cell_copied_by(it.id).is_some();
+                let risk = if is_copying { 1 } else { self.shutdown_risk(it.id) };
+                (risk.into(), domain_conflicts(it), cell_conflicts(it))
             }
         });
         let shortage = || self.explain("there is no spare server".to_owned(), Some(group));

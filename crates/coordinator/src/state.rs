@@ -38,6 +38,11 @@ pub(crate) struct Decisions {
     pub for_copies: PermitUpdate,
 }
 
+/// All that the coordinator stores, so that its schema can be traced.
+#[derive(Deserialize)]
+#[allow(dead_code, reason = "only its shape is wanted")]
+pub struct Stored(Decisions, Permits);
+
 /// An entry of formats 5 to 7.
 type EarlierDecisions = (PermitUpdate, Option<Layout<EarlierMap>>);
 
@@ -48,8 +53,8 @@ impl From<EarlierDecisions> for Decisions {
 }
 
 impl Decisions {
-    pub fn encode(&self) -> Vec<u8> {
-        encode_stored(self)
+    pub fn encode(&self, format: FormatVersion) -> Vec<u8> {
+        encode_stored(format, self)
     }
 }
 
@@ -64,8 +69,10 @@ impl State {
     }
 
     pub fn save(&self, table: &mut dyn Table) {
-        table.put(PERMITS_KEY, encode_stored(&self.permits));
-        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode_stored(layout)));
+        table.put(PERMITS_KEY, encode_stored(self.format(), &self.permits));
+        if let Some(layout) = &self.layout {
+            table.put(LAYOUT_KEY, encode_stored(self.format(), layout));
+        }
     }
 
     pub fn map(&self) -> Option<&Arc<Map>> {
@@ -81,9 +88,8 @@ impl State {
     }
 
     /// The format of what is written next.
-    pub fn format_version(&self) -> FormatVersion {
-        let oldest = Supported::by_this_build().oldest;
-        self.map().map_or(oldest, |map| map.format_version.max(oldest))
+    pub fn format(&self) -> FormatVersion {
+        self.map().map_or(Supported::by_this_build().oldest, |map| map.formats.spoken().active)
     }
 
     pub fn apply(&mut self, command: &[u8], table: &mut dyn Table) {
@@ -93,13 +99,13 @@ impl State {
         }
         let decisions: Decisions = decode_own::<EarlierDecisions, _>(command);
         self.permits.apply(&decisions.update);
-        table.put(PERMITS_KEY, encode_stored(&self.permits));
+        table.put(PERMITS_KEY, encode_stored(self.format(), &self.permits));
         if !decisions.for_copies.accounts.is_empty() {
             self.for_copies.apply(&decisions.for_copies);
-            table.put(COPIES_KEY, encode_stored(&self.for_copies));
+            table.put(COPIES_KEY, encode_stored(self.format(), &self.for_copies));
         }
         if let Some(layout) = decisions.layout {
-            table.put(LAYOUT_KEY, encode_stored(&layout));
+            table.put(LAYOUT_KEY, encode_stored(self.format(), &layout));
             self.layout = Some(layout);
         }
     }

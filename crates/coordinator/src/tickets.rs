@@ -24,6 +24,7 @@ enum Subject {
     Evidence,
     Pause,
     Clocks,
+    Programs,
     CellsAndSeats,
     Victims,
     Memory,
@@ -48,6 +49,7 @@ fn subjects(order: &Order) -> Vec<Subject> {
         Order::SetEvidenceBytes(_) => Subject::Evidence,
         Order::PauseMoves(_) => Subject::Pause,
         Order::AcceptClocks => Subject::Clocks,
+        Order::Restart(_) | Order::Finalize => Subject::Programs,
         Order::AddCell
         | Order::AddCells(_)
         | Order::DrainCell(_)

@@ -1,68 +1,107 @@
-//! Raises the cluster's format version once every server supports a higher one.
+//! Finalizes an upgrade, in two steps.
 //!
-//! This only chooses a good moment. Safety doesn't depend on it: a server that went back to an
-//! older build just before the raise is refused by the others (see [`huddle_wire::version`]).
+//! 1. An operator's order raises the map's *minimum* format. Each server syncs that to its folder, and disconnects the
+//!    programs that lack it.
+//! 2. Once all say so, the format becomes *active*, and each cell's leader logs it.
+//!
+//! So no byte of the new format exists until every seated server can read it, and can no longer go back. The second
+//! step needs only the map, so any leader resumes it.
 
-use std::time::Duration;
-
-use huddle_base::{Time, probe};
-use huddle_wire::version::{FormatVersion, Supported};
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
+use huddle_wire::coordination::Heartbeat;
+use huddle_wire::version::{FormatVersion, Formats, Supported};
 use huddle_wire::{Map, ServerId};
 
+use crate::agreement::Agreement;
 use crate::layout::Draft;
 use crate::liveness::Liveness;
+use crate::orders::Observations;
+use crate::orders::Refusal::{self, Never, NotYet};
 
-/// A server without a seat holds an upgrade back until it has been silent for this long. The map
-/// lists servers that are gone for good. Guessed: longer than a restart takes.
-const SPARE_SILENCE: Duration = Duration::from_secs(60);
-
-/// Raises the version in the draft, if it can be raised.
-pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, liveness: &Liveness) {
-    // No server that speaks less can take part, so none is waited for.
-    let oldest = Supported::by_this_build().oldest;
-    if draft.map.format_version < oldest {
-        draft.to_mut().map_mut().format_version = oldest;
-    }
-    // Asked first, since it is false in nearly every cycle and the rest looks at every seat.
-    if !is_under_way(&draft.map, now, liveness) {
-        return;
-    }
-    // A server that is down may come back on any build, so it counts as `None`, which is below
-    // every version.
-    let common = offers(&draft.map, now, liveness).map(|(_, newest)| newest).min().flatten();
-    if let Some(version) = common.filter(|&version| version > draft.map.format_version) {
-        probe::hit("coordinator: raised the format version");
-        draft.to_mut().map_mut().format_version = version;
-    }
+/// A new cluster has nothing to go back to, so it begins by finalizing what all its founders speak.
+pub(crate) fn founding_formats(liveness: &Liveness) -> Formats {
+    let active = Supported::by_this_build().oldest;
+    let common = liveness.heartbeats().map(|it| it.program.newest()).min();
+    Formats { active, minimum: common.unwrap_or(active).max(active) }
 }
 
-/// The servers that keep the version from being raised, while any server supports a higher one.
-pub(crate) fn awaited(map: &Map, now: Time, liveness: &Liveness) -> Vec<ServerId> {
-    if !is_under_way(map, now, liveness) {
-        return Vec::new();
+impl<'a> Observations<'a> {
+    /// The first step. It does nothing if no program is newer than the minimum.
+    pub fn finalize(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
+        let heard = self.hear_all(&draft.map).map_err(|server| {
+            NotYet(format!("server {server} is down: start it on the new release, or replace it"))
+        })?;
+        let newest = heard.iter().map(|it| it.program.newest()).max();
+        let Some(format) = newest.filter(|&it| it > draft.map.formats.minimum) else {
+            return Ok(());
+        };
+        for Heartbeat { server, program, .. } in heard {
+            let (server, release) = (server.id, &program.release);
+            if program.newest() < format {
+                return Err(Never(format!(
+                    "server {server} still runs {release}: install the new release, and run huddle admin roll"
+                )));
+            }
+            if program.oldest_caller.is_some_and(|it| it < format) {
+                return Err(NotYet(format!(
+                    "a gateway or a tool of the earlier release is connected to server {server}: upgrade or stop it"
+                )));
+            }
+        }
+        for (cell, _) in draft.map.live_cells() {
+            if let Agreement::Differs(_) = self.liveness.agreement(self.now, &draft.map, cell) {
+                return Err(NotYet(format!("the replicas of cell {cell} differ")));
+            }
+        }
+        probe::hit("coordinator: raised the minimum format");
+        draft.to_mut().map_mut().formats.minimum = format;
+        Ok(())
     }
-    let behind =
-        offers(map, now, liveness).filter(|&(_, newest)| newest <= Some(map.format_version));
-    behind.map(|(server, _)| server).collect()
-}
 
-fn is_under_way(map: &Map, now: Time, liveness: &Liveness) -> bool {
-    let mut alive = liveness.heartbeats().filter(|it| liveness.alive(now, it.server.id).is_some());
-    alive.any(|heartbeat| heartbeat.newest_version > map.format_version)
-}
+    /// Takes the second step, once it is due.
+    pub fn advance_formats(self, draft: &mut Draft<'_>) {
+        let mut formats = draft.map.formats.spoken();
+        // A recovery may have gone on from a map that lacked the first step. Only an order can have raised a folder.
+        let folders = self.liveness.heartbeats().filter_map(|it| it.program.versions.minimum);
+        formats.minimum = folders.fold(formats.minimum, FormatVersion::max);
+        if formats.active < formats.minimum && self.have_all_synced(&draft.map, formats.minimum) {
+            probe::hit("coordinator: activated a format");
+            formats.active = formats.minimum;
+        }
+        if formats != draft.map.formats {
+            draft.to_mut().map_mut().formats = formats;
+        }
+    }
 
-/// Each server that counts, with the newest version that it supports if it is up.
-fn offers(
-    map: &Map,
-    now: Time,
-    liveness: &Liveness,
-) -> impl Iterator<Item = (ServerId, Option<FormatVersion>)> {
-    let mut gone = liveness.silent(now, map, SPARE_SILENCE);
-    gone.retain(|&server| {
-        map.cell_of(server).is_none() && !map.coordinator.servers.contains(&server)
-    });
-    let counted = map.servers.iter().filter(move |it| gone.binary_search(&it.id).is_err());
-    counted.map(move |it| {
-        (it.id, liveness.alive(now, it.id).map(|heartbeat| heartbeat.newest_version))
-    })
+    fn have_all_synced(self, map: &Map, minimum: FormatVersion) -> bool {
+        let has_synced = |Heartbeat { program, .. }: &&Heartbeat| {
+            program.versions.minimum >= Some(minimum)
+                && program.oldest_caller.is_none_or(|it| it >= minimum)
+        };
+        planted::is_on(Bug::ActivateEarly)
+            || self.hear_all(map).is_ok_and(|heard| heard.iter().all(has_synced))
+    }
+
+    /// Whether both steps are done, and every cell has logged the format.
+    pub fn is_finalized(self, map: &Map) -> bool {
+        let Formats { active, minimum } = map.formats;
+        let has_logged =
+            self.reports(map).is_ok_and(|all| all.iter().all(|it| it.format >= active));
+        active == minimum && has_logged
+    }
+
+    /// The heartbeats of all servers that run, or else one that isn't heard and may be sent log entries. A spare
+    /// that is down holds nothing up: the handshake or the map gives it the minimum before it gets any work.
+    fn hear_all(self, map: &Map) -> Result<Vec<&'a Heartbeat>, ServerId> {
+        let is_heard = |&server: &ServerId| {
+            self.liveness.alive(self.now, server).is_some()
+                && self.liveness.is_heard_since(self.asked_at, server)
+        };
+        let copying = map.seating.successions.values().filter_map(|it| it.successor);
+        if let Some(server) = map.seated().chain(copying).find(|it| !is_heard(it)) {
+            return Err(server);
+        }
+        Ok(map.servers.iter().filter_map(|it| self.liveness.alive(self.now, it.id)).collect())
+    }
 }

@@ -43,12 +43,9 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT")]
     pub http: Option<String>,
 
-    /// Threads that serve clients; they share one set of hints and copies [default: one a core, at most 8]
+    /// Threads that serve clients; they share one set of hints [default: one a core, at most 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Cached copies of shared items that the whole gateway may keep; 0 is off
-    #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
-    pub copies: usize,
     /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
@@ -195,7 +192,6 @@ impl Args {
                 ReadsOption::Any => Reads::AnyReplica,
             }),
             domain: self.domain.clone(),
-            copies: self.copies,
             hint_bytes_max: self.hint_bytes,
             sign_bytes_max: self.sign_bytes.unwrap_or(defaults.sign_bytes_max),
             large_cluster_sign_bytes_max: self

@@ -20,7 +20,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_client::Shedding;
+use huddle_client::{Load, Shedding};
 
 /// This many lagging connections are more than one client's bulk job. Guessed.
 const LAGGING_CONNECTIONS_MIN: usize = 4;
@@ -153,9 +153,10 @@ impl Backlog {
 
     /// A batch has ended. What a client that is being refused has left behind is refused to its end.
     #[inline]
-    pub fn note_batch(&mut self, is_gateway_full: impl FnOnce() -> bool) {
-        if self.latest_at > self.arrival() && !self.was_refused && !is_gateway_full() {
-            self.had_room_at = self.latest_at;
+    pub fn note_batch(&mut self, took: Duration, load: impl FnOnce() -> Load) {
+        if self.latest_at > self.arrival() && !self.was_refused {
+            let since = self.had_room_at.max(self.arrival());
+            self.had_room_at = load().forgive(since, took, self.latest_at);
         }
     }
 
@@ -245,7 +246,7 @@ impl Overload {
                 shedding.begin(now);
             }
         }
-        shedding.is_in_spell(now)
+        shedding.sheds(now, lag)
     }
 }
 
@@ -293,7 +294,7 @@ mod tests {
     /// each 50 ms for a second, and then `later_bytes` come.
     fn is_refused_behind_replies(reads_replies: bool, later_bytes: usize) -> bool {
         let (mut backlog, overload) = (Backlog::new(9), Overload::default());
-        (0..4).for_each(|other| _ = overload.should_shed(at(0), other, Duration::from_secs(1)));
+        (0..4).for_each(|other| _ = overload.should_shed(at(2000), other, Duration::from_secs(1)));
         for turn in 0..20 {
             backlog.note_read(at(turn * 50), 9);
             if reads_replies {
@@ -358,11 +359,11 @@ mod tests {
     }
 
     /// Whether any of six streams is refused, which have each had a batch of a second and are still behind after `later`.
-    fn is_refused_after_long_batch(others_wait: bool, later_millis: u64) -> bool {
+    fn is_refused_after_long_batch(load: Load, later_millis: u64) -> bool {
         let overload = Overload::default();
         (0..6).map(Backlog::new).any(|mut backlog| {
             (0..=100).for_each(|turn| backlog.note_read(at(turn * 10), 9));
-            backlog.note_batch(|| others_wait);
+            backlog.note_batch(Duration::from_secs(1), || load);
             backlog.note_read(at(1000 + later_millis), 9);
             backlog.refuse_at(&overload, at(10))
         })
@@ -370,9 +371,26 @@ mod tests {
 
     #[test]
     fn a_stall_is_no_overload_unless_queries_queue_or_the_backlog_stays() {
-        assert!(!is_refused_after_long_batch(false, 100));
-        assert!(is_refused_after_long_batch(true, 100));
-        assert!(is_refused_after_long_batch(false, 700));
+        assert!(!is_refused_after_long_batch(Load::Light, 100));
+        assert!(!is_refused_after_long_batch(Load::Queued, 100));
+        assert!(is_refused_after_long_batch(Load::Full, 100));
+        assert!(is_refused_after_long_batch(Load::Light, 700));
+    }
+
+    /// Bug 125.
+    #[test]
+    fn streams_that_fall_behind_by_many_short_batches_are_shed_if_those_meet_a_queue() {
+        for load in [Load::Light, Load::Queued] {
+            let overload = Overload::default();
+            let is_refused = (0..6).map(Backlog::new).any(|mut backlog| {
+                for turn in 0..20 {
+                    backlog.note_read(at(turn * 50), 9);
+                    backlog.note_batch(Duration::from_millis(50), || load);
+                }
+                backlog.refuse_at(&overload, at(0))
+            });
+            assert_eq!(is_refused, load == Load::Queued);
+        }
     }
 
     #[test]
@@ -389,6 +407,7 @@ mod tests {
         assert!((0..100).all(|turn| !overload.should_shed(at(turn), turn % 3, long)));
         assert!(overload.should_shed(at(100), 3, long));
         assert!(overload.should_shed(at(200), 9, short));
+        assert!(!overload.should_shed(at(800), 9, short), "a stumble after the surge is shed");
         assert!(!overload.should_shed(at(60_000), 9, long));
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A connection also falls behind while it waits for an election, a lock or a distant server. Refusing its reads would
 //! make room for nobody. So reads are shed only while something is measured to be full: the thread's time, the memory,
-//! the router's limit, many of the servers, or the client's link.
+//! the router's limit, many of the servers, or the client's link. Where processes share cores none of those may be,
+//! so a short queue counts too, as [`Load`](huddle_client::Load) says.
 
 use std::sync::Mutex;
 use std::time::Duration;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use huddle_base::Time;
-use huddle_client::{Client, DATABASES, Error, KeyCount};
+use huddle_client::{Client, DATABASES, Error, KeyCount, Load};
 use huddle_net::clock;
 use huddle_redis::cluster_mode::{Node, Standbys};
 use huddle_redis::{Bounds, Connection, Host};
@@ -37,7 +37,7 @@ pub struct Gateway {
     pub spool_room: SpoolRoom,
     pub overload: Overload,
     /// Each thread's.
-    fullness: Vec<Fullness>,
+    pub fullness: Vec<Fullness>,
     pub metrics: Arc<Metrics>,
     pub connections: Connections,
     pub monitors: Monitors,
@@ -57,20 +57,24 @@ pub struct Gateway {
     pub thread_counters: Vec<ThreadCounters>,
     /// Why the last attempt to reach the cluster failed.
     pub seed_problem: watch::Sender<String>,
-    /// What the cluster last said for `INFO`, and when it was asked. Requests that wait together share one answer.
-    pub last_cluster_stats: Mutex<Option<(tokio::time::Instant, ClusterStats)>>,
+    pub last_key_counts: LastAnswer<[KeyCount; DATABASES]>,
+    pub last_totals: LastAnswer<Totals>,
     pub started_at: Instant,
     is_stopping: AtomicBool,
     batches_running: AtomicUsize,
 }
 
-/// Each is none if the cluster didn't say it in time.
-#[derive(Clone, Copy, Default)]
-pub struct ClusterStats {
-    pub key_counts: Option<[KeyCount; DATABASES]>,
-    /// Bytes held and bytes of capacity, counting each cell once.
-    pub room: Option<(u64, u64)>,
-    pub moves: Option<u64>,
+/// When the cluster was last asked something for `INFO`, and its answer if that came in time. Requests that wait
+/// together share one answer.
+pub type LastAnswer<T> = Mutex<Option<(tokio::time::Instant, Option<T>)>>;
+
+/// What the coordinator knows of the whole cluster, counting each cell once.
+#[derive(Clone, Copy)]
+pub struct Totals {
+    pub held_bytes: u64,
+    pub capacity_bytes: u64,
+    pub moves: u64,
+    pub removed: huddle_wire::coordination::Removed,
 }
 
 /// One thread's view of the gateway.
@@ -120,7 +124,8 @@ impl Gateway {
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
             seed_problem: watch::Sender::new("no seed has answered yet".into()),
-            last_cluster_stats: Mutex::default(),
+            last_key_counts: Mutex::default(),
+            last_totals: Mutex::default(),
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
             batches_running: AtomicUsize::new(0),
@@ -244,12 +249,16 @@ impl Worker {
     }
 
     /// As [`Fullness`] explains.
-    pub fn is_full(&self, is_link_full: bool) -> bool {
+    pub fn load(&self, is_link_full: bool) -> Load {
         let router = self.gateway.clients[self.index].get().map(Client::counters);
         let others_are_full = self.gateway.budget.is_short() || router.is_some_and(|it| it.is_full);
         let worked = tokio::runtime::Handle::current().metrics().worker_total_busy_duration(0);
-        self.gateway.fullness[self.index].is_full(clock::now(), worked, others_are_full)
-            || is_link_full
+        let fullness = &self.gateway.fullness[self.index];
+        match fullness.is_full(clock::now(), worked, others_are_full) || is_link_full {
+            true => Load::Full,
+            false if router.is_some_and(|it| it.meets_queue) => Load::Queued,
+            false => Load::Light,
+        }
     }
 
     pub fn observe_query(&self, fanout: u32, took: Duration) {

@@ -3,7 +3,7 @@
 //! This is the shell around `huddle-redis`, which has a connection's logic. A command passes through these modules:
 //!
 //! 1. `serve` accepts a connection and gives it to a thread, which has a router of its own. Those
-//!    share their hints and copies, so the cluster sees them as one.
+//!    share their hints, so the cluster sees them as one.
 //! 2. `connection` reads bytes, and gives their commands to the state machine. Under overload, `backlog`
 //!    refuses the reads that have waited too long.
 //! 3. The state machine asks for one batch. `budget` reserves its memory, and `connection` carries it out with

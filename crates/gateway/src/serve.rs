@@ -1,7 +1,7 @@
 //! The process: its threads, its listeners, and how it stops.
 //!
 //! The first thread accepts connections and serves HTTP. The second holds the peer connections: it
-//! keeps hints and copies fresh for the whole gateway, and confirms revocations without waiting behind
+//! keeps hints fresh for the whole gateway, and confirms bans without waiting behind
 //! any query. Each of the others has a router that shares those, and keeps the clients that it is
 //! given, so a query never changes threads. With TLS, each port has one more, for its handshakes.
 

@@ -32,6 +32,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) const OTHER_NAME: &str = "this server belongs to the cluster";
+const NOT_FINALIZED: &str = "this server's last upgrade isn't finalized";
 const MAGIC: &[u8] = b"huddle";
 /// The longest first frame, which bounds what an unknown caller can make us read. Guessed.
 const GREETING_BYTES_MAX: usize = 1024;
@@ -120,7 +121,15 @@ pub async fn connect(
             .send(&Greeting(Hello { proof: security.proof(), ..hello.clone() }))
             .await?;
         let answer: Result<Welcome, String> = receive_greeting(&mut connection.reader).await?;
-        Ok((connection, answer.map_err(Error::Refused)?))
+        let refusal = |reason: String| match reason.starts_with(NOT_FINALIZED) {
+            // To a program that is two releases ahead, it acts as one that is too old to talk to.
+            true => {
+                let version = FormatVersion(hello.versions.supported.oldest.0.saturating_sub(1));
+                Error::EarlierRelease(Supported { oldest: version, newest: version })
+            }
+            false => Error::Refused(reason),
+        };
+        Ok((connection, answer.map_err(refusal)?))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
 }
@@ -188,7 +197,10 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), Strin
     if let Some(wanted) = hello.server.filter(|wanted| wanted != server) {
         return Err(format!("this is server {server}, not server {wanted}"));
     }
-    if hello.caller != Caller::Router && !versions.suit_server(hello.versions) {
+    if versions.minimum.is_some_and(|it| it < hello.versions.supported.oldest) {
+        return Err(format!("{NOT_FINALIZED}: it {versions}, and the caller {}", hello.versions));
+    }
+    if !versions.suit(hello.versions) {
         return Err(format!("this server {versions}, and the caller {}", hello.versions));
     }
     match (port, hello.port, hello.caller) {

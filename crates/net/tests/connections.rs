@@ -24,7 +24,7 @@ async fn call(cluster: Option<&str>, caller: Caller, port: Port, server: u32) ->
 async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), Error> {
     let listener = huddle_net::listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let versions = Versions { active: Some(WIRE_VERSION), ..Versions::of_this_build() };
+    let versions = Versions { minimum: Some(WIRE_VERSION), ..Versions::of_this_build() };
     let me = Welcome {
         generation: Default::default(),
         cluster: "shop".into(),
@@ -82,12 +82,12 @@ async fn clusters_of_one_name_are_told_apart_by_their_ids() {
 }
 
 #[tokio::test]
-async fn servers_must_support_each_others_active_version() {
+async fn servers_must_support_each_others_minimum_version() {
     let (ours, next) = (WIRE_VERSION, FormatVersion(WIRE_VERSION.0 + 1));
-    let server = |oldest, newest, active| Hello {
+    let server = |oldest, newest, minimum| Hello {
         cluster: Some("shop".into()),
         caller: Caller::Server(ServerId(1)),
-        versions: Versions { supported: Supported { oldest, newest }, active },
+        versions: Versions { supported: Supported { oldest, newest }, minimum },
         ..Hello::from_router(Port::Peer)
     };
     shake_hands(server(ours, next, Some(ours)), None).await.unwrap();

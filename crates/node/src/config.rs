@@ -15,6 +15,8 @@ use huddle_wire::replica::Position;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, ServerEntry, Settings};
 
+use crate::Crowding;
+
 /// How one server starts. The same configuration serves for every restart.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -40,10 +42,14 @@ pub struct Config {
     pub timing: Timing,
     /// A leader that revokes copies more often than this does so in batches.
     pub revocation_interval: Duration,
+    /// When items count as hot.
+    pub heat: huddle_cell::HeatConfig,
     /// How it keeps copies of other cells' items.
     pub bundles: BundleConfig,
     /// The memory for recent changes, from which it answers as of a stamp.
     pub history_bytes: usize,
+    /// When leaders ask for stamps by way of collectors; the same on every server.
+    pub crowding: Crowding,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
     /// Random, and different in every incarnation of every server: nonces are drawn from it.
@@ -65,9 +71,11 @@ impl Config {
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             calls_data_ports: false,
             timing: Timing::default(),
+            heat: Default::default(),
             revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
             history_bytes: huddle_cell::HISTORY_BYTES_DEFAULT,
             bundles: BundleConfig::default(),
+            crowding: Crowding::default(),
             log_bytes_max: 16 << 20,
             seed,
         }
@@ -128,6 +136,8 @@ pub trait Storage {
     fn bring_back(&mut self, cell: CellId);
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
+    /// Treats such a disk as damaged: the next that is opened is empty, and this one is kept until that has caught up.
+    fn give_up(&mut self, group: Group);
     /// The seats that were last saved as new, each with its generation.
     fn load_new_seats(&self) -> BTreeMap<Group, u64>;
     /// Saves those, and returns once they are synced.

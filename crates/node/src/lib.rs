@@ -12,7 +12,7 @@
 //! - `roll_call` keeps a server that has been off from serving, if a recovery may have given it up.
 //! - `rollbacks` remembers how far other cells have got, in case all their disks forget it.
 //! - `last_writes` ignores a write whose frame comes twice.
-//! - `counter` issues stamps to cells' leaders.
+//! - `stamps` issues stamps to cells' leaders, and collects their requests.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
@@ -33,7 +33,6 @@
 mod agreed_time;
 mod callers;
 mod config;
-mod counter;
 mod cutoff;
 mod gateways;
 mod joining;
@@ -44,15 +43,18 @@ mod node;
 mod pubsub;
 mod relay;
 mod replicas;
+mod stamps;
 mod stopping;
 
 pub use config::{Config, Storage};
 pub use cutoff::{CutoffControl, Transit};
 pub use huddle_cell::{
-    Arrival, Attempt, BundleConfig, BundleMemory, Reader, Served, WaitCounts, counter_candidates,
+    Arrival, Attempt, BundleConfig, BundleMemory, HeatConfig, Reader, Served, WaitCounts,
+    counter_candidates,
 };
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;
 pub use joining::init;
-pub use node::Node;
+pub use node::{Node, Turn};
+pub use stamps::Crowding;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
+use huddle_replica::CHORE_GRACE;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::Host;
 use huddle_wire::peer::PeerMessage;
@@ -398,9 +399,10 @@ impl Membership {
         self.next_heartbeat
     }
 
-    /// Whether a heartbeat is due. If so, the caller sends one.
-    pub fn take_heartbeat(&mut self, now: Time) -> bool {
-        if now < self.next_heartbeat {
+    /// Whether a heartbeat is due, or a regular one will be by `horizon`. If so, the caller sends one.
+    pub fn take_heartbeat(&mut self, now: Time, horizon: Time) -> bool {
+        let is_regular = self.next_heartbeat > self.last_heartbeat + HEARTBEAT_INTERVAL;
+        if self.next_heartbeat > if is_regular { horizon } else { now } {
             return false;
         }
         self.is_unanswered |= self.awaiting_reply;
@@ -413,7 +415,8 @@ impl Membership {
         let searching = self.map.is_none() && self.leader.is_none();
         self.last_heartbeat = now;
         self.heartbeats_sent = self.heartbeats_sent.wrapping_add(1);
-        self.next_heartbeat = now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL };
+        self.next_heartbeat =
+            now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL + CHORE_GRACE };
         true
     }
 }

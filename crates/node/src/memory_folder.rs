@@ -169,6 +169,10 @@ impl Storage for SharedFolder {
         self.change().disks.remove(&group);
     }
 
+    fn give_up(&mut self, group: Group) {
+        self.discard(group);
+    }
+
     fn load_new_seats(&self) -> BTreeMap<Group, u64> {
         self.folder.borrow().new_seats.clone()
     }

@@ -4,7 +4,7 @@
 //! that is refused is simply sent to the new leader. So once it has resigned, a server stays and
 //! refuses until the writes stop coming.
 //!
-//! Before all that it serves on while its cell needs it, because a follower that lags is still catching up.
+//! Before all that it serves on while a peer is taking over its bundles, or a follower that lags is still catching up.
 
 use std::time::Duration;
 

@@ -6,6 +6,7 @@
 //! prices carry it back.
 
 use huddle_wire::policy::{Gain, Summary};
+use serde::{Deserialize, Serialize};
 
 /// Each class of gaps is four times as long as the last, from 1 ms to 17 minutes.
 pub(crate) const GAP_CLASSES: usize = 11;
@@ -22,7 +23,7 @@ pub(crate) const PRIOR_READS_PER_READ: f32 = 2.5;
 const SIZE_CLASS_ITEMS: [u16; 2] = [12, 48];
 
 /// The sort of query that an item is read in. Each has its own forecasts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QueryKind(pub u8);
 
 impl QueryKind {

@@ -9,7 +9,7 @@ use huddle_wire::generation::{Ancestry, Generation};
 use huddle_wire::recovery::first_version_above;
 use huddle_wire::replica::Position;
 use huddle_wire::seeding::{DiskSurvey, SEED_TERM_GAP, Seed};
-use huddle_wire::version::WIRE_VERSION;
+use huddle_wire::version::{Formats, Supported};
 use huddle_wire::{CellEntry, CellStage, Group, Map, Seats};
 
 use crate::history::{maps_of, with_disks_set_aside};
@@ -26,7 +26,7 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
 
     let mut map = Map {
         version,
-        format_version: WIRE_VERSION,
+        formats: formats(drawn, surveys),
         coordinator: seeds[&Group::Coordinator].seats,
         // A cell may have logged a later capacity than any map has.
         capacity_serial: drawn.plan.map.capacity_serial_at(version),
@@ -47,6 +47,16 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
     let kept = BTreeMap::from_iter(drawn.cells.iter().flat_map(|it| it.kept.clone()));
     let members = drawn.plan.answering.iter().map(|&it| (it, kept.get(&it).copied())).collect();
     Charter { attempt, hash: drawn.plan.hash, map: Arc::new(map), seeds, members }
+}
+
+/// A recovery finalizes nothing, and undoes no step of that.
+fn formats(drawn: &Drawn, surveys: &[Survey]) -> Formats {
+    if planted::is_on(Bug::CharterByProgram) {
+        return Formats::at(Supported::by_this_build().newest);
+    }
+    let own = drawn.plan.map.formats.spoken();
+    let minimums = surveys.iter().flat_map(maps_of).map(|map| map.formats.minimum);
+    Formats { minimum: minimums.fold(own.minimum, Ord::max), ..own }
 }
 
 /// The coordinator's log starts at the map's `version`, which is above all that an earlier one had.

@@ -36,6 +36,8 @@ pub enum Obstacle {
     Refuses(String),
     /// The plan is safe only if the silent servers are off, and the operator hasn't said so.
     OthersMayRun,
+    /// It is safe only if their folders are gone, and the operator hasn't said so.
+    OthersMayBoot,
     /// This server didn't take the lock. Others have.
     NotLocked(ServerId),
     /// No server has shown that it has entered the new generation.
@@ -117,6 +119,12 @@ impl fmt::Display for Obstacle {
                 formatter,
                 "the old machines of the silent or empty servers could serve by themselves, since \
                  they are many or a gateway is silent too. Make sure that none of those runs out of reach, and then add --others-are-off"
+            ),
+            Self::OthersMayBoot => write!(
+                formatter,
+                "so few cells have two servers left that the silent servers would serve again if \
+                 they booted. Start more of them. Or make sure that their folders are emptied or \
+                 destroyed, and then add --others-are-gone"
             ),
             Self::NotLocked(server) => write!(
                 formatter,

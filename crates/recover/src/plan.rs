@@ -47,6 +47,8 @@ pub struct Plan {
     pub silent_routers: Named,
     /// Whether the missing servers could serve those, or any router, so that the operator must vouch for them.
     pub needs_others_off: bool,
+    /// Whether they could also serve after they have been off, so that the operator must vouch for their folders too.
+    pub needs_others_gone: bool,
     /// Whether nothing shows that the cluster needs a recovery.
     pub is_needless: bool,
     /// Whether an earlier run has locked servers, which serve nothing until a plan is applied.
@@ -124,6 +126,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         set_aside,
         damaged: damaged_disks(surveys),
         needs_others_off: may_serve && !planted::is_on(Bug::NeverAskForOthersOff),
+        needs_others_gone: routers::would_pass_roll_call(&map, &cells, surveys),
         silent_routers,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
         is_paused,

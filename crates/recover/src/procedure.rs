@@ -32,6 +32,8 @@ pub struct Options {
     pub keep: Vec<ServerId>,
     /// The servers that don't answer are off, and stay off.
     pub others_are_off: bool,
+    /// Their folders have been emptied or destroyed.
+    pub others_are_gone: bool,
 }
 
 /// What the caller does next.
@@ -173,6 +175,9 @@ impl Recovery {
         if Some(plan.hash) != self.options.apply {
             return Ok(Step::Done(Outcome::Planned(plan.into())));
         }
+        if plan.needs_others_gone && !self.options.others_are_gone {
+            return Err(Obstacle::OthersMayBoot);
+        }
         if plan.needs_others_off && !self.options.others_are_off {
             return Err(Obstacle::OthersMayRun);
         }
@@ -202,7 +207,8 @@ impl Recovery {
         }
         let surveys = self.surveys();
         let drawn = plan::draw(&surveys, &self.options.keep)?;
-        if Some(drawn.plan.hash) != self.options.apply {
+        let lacks_word = drawn.plan.needs_others_gone && !self.options.others_are_gone;
+        if Some(drawn.plan.hash) != self.options.apply || lacks_word {
             probe::hit("recover: the locks showed another plan");
             return Ok(Step::Done(Outcome::Planned(drawn.plan.into())));
         }

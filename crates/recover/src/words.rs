@@ -81,10 +81,16 @@ impl Plan {
                 "An item that had moved from a salvaged cell to a lost one may return with its older value."
             )?;
         }
-        if whole.is_empty() {
+        // It may have been removed unawares, and no change of the map has waited for it since.
+        let is_drained = |it: &&CellPlan| {
+            it.items == Some(0)
+                && self.map.cell(it.cell).is_some_and(|it| it.stage == CellStage::Draining)
+        };
+        if whole.iter().all(is_drained) {
+            let save = if whole.is_empty() { "" } else { " but what was drained" };
             writeln!(
                 formatter,
-                "No cell is whole, so these servers' map may be old. Any cell that it lacks is lost too."
+                "No cell is whole{save}, so these servers' map may be old. Any cell that it lacks is lost too."
             )?;
         }
         let mend = match damaged.is_empty() {
@@ -186,7 +192,7 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
     write!(
         formatter,
         "SALVAGED  cell {cell}: it goes on from the disk of server {from}. Writes and deletes {since} \
-         may be lost, and so may items that moved into the cell later, or were moving out of it. The disk had \
+         may be lost, and so may items that moved into the cell later. The disk had \
          {} items at its last checkpoint; those in its log are kept too, as far as that can be read.",
         items.unwrap_or(0)
     )?;

@@ -129,6 +129,10 @@ impl Config {
     }
 }
 
+/// What a regular chore adds to its interval, so that a ping comes first and [takes it along](crate::Replica::chores_horizon).
+/// Derived: timers are rounded up to a millisecond, and the longest interval has twenty pings.
+pub const CHORE_GRACE: Duration = Duration::from_millis(25);
+
 /// A group's timers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {

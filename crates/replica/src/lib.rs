@@ -17,8 +17,8 @@
 //!
 //! # Why a read is safe: two servers' word
 //!
-//! Raft commits an entry once two of three disks have it. The leader then applies it to its *table*, and the
-//! followers do so after it. So any two replicas include one that has every acknowledged write. A replica therefore
+//! Raft commits an entry once two of three disks have it. The leader then applies it to its *table*, or keeps
+//! its readers waiting for it, and only then do the followers apply it. So any two replicas include one that has every acknowledged write. A replica therefore
 //! answers only once it knows, from after the read began, where a peer's log ends, and its own is as up to date.
 //! It may ask that peer itself, in a *check* (`read_checks`). Or else both give the reader their
 //! [word](Replica::word), and the reader compares them. Neither way reads a clock.
@@ -37,7 +37,7 @@
 //!
 //! # Who is in step: leases
 //!
-//! Every 100 ms the leader sends a *ping*. A follower that answers it promises not to vote for
+//! Every 100 ms the leader sends a *ping*, or every 200 while nobody uses the group. A follower that answers it promises not to vote for
 //! 612 ms from when it *received* the ping. The leader takes a lease of 600 ms from when it *sent*
 //! the ping. The 12 ms cover clocks that differ in speed by 2%. So no other leader is elected during that lease,
 //! unless a clock stands still.
@@ -128,7 +128,7 @@ mod wait;
 use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
 
-pub use config::{Config, Timing};
+pub use config::{CHORE_GRACE, Config, Timing};
 pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
 pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};

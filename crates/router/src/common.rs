@@ -1,23 +1,20 @@
 //! What the routers of one process have in common, so that the cluster sees them as one.
 //!
 //! A gateway has a router for each thread, each with its own queries and data connections. They
-//! are *siblings*: they have one id, and one set of hints, copies and beliefs about the cluster.
+//! are *siblings*: they have one id, and one set of hints, signs and beliefs about the cluster.
 //! Only the first has peer connections, and does the work in `background`. The others leave it
 //! *errands*. A router without siblings is built the same way, and its locks are never contended.
 //!
 //! Invariants:
 //!
-//! - No lock is taken while another of these is held, except that `held` may be locked under `copies`.
-//! - A revocation is answered only after the copy has left `held`, so no thread finds it afterwards.
+//! - No lock is taken while another of these is held.
 //! - Each thread reads its own clock, so the time may step back a little from one hold to the next.
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use huddle_base::Time;
-use huddle_copies::{Copies, Held, KnownFences, Lock, POISONED, Signal};
+use huddle_copies::{Lock, POISONED};
 use huddle_wire::control::Control;
 use huddle_wire::enrolment::NAME_BYTES_MAX;
 use huddle_wire::policy::ClusterPrices;
@@ -32,6 +29,7 @@ use crate::health::server::Liveness;
 use crate::hints::doubts::Doubts;
 use crate::hints::proofs::Proofs;
 use crate::overload::write_windows::Window;
+use crate::signal::Signal;
 use crate::{Hints, Options, Signs, UserNews};
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
@@ -48,7 +46,6 @@ pub struct Common {
     pub(crate) enrolment: Arc<Enrolment>,
     /// It outlasts generations too.
     name: Arc<OnceLock<String>>,
-    pub(crate) fences: KnownFences,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
@@ -63,11 +60,8 @@ pub struct Common {
     pub(crate) cluster_routers: AtomicU32,
     /// Whether that has ever been many. New leaders count few, just when it matters.
     pub(crate) is_one_of_many: AtomicBool,
-    /// The part of `copies` that answers queries.
-    pub(crate) held: Arc<Lock<Held>>,
     /// What takes its place in the next generation.
     successor: OnceLock<Arc<Common>>,
-    copies: Mutex<Copies>,
     liveness: Mutex<FxHashMap<ServerId, Arc<Liveness>>>,
     errands: Mutex<Errands>,
 }
@@ -91,8 +85,6 @@ pub(crate) struct Errands {
 
 impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
-        let mut copies = Copies::new(id, options.copies);
-        copies.follow_map(&map);
         let sign_bytes = options.sign_bytes(map.live_cells().count(), map.settings.capacity_bytes);
         Self {
             id,
@@ -104,7 +96,6 @@ impl Common {
             contacts: Arc::default(),
             enrolment: Arc::default(),
             name: Arc::default(),
-            fences: KnownFences::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
             write_windows: Lock::default(),
@@ -113,8 +104,6 @@ impl Common {
             routers: AtomicU64::new(0),
             cluster_routers: AtomicU32::new(0),
             is_one_of_many: AtomicBool::new(false),
-            held: copies.held(),
-            copies: Mutex::new(copies),
             liveness: Mutex::default(),
             successor: OnceLock::new(),
             errands: Mutex::default(),
@@ -158,31 +147,12 @@ impl Common {
         });
         *self.hints.write() = Hints::new(0);
         *self.signs.write() = Signs::new(0);
-        *self.copies() = Copies::new(self.id, 0);
-        *self.held.write() = Held::default();
     }
 
-    /// Hold it once for all the keys of a query or a reply, and not once for each.
     /// The cell in which an item probably is.
     pub fn likely_cell(&self, item: KeyHash) -> CellId {
         let hint = self.hints.read().get(item);
         hint.unwrap_or_else(|| self.latest.read().map.home(item))
-    }
-
-    pub(crate) fn copies(&self) -> CopiesGuard<'_> {
-        self.guard(self.copies.lock().expect(POISONED))
-    }
-
-    /// The same, for work that can be put off or left out. None if a sibling holds the lock.
-    pub(crate) fn copies_if_free(&self) -> Option<CopiesGuard<'_>> {
-        match self.copies.try_lock() {
-            Err(TryLockError::WouldBlock) => None,
-            locked => Some(self.guard(locked.expect(POISONED))),
-        }
-    }
-
-    fn guard<'a>(&'a self, copies: MutexGuard<'a, Copies>) -> CopiesGuard<'a> {
-        CopiesGuard { was_due: copies.due(), copies, background: &self.background }
     }
 
     pub(crate) fn liveness(&self, server: ServerId) -> Arc<Liveness> {
@@ -216,34 +186,5 @@ impl Errands {
     pub fn report(&mut self, cell: CellId, report: Control) {
         self.reports.retain(|(other, _)| *other != cell);
         self.reports.push((cell, report));
-    }
-}
-
-/// The copies, locked. It wakes the first router if they have become due sooner.
-pub(crate) struct CopiesGuard<'a> {
-    copies: MutexGuard<'a, Copies>,
-    was_due: Time,
-    background: &'a Signal,
-}
-
-impl Deref for CopiesGuard<'_> {
-    type Target = Copies;
-
-    fn deref(&self) -> &Copies {
-        &self.copies
-    }
-}
-
-impl DerefMut for CopiesGuard<'_> {
-    fn deref_mut(&mut self) -> &mut Copies {
-        &mut self.copies
-    }
-}
-
-impl Drop for CopiesGuard<'_> {
-    fn drop(&mut self) {
-        if self.copies.due() < self.was_due {
-            self.background.wake();
-        }
     }
 }

@@ -12,12 +12,11 @@
 //!
 //! The router tries, in this order:
 //!
-//! 1. a *copy*: a value that it caches, and that the cell revokes before any write
-//!    (`copies`);
-//! 2. a *bundle*: such copies of a whole set, which one server keeps for all routers (`holders`);
-//! 3. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
+//! 1. a *bundle*: copies of a whole set, which one server keeps for all routers, and which their cells revoke
+//!    before any write (`holders`);
+//! 2. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
 //!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`, `relay`);
-//! 4. the home, which owns the item, or redirects to its owner, or says that it is absent.
+//! 3. the home, which owns the item, or redirects to its owner, or says that it is absent.
 //!
 //! It finds a bundle by its *signs*: a few keys that its server announces. Cells announce their gathered sets
 //! likewise. If the hints are incomplete, the router tries a query's keys at the cells that those name. With no
@@ -48,22 +47,21 @@
 //! # An example
 //!
 //! A query reads `a`, `b`, `c` and `d`, whose homes are cells 1, 2, 3 and 4. Hashing would contact
-//! four servers. The router has a copy of `a`, and hints that `b`, `c` and `d` are in cell 7. But
+//! four servers. The router has hints that all four are in cell 7. But
 //! `d` has just gone back to its home.
 //!
 //! | step | what happens | fan-out |
 //! |---|---|---|
-//! | 1 | `a` is answered from its copy. | 0 |
-//! | 2 | One replica of cell 7 is asked for `b`, `c` and `d`. The request carries a summary of the query, from which the cell learns what to move (`huddle-placement`). | 1 |
-//! | 3 | It returns `b` and `c`, and sends the router to cell 4 for `d`. | 1 |
-//! | 4 | Cell 4 returns `d`, and the router corrects its hint. The next such query asks both cells at once. | 2 |
+//! | 1 | One replica of cell 7 is asked for all four. The request carries a summary of the query, from which the cell learns what to move (`huddle-placement`). | 1 |
+//! | 2 | It returns `a`, `b` and `c`, and sends the router to cell 4 for `d`. | 1 |
+//! | 3 | Cell 4 returns `d`, and the router corrects its hint. The next such query asks both cells at once. | 2 |
 //!
 //! Had cell 4 not answered by the deadline, the query would have ended with `d` marked unreachable,
 //! never absent.
 //!
 //! # Invariants
 //!
-//! - Only a copy, its own or a server's, can affect an answer. The map, the hints and the known
+//! - The router keeps no values. The map, the hints and the known
 //!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
 //!   the deadline.
 //! - No result is passed on unless half of the cells have enrolled the router (`fresh::enrolment`), or have just shown that
@@ -102,6 +100,7 @@ mod options;
 mod overload;
 mod router;
 mod shared;
+mod signal;
 mod types;
 
 pub use common::Common;
@@ -110,6 +109,6 @@ pub use fresh::user_news::UserNews;
 pub use hints::{Hints, Signs};
 pub use huddle_wire::Port;
 pub use options::{Options, Reads};
-pub use overload::Shedding;
+pub use overload::{Load, Shedding};
 pub use router::Router;
 pub use types::*;

@@ -15,8 +15,6 @@ pub struct Options {
     /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
     /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
-    /// How many copies to keep. Zero is off.
-    pub copies: usize,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
     /// The most memory for signs: the few keys by which a set is found. With zero, it uses no bundle.
@@ -41,7 +39,6 @@ impl Default for Options {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
             domain: None,
-            copies: 10_000,
             hint_bytes_max: 64 << 20,
             sign_bytes_max: 128 << 20,
             large_cluster_sign_bytes_max: 0,

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use huddle_copies::{Signal, Uncounted};
 use huddle_placement::{Planner, Zones};
 use huddle_wire::Map;
 use huddle_wire::commit::shares::Writer;
@@ -20,6 +19,7 @@ use crate::health::outages::Outages;
 use crate::operation::{Closings, Lanes};
 use crate::overload::Budget;
 use crate::overload::write_windows::WriteWindows;
+use crate::signal::Signal;
 use crate::{Counters, Options};
 
 pub(crate) struct Shared {
@@ -48,7 +48,6 @@ pub(crate) struct Shared {
     pub value_bytes: usize,
     /// What the reply in hand has shown, so that the hints are locked once for all its keys.
     pub sightings: Vec<Sighting>,
-    pub uncounted: Uncounted,
 }
 
 /// An item has been seen in `cell`.
@@ -89,7 +88,6 @@ impl Shared {
             fallback_budget: Budget::default(),
             value_bytes: 0,
             sightings: Vec::new(),
-            uncounted: Uncounted::default(),
             cluster,
             common,
             signal,

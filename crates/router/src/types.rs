@@ -301,10 +301,6 @@ pub struct Counters {
     pub answers_unvouched: u64,
     /// Queries that sampled one home first, because the hints were incomplete.
     pub queries_sampled: u64,
-    /// Keys answered from a copy.
-    pub copy_hits: u64,
-    /// Copies revoked by their cell.
-    pub copies_revoked: u64,
     /// Reads that a holder of bundles answered.
     pub bundle_visits: u64,
     /// Keys of which those holders had copies.
@@ -315,8 +311,6 @@ pub struct Counters {
     pub feed_items: u64,
     /// Signs heard of, or withdrawn, through feeds.
     pub feed_signs: u64,
-    /// Copies held now.
-    pub copies: u64,
     /// Hints held now.
     pub hints: u64,
     /// Memory that the hints take now.
@@ -333,6 +327,8 @@ pub struct Counters {
     pub queries_waiting: u64,
     /// Whether queries wait under the limit, or many operations wait for cutoffs. One full cell of many doesn't count.
     pub is_full: bool,
+    /// Whether most queries meet a queue, though it may be too short for either. Processes that share cores make one.
+    pub meets_queue: bool,
     /// The limit in force on the bytes that running queries may have asked for.
     pub in_flight_limit_bytes: u64,
 }

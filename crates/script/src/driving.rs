@@ -21,7 +21,7 @@ use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::attempt::{Attempt, Circumstances, Next};
+use crate::attempt::{Attempt, Circumstances, Lateness, Next};
 use crate::cache::Cache;
 use crate::habits::Habits;
 use crate::lock;
@@ -40,7 +40,9 @@ const GUESS_DIVISOR: u32 = 3;
 /// So many runs may scout at once. Guessed: a cell that is down then leaves most runners free.
 const SCOUTS_MAX: usize = 4;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
-const TOO_LATE: &str = "scripts that shared a commit missed an expiry that one of them had set";
+const LATE_TOGETHER: &str =
+    "scripts that shared a commit missed an expiry that one of them had set";
+const LATE: &str = "the script missed an expiry that it had set";
 
 /// An attempt's result, and whether another writer got in its way.
 pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
@@ -87,6 +89,8 @@ pub(crate) struct Call {
     pub deadline: Instant,
     /// If others wait behind its caller, how long a fetch of undeclared keys may take.
     pub patience: Option<Duration>,
+    /// Whether it heads a queue. It then ends if it [is late](is_late), and doesn't begin again by itself.
+    pub is_queued: bool,
 }
 
 /// What a gateway's threads share.
@@ -122,13 +126,34 @@ impl Driver {
 
     /// `seeks` is told what is lacking when a fetch of undeclared keys begins, and that nothing is when it has ended.
     pub async fn drive(&self, call: &Call, seeks: &(dyn Fn(Lacks) + Sync)) -> Driven {
+        let mut driven = self.make_attempt(call, call.given.is_contended, seeks).await;
+        // The next has a new rank, and so waits for all who have waited for this one.
+        while is_late(&driven.0) && !call.is_queued {
+            driven = (self.make_attempt(call, true, seeks).await.0, true);
+        }
+        driven
+    }
+
+    async fn make_attempt(
+        &self,
+        call: &Call,
+        is_contended: bool,
+        seeks: &(dyn Fn(Lacks) + Sync),
+    ) -> Driven {
         let count = call.tasks.len().min(999) as u64;
         let micros = (self.tasks.fetch_add(count, Relaxed) % (1001 - count)) as u16;
         let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (time, seed) =
             (UnixMillis(since_1970.as_millis() as i64), RandomState::new().hash_one(0));
         let will_only_read = self.habits.will_only_read(&call.tasks);
-        let given = Circumstances { time, micros, seed, will_only_read, ..call.given.clone() };
+        let given = Circumstances {
+            time,
+            micros,
+            seed,
+            will_only_read,
+            is_contended,
+            ..call.given.clone()
+        };
         let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
         let result = self.go_on(call, &mut attempt, next, &mut last_run, seeks).await;
         last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
@@ -304,11 +329,13 @@ impl Driver {
             Uncommitted::Conflict => {
                 (self.observe)(Note::Conflict);
                 let next = attempt.conflicted();
-                return match attempt.is_too_late_together() {
+                let why = match attempt.lateness() {
                     // Whoever has joined the calls parts them after a refusal.
-                    true => Err(failed(ClientError::Unavailable(TOO_LATE.into()))),
-                    false => Ok(next),
+                    Some(Lateness::Shared) => LATE_TOGETHER,
+                    Some(Lateness::Own) => LATE,
+                    None => return Ok(next),
                 };
+                return Err(failed(ClientError::Unavailable(why.into())));
             }
             Uncommitted::Limit { step, limit } => {
                 Uncommitted::Limit { step: attempt.task_of(Some(step)), limit }
@@ -416,6 +443,11 @@ fn stopped(Stop { task, error }: Stop) -> Unrun {
         Error::Limit(limit) => uncommitted(Uncommitted::Limit { step: task, limit }),
         error => Unrun::Stopped { part: task, error },
     }
+}
+
+/// Whether its first call has made way for others, having done nothing, and may try again.
+pub(crate) fn is_late(result: &Result<Vec<Reply>, Unrun>) -> bool {
+    matches!(result, Err(Unrun::Commit(CommitError::Other(ClientError::Unavailable(why)))) if why == LATE)
 }
 
 pub(crate) fn unreachable(keys: Vec<Bytes>) -> Unrun {

@@ -39,7 +39,7 @@ mod slowest_clock;
 mod stand_ins;
 mod work;
 
-pub use attempt::{Attempt, Circumstances, Next};
+pub use attempt::{Attempt, Circumstances, Lateness, Next};
 pub use driving::{Note, Unrun};
 pub use eval::{CacheRequest, Eval, Part, key_count};
 pub use lua::may_call;

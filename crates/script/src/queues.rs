@@ -5,7 +5,7 @@
 //!
 //! Invariants: a group is fixed before its records are read. No call fails for what another of its group
 //! did: it runs again alone. A group has the deadline of its oldest call, so each is answered by its own. A call that waits
-//! for an undeclared key does so outside the queue, as `seeking` explains.
+//! for an undeclared key does so outside the queue, as `seeking` explains. One that keeps missing its own expiry goes to the back.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -19,7 +19,7 @@ use huddle_commands::Reply;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::driving::{Call, Driver, Unrun, failed, unreachable};
+use crate::driving::{Call, Driver, Unrun, failed, is_late, unreachable};
 use crate::lock;
 use crate::seeking::{FIRST_PATIENCE, Seeking, await_key, drive_alone, first_lack, is_unreachable};
 use crate::work::Lacks;
@@ -84,9 +84,9 @@ impl Queues {
 
     async fn drain(self: Arc<Self>, driver: Arc<Driver>, keys: Vec<Bytes>) {
         let (mut tasks_max, mut is_contended) = (GROWTH_FACTOR, false);
-        while let Some(group) = self.take_group(&keys, tasks_max) {
+        while let Some(mut group) = self.take_group(&keys, tasks_max) {
             let (mut call, began, contacts) = (joined(&group), Instant::now(), Contacts::default());
-            call.given.is_contended = is_contended;
+            (call.given.is_contended, call.is_queued) = (is_contended, true);
             if group.len() > 1 {
                 call.client = call.client.noting(&contacts);
             }
@@ -112,7 +112,9 @@ impl Queues {
                 true => tasks_max.max(tasks * GROWTH_FACTOR).min(GROUP_TASKS_MAX),
                 false => tasks.div_ceil(2),
             };
+            let late = is_late(&result).then(|| Job { is_alone: true, ..group.remove(0) });
             let again = match result {
+                _ if late.is_some() => group,
                 Err(Unrun::Stalled(lacks)) => self.send_out(&driver, &keys, group, &lacks),
                 result if group.len() > 1 && is_unreachable(&result) => {
                     disperse(&driver, group);
@@ -123,6 +125,7 @@ impl Queues {
             let mut queues = lock(&self.0);
             let queue = queues.get_mut(&keys).expect("only this task removes its queue");
             again.into_iter().rev().for_each(|job| queue.push_front(job));
+            queue.extend(late);
         }
     }
 

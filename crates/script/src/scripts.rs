@@ -57,7 +57,15 @@ impl Scripts {
         let (tasks, is_watched) = (tasks.into(), !watched.is_empty());
         let given = Circumstances { watched, units, reply_bytes_max, ..Circumstances::default() };
         let last_start = deadline - deadline.duration_since(Instant::now()) / LAST_START_DIVISOR;
-        let call = Call { client: client.clone(), tasks, given, last_start, deadline, patience };
+        let call = Call {
+            client: client.clone(),
+            tasks,
+            given,
+            last_start,
+            deadline,
+            patience,
+            is_queued: false,
+        };
         let result = if is_watched || keys.is_empty() {
             drive_alone(&self.driver, call.clone()).await
         } else {

@@ -99,7 +99,7 @@ pub struct Args {
     /// [default: a sixth of the capacity or 1GiB if that is more, but at most a quarter of the machine's memory]
     #[arg(long, value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
     pub bundle_memory: Option<u64>,
-    /// A spare takes the seat of a server that is silent this long; 0 is never
+    /// A spare takes the seat of a server that is silent this long, or slow for a minute; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
     /// Only so that it can be refused with the reason.

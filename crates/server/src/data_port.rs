@@ -17,7 +17,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_net::{Connection, Error, FrameReader, clock};
+use huddle_net::{Connection, Error, FrameReader, Hello, clock};
 use huddle_node::{CutoffControl, Transit};
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
@@ -133,9 +133,11 @@ impl<A: RequestHandler> DataPort<A> {
     pub async fn serve(
         self: Rc<Self>,
         Connection { reader, writer }: Connection,
+        hello: Hello,
         generation: Generation,
     ) {
-        let hang_up = self.handler.borrow_mut().inbound().totals.end_of(generation);
+        let hang_up =
+            self.handler.borrow_mut().inbound().totals.admitted.end_of(generation, &hello);
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add_data(writer, task);
         let mut source = Source {
@@ -358,7 +360,11 @@ mod tests {
             };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
-            spawn_local(port.clone().serve(served, Generation::FIRST));
+            spawn_local(port.clone().serve(
+                served,
+                Hello::from_router(huddle_net::Port::Data),
+                Generation::FIRST,
+            ));
 
             let is_backlogged = || table.borrow().inbound.has_room(ConnectionId(1)) == Some(false);
             while !is_backlogged() || port.parking.0.available_permits() < QueueLimit::PLACES {

@@ -32,7 +32,8 @@ pub struct Disks {
     /// The groups whose open disk replaces a kept one, and has not caught up.
     catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
-    wake: Arc<Notify>,
+    /// What the coordinator's disk notifies, and what a cell's does.
+    wakes: [Arc<Notify>; 2],
     /// The state that reading threads answer from. It may keep a closed disk's files in use, so it
     /// is withdrawn before they are touched again.
     published: Published,
@@ -43,7 +44,7 @@ impl Disks {
         folder: Folder,
         config: &Config,
         own_limits: OwnLimits,
-        wake: Arc<Notify>,
+        wakes: [Arc<Notify>; 2],
         published: Published,
     ) -> Self {
         Self {
@@ -51,7 +52,7 @@ impl Disks {
             capacity_bytes: config.settings.capacity_bytes,
             own_limits: Some(own_limits),
             catching_up: BTreeSet::new(),
-            wake,
+            wakes,
             published,
         }
     }
@@ -70,7 +71,10 @@ impl Disks {
     }
 
     fn options(&self, group: Group) -> Options {
-        let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
+        let (wake, path) = (
+            self.wakes[usize::from(group != Group::Coordinator)].clone(),
+            self.folder.disk_path(group),
+        );
         Options {
             folder: path.clone(),
             owner: self.folder.disk_owner(group),
@@ -246,6 +250,11 @@ impl Storage for Disks {
             }
             Err(error) => stop(format!("{}: {error}", path.display())),
         }
+    }
+
+    fn give_up(&mut self, group: Group) {
+        self.published.store(None);
+        huddle_store::give_up(&self.folder.disk_path(group)).unwrap_or_else(|error| stop(error));
     }
 
     fn load_new_seats(&self) -> BTreeMap<Group, u64> {

@@ -20,13 +20,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::{Alarm, Caller, Connection, Error, FrameReader, FrameWriter, Hello, clock};
-use huddle_node::Node;
+use huddle_node::{Node, Turn};
 use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
 use huddle_wire::data::{Reply, Request, RequestBody};
 use huddle_wire::founding::{Sender, Stranger};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::rolling::Stop;
 use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -63,6 +64,10 @@ pub struct Server {
     pub outbound: Outbound,
     /// Asks for the node to be advanced.
     pub wake: Arc<Notify>,
+    /// Told when a roll wants the server to stop cleanly.
+    pub stop: Rc<Notify>,
+    /// Asks for a brief turn only.
+    nudge: Arc<Notify>,
     /// The threads that answer reads, unless this one does.
     pub readers: Option<Rc<Readers>>,
     /// How long the latest request from those threads had waited for this one.
@@ -74,14 +79,14 @@ pub struct Server {
 }
 
 impl Server {
-    /// A server without connections. The node's disks must notify `wake`.
-    pub fn new(node: Node, config: &AcceptConfig, wake: Arc<Notify>) -> Shared {
+    /// A server without connections. A cell's disk must notify `nudge`, and the coordinator's `wake`.
+    pub fn new(node: Node, config: &AcceptConfig, [wake, nudge]: [Arc<Notify>; 2]) -> Shared {
         Rc::new_cyclic(|server: &Weak<RefCell<Self>>| {
             let server = server.clone();
             let deliver: Deliver = Rc::new(move |sender, frame| {
                 server.upgrade().ok_or(Error::Closed)?.borrow_mut().handle_peer(sender, frame)
             });
-            config.totals.generation.send_replace(node.generation());
+            config.totals.admitted.follow(node.as_sender());
             let (cluster, security) = (config.cluster.clone(), config.security.clone());
             let outbound = Outbound::new(cluster, node.as_sender(), security, deliver);
             let (inbound, map_frame) = (Inbound::new(0, config.totals.clone()), Default::default());
@@ -90,6 +95,8 @@ impl Server {
                 inbound,
                 outbound,
                 wake,
+                stop: Rc::default(),
+                nudge,
                 readers: None,
                 waited: Duration::ZERO,
                 controls: 0,
@@ -125,16 +132,32 @@ impl Server {
 
     /// Takes a frame from another server, whichever of the two opened the connection.
     pub fn handle_peer(&mut self, sender: Sender, frame: Bytes) -> Result<(), Error> {
-        let needs_turn = self.node.receive(clock::now(), sender, Message::decode(frame)?);
+        let message = Message::decode(frame)?;
+        // The answer tells the time of day, and leaves without a turn.
+        let is_check = matches!(&message, PeerMessage::Cell { message, .. } if message.is_check());
+        if is_check {
+            self.node.set_wall_clock(clock::wall_clock());
+        }
+        let turn = self.node.receive(clock::now(), sender, message);
         if let Some(id) = self.node.poll_duplicate_id() {
             tracing::warn!(%id, "two machines have one --id: ignoring the later one");
         }
-        if needs_turn {
-            self.after_input()
-        } else {
-            self.queue_outputs()
+        self.ask_for(turn);
+        // Nor does it wait for the entries that have come with the question to be applied.
+        if is_check {
+            self.outbound.write_now(sender.server);
         }
         Ok(())
+    }
+
+    fn ask_for(&mut self, turn: Turn) {
+        if turn == Turn::Whole {
+            return self.after_input();
+        }
+        self.queue_outputs();
+        if turn == Turn::Brief {
+            self.nudge.notify_one();
+        }
     }
 
     /// Takes a caller's hello, before it is admitted, or none from an earlier release. The node hears no more of
@@ -149,7 +172,7 @@ impl Server {
             self.node.handle_stranger(clock::now(), Stranger::Router(id));
         }
         let own = self.node.as_sender().versions;
-        if let Some(sender) = sender_of(hello).filter(|it| !own.suit_server(it.versions)) {
+        if let Some(sender) = sender_of(hello).filter(|it| !own.suit(it.versions)) {
             self.node.handle_refused_peer(sender);
             self.after_input();
         }
@@ -177,10 +200,7 @@ impl Server {
     }
 
     fn after_input(&mut self) {
-        let generation = self.node.generation();
-        if *self.inbound.totals.generation.borrow() != generation {
-            self.inbound.totals.generation.send_replace(generation);
-        }
+        self.inbound.totals.admitted.follow(self.node.as_sender());
         self.queue_outputs();
         self.wake.notify_one();
     }
@@ -214,6 +234,29 @@ impl Server {
             tracing::error!(%version, "stopping: the cluster's format version needs a newer release");
             std::process::exit(1);
         }
+        match self.node.asked_stop() {
+            Some(Stop::InWave) => self.stop.notify_one(),
+            Some(Stop::Odd(cell)) => {
+                tracing::error!(%cell, "stopping, to come back empty: its table differs from both peers'");
+                std::process::exit(1);
+            }
+            None => {}
+        }
+        self.inbound.totals.admitted.follow(self.node.as_sender());
+        self.end_turn();
+    }
+
+    /// Says whether that was enough.
+    fn advance_briefly(&mut self, now: Time) -> bool {
+        self.node.set_wall_clock(clock::wall_clock());
+        let is_enough = !self.outbound.has_news() && self.node.advance_briefly(now);
+        if is_enough {
+            self.end_turn();
+        }
+        is_enough
+    }
+
+    fn end_turn(&mut self) {
         let first = self.node.poll_output();
         self.publish_and_queue(first);
         self.node.note_backed_up_links(|server| self.outbound.is_backed_up(server));
@@ -274,13 +317,9 @@ impl RequestHandler for Server {
     }
 
     fn answer(&mut self, connection: ConnectionId, request: Request, _: usize) {
-        let is_read = matches!(request.body, RequestBody::Read(_));
         self.node.set_wall_clock(clock::wall_clock());
-        self.node.handle_request(clock::now(), connection, request);
-        self.queue_outputs();
-        if !is_read || self.node.cell().is_some_and(|cell| cell.have_reads_left_work()) {
-            self.wake.notify_one();
-        }
+        let turn = self.node.receive_request(clock::now(), connection, request);
+        self.ask_for(turn);
     }
 
     fn answer_old(&mut self, connection: ConnectionId, request: Request, _: usize) {
@@ -329,7 +368,7 @@ pub async fn serve_peer(
         server.inbound.flush_all();
         result
     });
-    let generation_ends = server.borrow().inbound.totals.end_of(generation);
+    let generation_ends = server.borrow().inbound.totals.admitted.end_of(generation, &hello);
     let ended = tokio::select! {
         biased;
         () = generation_ends => Ok(()),
@@ -384,14 +423,14 @@ fn try_data_ports(shared: &Shared) {
 /// Advances the node after every batch of inputs, when a disk has made progress, and when its
 /// timeout is due. It never returns.
 pub async fn drive(server: Shared, mut cpu_meter: CpuMeter, mut alarm: Alarm) {
-    let wake = server.borrow().wake.clone();
+    let (wake, nudge) = (server.borrow().wake.clone(), server.borrow().nudge.clone());
     let mut sweep_at = clock::now() + LINK_IDLE;
     let (mut status_log, mut status_log_at) = (StatusLog::default(), Time::ZERO);
     let mut wait_meter = WaitMeter::new();
     loop {
         let now = clock::now();
         wait_meter.note_turn(now);
-        let due = {
+        let mut due = {
             let mut server = server.borrow_mut();
             if let Some(cpu) = cpu_meter.read(now) {
                 server.node.handle_cpu_time(now, cpu);
@@ -402,6 +441,8 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter, mut alarm: Alarm) {
             }
             server.advance(now);
             if now >= status_log_at {
+                let oldest = server.inbound.totals.admitted.oldest_router();
+                server.node.set_oldest_caller(oldest);
                 status_log.update(&server.node, now);
                 status_log_at = now + STATUS_LOG_INTERVAL;
             }
@@ -418,10 +459,24 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter, mut alarm: Alarm) {
             continue;
         }
         alarm.set(now, due);
-        tokio::select! {
-            biased;
-            () = wake.notified() => {}
-            () = alarm.rings() => {}
+        let mut woken = pin!(wake.notified());
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut woken => break,
+                () = alarm.rings() => break,
+                () = nudge.notified() => {}
+            }
+            let (now, mut server) = (clock::now(), server.borrow_mut());
+            if due <= now || !server.advance_briefly(now) {
+                break;
+            }
+            due = server.node.poll_timeout().min(sweep_at);
+            if due <= now {
+                break;
+            }
+            wait_meter.note_due(due);
+            alarm.set(now, due);
         }
     }
 }

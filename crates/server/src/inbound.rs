@@ -23,11 +23,10 @@ use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
-use huddle_wire::generation::Generation;
 use huddle_wire::peer::Precedence;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
 
+use crate::admitted::Admitted;
 use crate::unsent::Unsent;
 
 /// A client with this much unsent isn't read from. Guessed.
@@ -81,8 +80,8 @@ pub struct Totals {
     pub fetches: AtomicU64,
     /// What each has yet to be sent.
     pub unsent: Unsent,
-    /// The node's generation. No connection outlasts the one in which it was admitted.
-    pub generation: watch::Sender<Generation>,
+    /// Who may stay connected.
+    pub admitted: Admitted,
     /// The cutoffs that each thread sends, and since when.
     cutoffs: Mutex<FxHashMap<usize, (Cutoffs, Time)>>,
     /// The threads that have had clients.
@@ -99,12 +98,6 @@ impl Totals {
             [it.reads, it.commits].map(|it| Rank::ONE.wait_for(it.risen(clock::now() - since)))
         });
         delays.fold([Duration::ZERO; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
-    }
-
-    /// Ends once the node has left `generation`.
-    pub fn end_of(&self, generation: Generation) -> impl Future<Output = ()> + use<> {
-        let mut present = self.generation.subscribe();
-        async move { _ = present.wait_for(|it| *it != generation).await }
     }
 
     /// Whether replies to some router are being lost. It takes a system call for each connection.

@@ -4,6 +4,7 @@
 //! frozen state of the node (`readers`). Nothing here decides anything about items, votes or
 //! leases, so whatever the fault simulation shows of the node holds for the server.
 
+mod admitted;
 mod args;
 mod arrivals;
 mod cpu;
@@ -57,7 +58,7 @@ const FLUSH_WAIT: Duration = Duration::from_millis(500);
 /// How often it checks what it waits for, when starting and stopping. Guessed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Runs a server. SIGTERM makes it hand over and stop; SIGINT stops it at once.
+/// Runs a server. SIGTERM or a roll makes it hand over and stop; SIGINT stops it at once.
 pub fn run(args: Args) -> anyhow::Result<()> {
     // A limit on the size of files then fails a write, as a full disk does, instead of killing us.
     // SAFETY: no handler is installed.
@@ -125,13 +126,14 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let folder = found.claim()?;
 
-    let wake = Arc::new(Notify::new());
+    let wakes = [(); 2].map(|()| Arc::new(Notify::new()));
+    let wake = wakes[0].clone();
     let published = Published::default();
-    let disks = Disks::new(folder, &config, args.own_limits(), wake.clone(), published.clone());
+    let disks = Disks::new(folder, &config, args.own_limits(), wakes.clone(), published.clone());
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     restart::on_memory_fault()?;
-    let server = Server::new(node, &accept_config, wake.clone());
+    let server = Server::new(node, &accept_config, wakes);
     if threads > 1 {
         let (readers, from_threads) = Readers::new(threads, accept_config.clone(), wake, published);
         server.borrow_mut().readers = Some(Rc::new(readers));
@@ -145,7 +147,11 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope), Alarm::new()?));
 
     let stop_gracefully = async {
-        terminate.recv().await;
+        let asked = server.borrow().stop.clone();
+        tokio::select! {
+            _ = terminate.recv() => {}
+            () = asked.notified() => tracing::info!("stopping for a roll"),
+        }
         hand_over(&server).await;
     };
     tokio::select! {
@@ -165,7 +171,9 @@ async fn hand_over(server: &Shared) {
     tracing::info!("handing over");
     server.borrow_mut().node.resign(clock::now());
     if server.borrow().node.waits_for_relief() {
-        tracing::warn!("waiting for a follower of this cell to catch up; SIGINT stops at once");
+        tracing::info!(
+            "waiting for a follower of this cell to catch up, or for a peer to take the bundles; SIGINT stops at once"
+        );
     }
     server.borrow().wake.notify_one();
     // The node gives up by itself if its peers don't respond.

@@ -15,7 +15,8 @@ use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
 use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, oneshot};
@@ -98,6 +99,7 @@ fn measure(server: &Server, folder: &Path) -> Registry {
         ]);
     }
     figures.add_connections(server);
+    let seat = status.cell.as_ref().map(|it| (it.id, it.clock_skew_millis));
     if let Some((cell, status)) = node.cell().zip(status.cell) {
         figures.add_cell(cell.wait_counts(), &status);
         cell.usage().into_iter().for_each(|usage| figures.add_usage(usage));
@@ -109,6 +111,19 @@ fn measure(server: &Server, folder: &Path) -> Registry {
     let help = "How long a read of one server must wait in its gateway";
     registry.register("read_cutoff_seconds", help, reads);
     registry.register("write_cutoff_seconds", "The same for a write", commits);
+    if let Some((_, skew_millis)) = seat {
+        let help = "How far its clock is ahead of the time on which its cell agrees";
+        registry.register("clock_skew_seconds", help, ConstGauge::new(skew_millis as f64 / 1e3));
+    }
+    if let Some(entry) = node.map().and_then(|map| map.server(status.id)) {
+        // The library writes a label as it is.
+        let domain = entry.domain.replace(['"', '\\', '\n'], "_");
+        let cell = seat.map(|(cell, _)| cell.0.to_string()).unwrap_or_default();
+        let labels = [("id", entry.id.0.to_string()), ("cell", cell), ("domain", domain)];
+        let place = Family::<_, Gauge>::default();
+        place.get_or_create(&labels).set(1);
+        registry.register("info", "Its id, its cell and its domain", place);
+    }
     for (name, help, value) in figures.gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
@@ -194,6 +209,8 @@ impl Figures {
     fn add_cell(&mut self, waits: WaitCounts, cell: &CellStatus) {
         self.add_bundles(cell.bundles);
         self.counters.extend([
+            ("evicted_keys", "Keys that its cell has evicted", cell.removed.evicted),
+            ("expired_keys", "Keys of its cell that have expired", cell.removed.expired),
             ("reads_vouched", "Reads for which a peer vouched", waits.vouched),
             ("reads_met_write", "Reads of a key with a pending write", waits.met_write),
             (
@@ -216,6 +233,11 @@ impl Figures {
         self.counters.extend([
             ("items_served", "Items that it has served", cell.items_served),
             ("pings", "Gateways' questions without keys that it has answered", cell.pings),
+            (
+                "looks",
+                "Other servers' shared reads of its hot keys that it has answered",
+                cell.looks,
+            ),
             (
                 "check_messages",
                 "Messages that it has sent to vouch for reads, or to ask for that",

@@ -152,7 +152,7 @@ pub async fn serve_data(accept_config: AcceptConfig, server: Shared, mut listene
                 call,
                 me,
                 |_| Ok(()),
-                async move |it, _| port.serve(it, generation).await,
+                async move |it, hello| port.serve(it, hello, generation).await,
             ),
         }
     }

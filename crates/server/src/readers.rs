@@ -227,8 +227,8 @@ async fn run(
                 call,
                 me,
                 |_| Ok(()),
-                async move |connection, _| {
-                    port.serve(connection, generation).await;
+                async move |connection, hello| {
+                    port.serve(connection, hello, generation).await;
                     drop(load);
                 },
             );

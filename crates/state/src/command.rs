@@ -4,8 +4,11 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_copies::RosterChange;
 use huddle_wire::backup::BackupId;
+use huddle_wire::codec::{from_postcard, sharing};
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
+use huddle_wire::version::made_up::MadeUp;
+use huddle_wire::version::{Feature, FormatVersion};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +59,10 @@ pub enum Command {
     Routers(super::RoutersCommand),
     /// [`Self::ReleaseSlots`] for a crowded slot, whose directory follows in parts whatever its bytes.
     ReleaseCrowdedSlot { request: Request, handover: Handover },
+    /// Later entries are applied by this format, unless the cell has a higher one.
+    SetFormat(FormatVersion),
+    /// A commit, as the made-up next release logs it.
+    MadeUp(MadeUp<CommitCommand>),
 }
 
 /// One step of a move.
@@ -164,13 +171,24 @@ impl Command {
         encoded.expect("encoding to memory can't fail").into()
     }
 
+    /// As a cell in `format` logs it.
+    pub fn encode_in(&self, format: FormatVersion) -> Bytes {
+        match self {
+            Self::Commit(command) if format.allows(Feature::MadeUp) => {
+                Self::MadeUp(MadeUp(command.clone().into())).encode()
+            }
+            _ => self.encode(),
+        }
+    }
+
     /// None for a leader's empty first entry.
     pub fn decode(bytes: &Bytes) -> Option<Self> {
-        // Skipping an entry that other replicas understand would make this one's state diverge from
-        // theirs.
-        let decode = |bytes: &[u8]| postcard::from_bytes(bytes).expect("a log entry is a command");
-        (!bytes.is_empty()).then(|| match huddle_wire::codec::sharing(bytes, decode) {
+        // Skipping an entry that other replicas understand, or its last field, would make this one's state
+        // diverge from theirs.
+        let decode = |bytes: &[u8]| from_postcard(bytes).expect("a log entry is a command");
+        (!bytes.is_empty()).then(|| match sharing(bytes, decode) {
             Self::Commit(command) => Self::Commit(command.upgraded()),
+            Self::MadeUp(MadeUp(command)) => Self::Commit(*command),
             other => other,
         })
     }

@@ -67,6 +67,10 @@ impl Lookup for Decaying {
 }
 
 impl Table for Decaying {
+    fn take_changes_hash(&mut self) -> u64 {
+        0
+    }
+
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
         self.disk.table.put(key, value);
     }

@@ -177,7 +177,7 @@ impl Applier<'_> {
                 applier.state.slots.handover_count(slots).zip(pointers)
             else {
                 probe::hit("cell: a handover was cancelled at its Release");
-                return Outgoing::CANCELLED;
+                return (Outgoing::CANCELLED, Vec::new());
             };
             applier.set_role(slots, SlotRole::GoneTo(request.id.target));
             for (key, _) in &pointers {
@@ -192,7 +192,7 @@ impl Applier<'_> {
             } else {
                 Decision::Slots(directory)
             };
-            Outgoing { decision, released: Vec::new() }
+            (Outgoing { decision, released: Vec::new() }, Vec::new())
         })
     }
 

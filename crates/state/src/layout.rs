@@ -53,6 +53,9 @@ pub enum Section {
     Rebuilding = 22,
     /// The keys that it is home to, of slots that are changing hands.
     Sides = 23,
+    /// The items of the Releases that it doubts, and the latest moves of which it has adopted something.
+    Doubted = 24,
+    Adopted = 25,
     /// The latest outcome in each lane of commits, and the entry up to which some are forgotten.
     Outcomes = 32,
     Forgotten = 33,
@@ -94,6 +97,10 @@ pub enum Section {
     /// The routers that are enrolled; and their generation, the floor and the bans.
     Routers = 72,
     Bans = 73,
+    /// The format of its entries, and the hash of their changes.
+    Format = 80,
+    /// What the made-up next release keeps.
+    MadeUp = 81,
 }
 
 /// A key with its hash.

@@ -19,8 +19,10 @@ mod command;
 mod commits;
 #[cfg(test)]
 mod damage_tests;
+mod doubts;
 mod fill;
 mod flushes;
+mod format;
 mod home;
 mod items;
 mod key_counts;
@@ -54,6 +56,7 @@ use huddle_wire::channels::Landings;
 use huddle_wire::commit::Version;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
 use huddle_wire::policy::PlacementTag;
+use huddle_wire::version::Feature;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +96,7 @@ pub use watches::Absences;
 #[derive(Debug)]
 pub struct State {
     pub id: CellId,
+    pub format: format::Format,
     pub totals: Totals,
     pub slots: Slots,
     pub reconciling: Reconciling,
@@ -101,6 +105,7 @@ pub struct State {
     /// Moves to this cell that are staged and haven't settled, by number.
     pub incoming: BTreeMap<u64, Incoming>,
     decided: BTreeMap<CellId, Decided>,
+    pub doubts: doubts::Doubts,
     pub outcomes: Outcomes,
     pub heard_verdicts: HeardVerdicts,
     pub shares: Shares,
@@ -192,12 +197,14 @@ impl State {
     pub fn load(id: CellId, table: &dyn Table) -> Self {
         Self {
             id,
+            format: format::Format::load(table),
             totals: Totals::load(table),
             slots: Slots::load(table),
             reconciling: layout::load(table, Section::Reconciling, ()).unwrap_or_default(),
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
             decided: layout::load_all(table, Section::Decided),
+            doubts: doubts::Doubts::load(table),
             outcomes: Outcomes::load(table),
             heard_verdicts: HeardVerdicts::load(table),
             shares: Shares::load(table),
@@ -236,6 +243,7 @@ impl State {
         let before = self.totals.clone();
         let is_commit = matches!(command, Command::Commit(_));
         self.changes.begin_entry(index);
+        table.take_changes_hash();
         let mut applier = Applier { state: self, table, index, arrived };
         let applied = applier.run(command);
         applier.bound_old_values();
@@ -247,6 +255,10 @@ impl State {
         if self.changes.has_unrecorded_at(index) {
             layout::save(table, Section::LastUnrecorded, (), &index);
         }
+        if is_commit && self.format.allows(Feature::MadeUp) {
+            layout::save(table, Section::MadeUp, (), &index);
+        }
+        self.format.end_entry(table, index);
         assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
         applied
     }
@@ -332,6 +344,8 @@ impl Applier<'_> {
             Command::Flush(command) => self.flush(command),
             Command::Routers(command) => self.state.routers.apply(self.table, self.index, command),
             Command::Seal => self.seal(),
+            Command::SetFormat(version) => self.state.format.raise(self.table, version),
+            Command::MadeUp(_) => unreachable!("decoding has unwrapped it"),
         }
         Applied::Done
     }

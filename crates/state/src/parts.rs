@@ -160,6 +160,7 @@ impl Applier<'_> {
         for id in Vec::from_iter(self.state.outgoing.keys().copied()) {
             if let Some(Decision::SlotsInParts { .. }) = self.state.decision(id) {
                 self.end_parts(id);
+                self.end_doubt(id);
                 layout::save(self.table, Section::Outgoing, id, &Outgoing::CANCELLED);
                 self.state.outgoing.insert(id, Outgoing::CANCELLED);
             }

@@ -5,8 +5,8 @@
 //! numbers, and serves nothing until the mend has ended. That mend, and every later one, also takes
 //! slots from a second home and items from a second owner.
 //!
-//! Its disk may also end in Releases that were never committed. So it takes back what its open moves
-//! still have staged, and no whole cell comes to own an item or a slot by its word.
+//! Its disk may also end in Releases that were never committed. So it takes back the moves that it
+//! `doubts`, and no whole cell comes to own an item or a slot by its word.
 //!
 //! Invariant: of two owners one that has forgotten nothing stays, or else the one with the higher
 //! epoch. A home that has forgotten nothing knows whether the key exists at all.
@@ -81,8 +81,10 @@ pub enum ReconcileCommand {
     /// The cell had applied the entry `reached` before this one was proposed. If this one's place is no later,
     /// its disks have all gone back in time, and it waits for a recovery.
     Compare { reached: u64 },
-    /// Cancels an open move, and owns again the `items` that its target hasn't adopted, if they all fit.
+    /// Cancels an open move, and owns again the `items` that it had released, if they all fit.
     TakeBack { id: MoveId, items: Vec<OfferedItem> },
+    /// Stops doubting a Release, since its target has shown that it was committed.
+    Trust(MoveId),
 }
 
 impl State {
@@ -157,6 +159,7 @@ impl Applier<'_> {
                 keys.iter().for_each(|(key, epoch)| self.drop_outdone(ItemKey::new(key), *epoch));
             }
             ReconcileCommand::TakeBack { id, items } => self.take_back(id, items),
+            ReconcileCommand::Trust(id) => self.end_doubt(id),
         }
     }
 
@@ -217,7 +220,7 @@ impl Applier<'_> {
         let mut new_bytes = 0;
         items.retain(|item| {
             let old = State::header(self.table, ItemKey::new(&item.key));
-            // A salvaged target may have given back an earlier move of it.
+            // It may have come back since, or have been taken back from a later move.
             let is_later = old.and_then(Header::owned).is_none_or(|it| it.epoch + 1 < item.epoch);
             let is_taken = is_later && released.remove(&item.key).is_some();
             let old_bytes = old.map_or(0, |it| it.charge_bytes(&item.key));
@@ -234,6 +237,7 @@ impl Applier<'_> {
             self.replace(ItemKey::new(&key), Some(Record::Owned(item)));
         }
         self.end_parts(id);
+        self.end_doubt(id);
         let outgoing = Outgoing { released: Vec::from_iter(released), ..Outgoing::CANCELLED };
         layout::save(self.table, Section::Outgoing, id, &outgoing);
         self.state.outgoing.insert(id, outgoing);

@@ -196,6 +196,8 @@ impl Applier<'_> {
                 if recovery.is_under_way() && progress.serial == recovery.serial =>
             {
                 self.state.totals.recovery.progress = recovery.progress.max(Some(progress));
+                // Its leader doubted none, and it is now too late to take a move back.
+                self.end_doubts();
             }
             RecoveryCommand::Note { serial, owner, keys }
                 if self.state.takes_announcements(serial) =>

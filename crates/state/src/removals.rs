@@ -6,6 +6,7 @@ use bytes::Bytes;
 use huddle_base::probe;
 use huddle_wire::Map;
 use huddle_wire::channels::{EVENT_PREFIXES, EventPlace, Publication, TopicKind};
+use huddle_wire::coordination::Removed;
 use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::service::{Events, RemovalRules};
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,8 @@ pub struct Removals {
     pub refused: Option<(u64, u64)>,
     /// Since this was last reset.
     pub evicted_bytes: u64,
+    /// Since the state was loaded.
+    pub counts: Removed,
 }
 
 impl State {
@@ -73,6 +76,7 @@ impl State {
 
 impl Removals {
     pub(super) fn note_expired(&mut self, key: &[u8]) {
+        self.counts.expired += 1;
         if self.wanted.expired {
             self.note(key, "expired");
         }
@@ -126,6 +130,7 @@ impl Applier<'_> {
             {
                 probe::hit("cell: an item was evicted");
                 self.state.removals.last_eviction = self.index;
+                self.state.removals.counts.evicted += 1;
                 self.store(key, item, None, None);
                 self.state.removals.evicted_bytes +=
                     item.map_or(0, |it| Header::Owned(it).charge_bytes(name));

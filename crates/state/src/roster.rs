@@ -3,7 +3,6 @@
 //! Invariant: no fence is ever taken back. `huddle-copies` says what they are for.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use huddle_copies::{Fences, Member, RosterChange};
 use huddle_store::Table;
@@ -18,19 +17,19 @@ pub struct Roster {
     members: BTreeMap<RouterId, Member>,
     /// Those of the servers among them.
     namings: BTreeMap<RouterId, Naming>,
-    pub fences: Arc<Fences>,
+    pub fences: Fences,
 }
 
 impl Roster {
     pub(super) fn load(table: &dyn Table) -> Self {
         let mut fences = Fences::default();
-        for (counter, (number, index)) in layout::load_all(table, Section::Fences) {
-            fences.add(index, Fence { counter, number });
+        for (counter, (number, _)) in layout::load_all::<_, (u32, u64)>(table, Section::Fences) {
+            fences.add(Fence { counter, number });
         }
         Self {
             members: layout::load_all(table, Section::Roster),
             namings: layout::load_all(table, Section::Namings),
-            fences: Arc::new(fences),
+            fences,
         }
     }
 
@@ -40,7 +39,7 @@ impl Roster {
 
     pub(super) fn apply(&mut self, table: &mut dyn Table, index: u64, change: RosterChange) {
         if let Some(fence) = change.fence()
-            && Arc::make_mut(&mut self.fences).add(index, fence)
+            && self.fences.add(fence)
         {
             layout::save(table, Section::Fences, fence.counter, &(fence.number, index));
         }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
-use huddle_wire::moves::{Decision, Pointer, Request};
+use huddle_wire::moves::{Decision, OfferedItem, Pointer, Request};
 use huddle_wire::{CellId, MoveId};
 use serde::{Deserialize, Serialize};
 
@@ -84,15 +84,25 @@ impl Applier<'_> {
         self.decide(request, |applier| {
             let permits = &mut applier.state.totals.permits;
             permits.granted_total = permits.granted_total.max(granted_total);
-            let (mut positions, mut released) = (Vec::new(), Vec::new());
+            let (mut positions, mut released, mut kept) = (Vec::new(), Vec::new(), Vec::new());
             for (position, (key, version)) in (0..).zip(items) {
+                let copy = applier.copy_if_doubted(&key);
                 if let Some(epoch) = applier.release_item(request.id, ItemKey::new(&key), version) {
                     positions.push(position);
                     released.push((key, epoch));
+                    kept.extend(copy);
                 }
             }
-            Outgoing { decision: Decision::Items(positions), released }
+            (Outgoing { decision: Decision::Items(positions), released }, kept)
         })
+    }
+
+    fn copy_if_doubted(&self, key: &Bytes) -> Option<OfferedItem> {
+        if !self.state.doubts.is_in_tail || planted::is_on(Bug::DropSalvagedRelease) {
+            return None;
+        }
+        let item = State::header(self.table, ItemKey::new(key))?.owned()?;
+        self.state.offered(self.table, key, item.tag)
     }
 
     /// Returns the item's epoch at the target, if it was released.
@@ -123,11 +133,12 @@ impl Applier<'_> {
         Some(pointer.epoch)
     }
 
-    /// Gives a move the decision that `judge` reaches, unless it already has one.
+    /// Gives a move the decision that `judge` reaches, unless it already has one. That also gives the items to
+    /// keep if the decision is doubted.
     pub(super) fn decide(
         &mut self,
         request: Request,
-        judge: impl FnOnce(&mut Self) -> Outgoing,
+        judge: impl FnOnce(&mut Self) -> (Outgoing, Vec<OfferedItem>),
     ) -> Applied {
         let Request { id, oldest_open, .. } = request;
         assert_ne!(id.target, self.state.id, "a move goes to another cell");
@@ -140,8 +151,8 @@ impl Applier<'_> {
         layout::save(self.table, Section::Decided, id.target, decided);
         // A recovery rebuilds the directories from the owners' announcements, so no owner may
         // change.
-        let outgoing = if self.state.totals.recovery.is_under_way() {
-            Outgoing::CANCELLED
+        let (outgoing, kept) = if self.state.totals.recovery.is_under_way() {
+            (Outgoing::CANCELLED, Vec::new())
         } else {
             judge(self)
         };
@@ -150,6 +161,9 @@ impl Applier<'_> {
         } else {
             layout::save(self.table, Section::Outgoing, id, &outgoing);
             self.state.outgoing.insert(id, outgoing);
+            if self.state.doubts.is_in_tail {
+                self.doubt(id, kept);
+            }
         }
         Applied::Decided(id)
     }
@@ -169,6 +183,7 @@ impl Applier<'_> {
     /// Forgets a move, and drops its pointers except where they are this home's directory.
     pub(super) fn close(&mut self, id: MoveId) {
         self.end_parts(id);
+        self.end_doubt(id);
         let Some(outgoing) = self.state.outgoing.remove(&id) else { return };
         layout::remove(self.table, Section::Outgoing, id);
         for (key, epoch) in &outgoing.released {

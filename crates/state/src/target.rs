@@ -144,6 +144,9 @@ impl Applier<'_> {
         layout::remove(self.table, Section::Incoming, number);
         self.unreserve(incoming.bytes());
         let border = self.take_border(number);
+        if decision != Decision::CANCELLED {
+            self.note_adopted(number);
+        }
         match (incoming.staged, decision) {
             (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory, None),
             (Staged::Slots(_), Decision::SlotsInParts { directory, .. }) => {
@@ -184,6 +187,7 @@ impl Applier<'_> {
         let offered = offered.expect("the item is staged");
         layout::save(self.table, Section::Incoming, id.number, incoming);
         let source = incoming.source;
+        self.note_adopted(id.number);
         self.unreserve(offered_bytes(&offered));
         self.own(&offered, source);
     }

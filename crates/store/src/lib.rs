@@ -165,7 +165,8 @@ pub type LazyKeys<'a> = &'a mut dyn ExactSizeIterator<Item = Vec<u8>>;
 
 /// Reads from the disk into the kernel's cache, for a thread that may wait. It changes no answer.
 pub struct Fetch {
-    work: Box<dyn FnOnce() + Send>,
+    /// It is told whether it runs in the background.
+    work: Box<dyn FnOnce(bool) + Send>,
     /// Tells the table afterwards that these values were wanted together.
     learning: Option<Box<dyn FnOnce() + Send>>,
 }
@@ -173,7 +174,7 @@ pub struct Fetch {
 impl Fetch {
     /// Wraps the work.
     pub fn new(work: impl FnOnce() + Send + 'static) -> Self {
-        Self { work: Box::new(work), learning: None }
+        Self { work: Box::new(|_| work()), learning: None }
     }
 
     /// The same fetch, from which the table learns nothing: see [`Lookup::copy_out`].
@@ -185,15 +186,22 @@ impl Fetch {
     /// One fetch that does the work of two, either of which may be none.
     pub fn both(first: Option<Self>, second: Option<Self>) -> Option<Self> {
         first.into_iter().chain(second).reduce(|first, second| Self {
-            work: Box::new(|| [first.work, second.work].into_iter().for_each(|work| work())),
+            work: Box::new(|is_background| {
+                [first.work, second.work].into_iter().for_each(|work| work(is_background));
+            }),
             learning: first.learning.or(second.learning),
         })
     }
 
     /// Returns once the disk has answered.
     pub fn run(self) {
-        (self.work)();
+        (self.work)(false);
         self.learning.into_iter().for_each(|learn| learn());
+    }
+
+    /// The same for bulk work. It leaves the disk's queue short for others, and the table learns nothing from it.
+    pub fn run_in_background(self) {
+        (self.work)(true);
     }
 }
 
@@ -257,6 +265,8 @@ pub trait Table: Lookup {
     fn put(&mut self, key: &[u8], value: Vec<u8>);
     /// Removes a key.
     fn delete(&mut self, key: &[u8]);
+    /// A hash of the puts and deletes since the last call, whatever their order.
+    fn take_changes_hash(&mut self) -> u64;
 
     /// Starts making everything so far durable.
     fn checkpoint(&mut self) -> Ticket;
@@ -314,6 +324,12 @@ pub trait Table: Lookup {
     /// Swaps the replacement in, atomically. It shows from the call of [`Table::synced`] that first
     /// reaches the ticket; until then the caller must not change the table.
     fn finish_replacement(&mut self) -> Ticket;
+}
+
+/// Adds a change to [`Table::take_changes_hash`]. Replicas store and compare the result, so this is a format.
+fn hash_change(sum: &mut u64, key: &[u8], value: Option<&[u8]>) {
+    let seed = value.map_or(0, xxhash_rust::xxh3::xxh3_64);
+    *sum = sum.wrapping_add(xxhash_rust::xxh3::xxh3_64_with_seed(key, seed));
 }
 
 /// The first values, up to and including the one with which they reach `bytes_max`.

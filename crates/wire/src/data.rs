@@ -10,7 +10,6 @@ pub use crate::Redirect;
 use crate::ask::{AskLists, Told};
 use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
-use crate::copies::FenceNews;
 use crate::cutoff::{Cutoffs, Rank};
 use crate::enrolment::Floor;
 use crate::framed::Span;
@@ -100,8 +99,6 @@ pub enum RequestBody {
 /// One cell's share of a query.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
-    /// The router knows of the fences that the cell had applied up to this entry.
-    pub fences_after: u64,
     /// What lets the server answer.
     pub mode: ReadMode,
     /// Whether this is an application's read, whose items count toward the server's load. If not, a
@@ -137,7 +134,6 @@ impl Read {
     pub fn sign_of_life() -> Self {
         let (keys, proofs, asks, summary) = Default::default();
         Self {
-            fences_after: 0,
             mode: ReadMode::SignOfLife,
             wants_values: false,
             keys,
@@ -203,8 +199,6 @@ pub enum ReplyBody {
         answers: Vec<Answer>,
         /// The block that the framed ones lie in.
         framed: Bytes,
-        /// Which sessions have ended.
-        news: FenceNews,
         /// Where they stand in the log.
         dates: Dates,
         /// What shows, or helps to show, that they are the latest.
@@ -227,7 +221,7 @@ pub enum ReplyBody {
 impl ReplyBody {
     /// The reply to [`Read::sign_of_life`].
     pub fn sign_of_life() -> Self {
-        Self::keyless(FenceNews::default(), 0, Word::default())
+        Self::keyless(0, Word::default())
     }
 
     /// What a read's values take.
@@ -241,12 +235,11 @@ impl ReplyBody {
     }
 
     /// The reply to a read without keys, from a server that has `applied` so many entries.
-    pub fn keyless(news: FenceNews, applied: u64, word: Word) -> Self {
+    pub fn keyless(applied: u64, word: Word) -> Self {
         let dates = Dates { applied, ..Dates::default() };
         Self::Read {
             answers: Vec::new(),
             framed: Bytes::new(),
-            news,
             dates,
             word,
             lent: None,
@@ -286,15 +279,11 @@ pub enum Answer {
     Value {
         /// The value.
         value: Bytes,
-        /// Whether the router should ask for a copy.
-        copy: CopyOffer,
     },
     /// The same, for a value in the reply's block. Every value is decoded as this.
     Framed {
         /// Where it lies there.
         span: Span,
-        /// Whether the router should ask for a copy.
-        copy: CopyOffer,
     },
     /// This cell owns the key, which exists.
     Present,
@@ -306,8 +295,6 @@ pub enum Answer {
         exists: bool,
         /// One for each ask.
         told: Vec<Told>,
-        /// Whether the router should ask for a copy.
-        copy: CopyOffer,
     },
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,
@@ -345,14 +332,4 @@ impl Answer {
             _ => None,
         }
     }
-}
-
-/// What a cell says about copying one item.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CopyOffer {
-    /// Nothing.
-    None,
-    /// The ledger finds that the item is read with items of many cells, so a copy would save more
-    /// than a move; or that its set is too hot for one cell.
-    Advised,
 }

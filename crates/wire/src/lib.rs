@@ -26,8 +26,8 @@ mod stamp;
 pub mod version;
 mod write;
 
-pub use control::{channels, coordination, enrolment, founding, seeding, waits};
-pub use copies::{bundles, vouching};
+pub use control::{channels, coordination, enrolment, founding, rolling, seeding, waits};
+pub use copies::{bundles, looks, vouching};
 pub use ids::*;
 pub use keys::{dump, framed, item, keyspace, redis_cluster};
 pub use map::earlier_map::EarlierMap;

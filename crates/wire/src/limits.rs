@@ -55,6 +55,3 @@ pub const LONGEST_REPLY_BYTES: usize = REPLY_BYTES_MAX + VALUE_BYTES_MAX + (1 <<
 pub const FRAME_BYTES_MAX: usize = LONGEST_REPLY_BYTES + (3 << 20);
 /// What an item, tombstone or pointer counts toward capacity, beside its key and value.
 pub const RECORD_OVERHEAD_BYTES: u64 = 16;
-/// Where bundles hold whole sets, more routers than this take no copies of their own. Guessed, between measurements at 12
-/// and at 396, whose revocations filled a leader: `journal/mirrors.md`.
-pub const COPYING_ROUTERS_MAX: u32 = 64;

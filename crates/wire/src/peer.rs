@@ -16,6 +16,7 @@ use crate::copies::{ToGrantor, ToHolder};
 use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::founding::Sender;
+use crate::looks::LookMessage;
 use crate::moves::MoveMessage;
 use crate::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use crate::signs::SignMessage;
@@ -91,6 +92,14 @@ pub enum PeerMessage {
     AskStamps(AskStamps),
     /// The answer.
     Issued(Issued),
+    /// About hot items.
+    Look(LookMessage),
+    /// From a cell's leader to a collector, which merges it with others for this counter.
+    CollectStamps(ServerId, AskStamps),
+    /// Its part of that counter's answer.
+    Collected(ServerId, Issued),
+    /// From the made-up next release.
+    MadeUp(crate::version::made_up::MadeUp<Heartbeat>),
 }
 
 /// What a host of the coordinator passes on for those who have no link to its leader.
@@ -171,12 +180,17 @@ impl PeerMessage {
             Self::Cell { message: CellMessage::Replica(_), .. }
             | Self::CoordinatorReplica(_)
             | Self::Heartbeat(_)
+            | Self::MadeUp(_)
             | Self::Fence(_)
             | Self::AskTimeOfDay { .. }
             | Self::TimeOfDay(_)
             | Self::ClockVote(_)
             | Self::AskStamps(_)
+            // The answer to the request that it leaves with counts as its receipt.
+            | Self::Reached(..)
             | Self::Issued(_)
+            | Self::CollectStamps(..)
+            | Self::Collected(..)
             | Self::Foremost(_) => Precedence::Urgent,
             _ => Precedence::InOrder,
         }
@@ -189,6 +203,7 @@ impl PeerMessage {
             | Self::Greeting { server, .. }
             | Self::AskMapVersion { server, .. }
             | Self::Invitation { server } => Some(server),
+            Self::MadeUp(heartbeat) => Some(&heartbeat.0.server),
             _ => None,
         }
     }
@@ -229,6 +244,21 @@ pub enum CellMessage {
     Signs(SignMessage),
     /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own.
     Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
+    /// From the holder of the first seat to the leader: it is fit to lead.
+    ClaimsLead,
+    /// From a leader to its followers: it gives up the lead of `term` only because it stops.
+    Stops { term: u64 },
+    /// From a former leader to its successor: a page of its ledger, as the cell encodes that.
+    Ledger(Bytes),
+    /// From another replica of the same cell.
+    Gift(crate::bundles::GiftMessage),
+}
+
+impl CellMessage {
+    /// Whether it is the question of a peer's check.
+    pub fn is_check(&self) -> bool {
+        matches!(self, Self::Replica(ReplicaMessage::Linked { body: Body::AskLogEnd { .. }, .. }))
+    }
 }
 
 /// Something for the shell to send.

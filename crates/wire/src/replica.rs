@@ -238,7 +238,7 @@ pub enum Body {
     /// sender's log, synced or not, and `asked` is there if it wants a read lease: its clock, plus an
     /// offset that differs in each incarnation.
     Pong { sent: Time, last: Position, asked: Option<Time>, promises: bool },
-    /// The leader has applied this entry, so followers may. A cell adds the stamps of the entries since the last.
+    /// The leader has applied this entry, or its readers wait for it, so followers may apply it. A cell adds the stamps of the entries since the last.
     Applied(Position, Option<Box<crate::stamp::StampNews>>),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
@@ -341,6 +341,8 @@ pub struct Ping {
     pub grant: Option<Grant>,
     /// Whether the leader has heard nothing from the third replica for long enough to exclude it.
     pub misses_third: bool,
+    /// How long until the next regular one, if this is one.
+    pub next_in: Option<Duration>,
 }
 
 /// A follower's read lease.

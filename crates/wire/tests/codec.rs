@@ -7,7 +7,6 @@ use huddle_base::UnixMillis;
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
-use huddle_wire::copies::{Fence, FenceNews};
 use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::*;
 use huddle_wire::framed::Span;
@@ -16,7 +15,6 @@ use huddle_wire::stamps::{AsOf, ReplyStamps, Stamp};
 use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, ServerId};
 
-const FENCE: Fence = Fence { counter: 900, number: 3 };
 const STAMP: Stamp = Stamp { counter: std::num::NonZeroU64::MAX, count: 300 };
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
 
@@ -33,7 +31,6 @@ fn read_request() -> Request {
             target: STAMP,
             known: vec![None, Some(Entry { cell: CellId(2), index: 9 })],
         })),
-        fences_after: u64::MAX,
         mode: ReadMode::Checked,
         wants_values: true,
         keys: ["colour", ""].iter().collect(),
@@ -67,39 +64,34 @@ fn reply(body: ReplyBody) -> Reply {
 
 fn read_reply() -> Reply {
     let mut block = Vec::new();
-    let mut value = |length, copy| Answer::Framed {
-        span: Span::append(&mut block, &vec![length as u8; length]),
-        copy,
-    };
+    let mut value =
+        |length| Answer::Framed { span: Span::append(&mut block, &vec![length as u8; length]) };
     let answers = vec![
-        value(2050, CopyOffer::None),
+        value(2050),
         Answer::Absent,
-        value(0, CopyOffer::Advised),
-        value(9, CopyOffer::None),
+        value(0),
+        value(9),
         Answer::Redirect(Redirect::Moved { cell: CellId(4), proof: PROOF }),
-        value(1500, CopyOffer::None),
+        value(1500),
         Answer::Present,
         Answer::NotAString,
         Answer::Told {
             exists: true,
             told: vec![Told::Reply("large".into()), Told::Reply("".into())],
-            copy: CopyOffer::Advised,
         },
-        Answer::Told {
-            exists: true,
-            told: vec![Told::Reply("small".into())],
-            copy: CopyOffer::None,
-        },
+        Answer::Told { exists: true, told: vec![Told::Reply("small".into())] },
         Answer::Unchanged,
         Answer::Again,
         Answer::AskLeader,
         Answer::InDoubt,
     ];
-    let news = FenceNews { fences: vec![FENCE], through: 300, wall_time: UnixMillis(-1) };
     reply(ReplyBody::Read {
         word: Default::default(),
         lent: Some(Box::new(huddle_wire::bundles::Lent {
+            witnesses: Some([None, Some(huddle_wire::RouterId(7))]),
+            apart: vec![1],
             session: Default::default(),
+            time: UnixMillis(-1),
             together: huddle_wire::bundles::Together::All,
             expires_at: UnixMillis::NEVER,
             copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9 } })],
@@ -111,7 +103,6 @@ fn read_reply() -> Reply {
         })),
         answers,
         framed: block.into(),
-        news,
         dates: Dates { applied: 700, age: Age { changed: 9 }, ..Dates::default() },
     })
 }
@@ -142,8 +133,10 @@ fn data_frames_round_trip_and_reject_any_other_length() {
 fn a_heading_is_read_without_the_keys_and_only_a_read_has_a_rank() {
     let read = read_request();
     let heading = Heading { id: read.id, sent: read.sent, rank: read.rank };
-    assert_eq!(Heading::of(&read.to_bytes()[..20]), Ok(heading));
-    assert!(Heading::of(&read.to_bytes()[..10]).is_err());
+    // A byte each for the kind, id, cell, history, mode and stamp, and two for the rank.
+    const HEADING_BYTES: usize = 8;
+    assert_eq!(Heading::of(&read.to_bytes()[..HEADING_BYTES]), Ok(heading));
+    assert!((0..HEADING_BYTES).all(|it| Heading::of(&read.to_bytes()[..it]).is_err()));
     let commit = Request { body: RequestBody::Commit(CommitRequest::Mark.into()), ..read };
     assert_eq!(Heading::of(&commit.to_bytes()), Ok(Heading { rank: Rank::FIRST, ..heading }));
 }
@@ -152,11 +145,11 @@ fn a_heading_is_read_without_the_keys_and_only_a_read_has_a_rank() {
 fn values_of_any_form_are_decoded_as_one_block_of_their_frame_which_is_what_redis_would_send() {
     let (mut message, long) = (read_reply(), "x".repeat(20_000));
     let ReplyBody::Read { answers, framed, .. } = &mut message.body else { unreachable!() };
-    let (mut block, copy) = (Vec::new(), CopyOffer::None);
+    let mut block = Vec::new();
     let [a, b, _, c] = ["a", "", "unused", "c"]
-        .map(|it| Answer::Framed { span: Span::append(&mut block, it.as_bytes()), copy });
+        .map(|it| Answer::Framed { span: Span::append(&mut block, it.as_bytes()) });
     let [d, e, f] =
-        ["d", "0123456789", &long].map(|it| Answer::Value { value: it.to_owned().into(), copy });
+        ["d", "0123456789", &long].map(|it| Answer::Value { value: it.to_owned().into() });
     (*answers, *framed) = (vec![a, Answer::Absent, b, c.clone(), d, e, f, c], block.into());
 
     let frame = message.to_bytes();
@@ -174,11 +167,8 @@ fn only_long_replies_to_asks_keep_the_buffer_of_their_frame() {
     for (length, is_view) in [(2000, false), (200_000, true)] {
         let mut message = read_reply();
         let ReplyBody::Read { answers, .. } = &mut message.body else { unreachable!() };
-        answers.push(Answer::Told {
-            exists: true,
-            told: vec![Told::Reply(vec![7; length].into())],
-            copy: CopyOffer::None,
-        });
+        answers
+            .push(Answer::Told { exists: true, told: vec![Told::Reply(vec![7; length].into())] });
         let frame = message.to_bytes();
         let decoded = Reply::decode(frame.clone()).unwrap();
         assert!(decoded == message);
@@ -212,7 +202,7 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
 fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let (value, mut message) = (Bytes::from(vec![7; 50_000]), read_reply());
     let ReplyBody::Read { answers, .. } = &mut message.body else { unreachable!() };
-    *answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
+    *answers = vec![Answer::Value { value: value.clone() }; 3];
     let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);

@@ -35,7 +35,11 @@ volumes:
 {{- define "huddle.container" -}}
 image: {{ .Values.image | quote }}
 securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-readinessProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, timeoutSeconds: 2}
+{{- end }}
+
+{{/* It takes the scheme. */}}
+{{- define "huddle.readiness" -}}
+{httpGet: {path: /ready, port: http, scheme: {{ . }}}, periodSeconds: 2, timeoutSeconds: 2}
 {{- end }}
 
 {{- define "huddle.args" -}}

@@ -40,6 +40,8 @@ spec:
       labels: {{- $labels | nindent 8 }}
         zone: {{ $zone | quote }}
     spec: {{- include "huddle.pod" $ | nindent 6 }}
+      # A server that stops waits up to two minutes for a follower to catch up.
+      terminationGracePeriodSeconds: 135
       nodeSelector:
         {{ $.Values.zoneLabel }}: {{ $zone | quote }}
       containers:
@@ -65,6 +67,7 @@ spec:
             - {{ quote . }}
             {{- end }}
           ports: [{name: data, containerPort: 7400}, {name: peer, containerPort: 7401}, {name: http, containerPort: 7402}]
+          readinessProbe: {{ include "huddle.readiness" "HTTP" }}
           resources: {{ toJson $.Values.server.resources }}
           volumeMounts: {{- include "huddle.mounts" $ | nindent 12 }}
             - {name: data, mountPath: /var/lib/huddle}

@@ -43,7 +43,7 @@ fn it_reports_the_pings_that_its_queries_waited_for() {
 
 #[test]
 fn it_reports_requests_and_servers_waited_for_through_gateways_and_without() {
-    let cluster = TestCluster::start_without_copies(3);
+    let cluster = TestCluster::start(3);
     let path = cluster.scratch.path().join("trace");
     std::fs::write(&path, "one two\n").unwrap();
     for way in ["", "--direct"] {

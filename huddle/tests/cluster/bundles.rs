@@ -9,7 +9,7 @@ use crate::support::{TestCluster, fetch, fill, keys, wait_until};
 fn a_bundle_is_read_in_one_visit_and_is_never_old_with_reading_threads_or_without() {
     for threads in [1, 2] {
         let cluster = TestCluster::start_with(6, |options, _| {
-            (options.copies, options.threads) = (Some(0), Some(threads));
+            options.threads = Some(threads);
             options.settings.placement = Some(Placement::Hash);
         });
         let (mut redis, keys) = (cluster.redis(), keys("page", 30));
@@ -33,7 +33,6 @@ fn a_bundle_is_read_in_one_visit_and_is_never_old_with_reading_threads_or_withou
 #[test]
 fn so_are_hashes_by_a_pipeline_or_by_a_script_that_only_reads() {
     let cluster = TestCluster::start_with(6, |options, _| {
-        options.copies = Some(0);
         options.settings.placement = Some(Placement::Hash);
     });
     let (mut redis, keys) = (cluster.redis(), keys("product", 30));

@@ -188,7 +188,7 @@ fn a_recovery_uses_a_disk_that_was_given_up() {
 #[test]
 #[cfg(target_os = "linux")]
 fn reads_writes_and_moves_go_on_while_the_tables_keep_leaving_the_cache() {
-    let mut cluster = TestCluster::start_without_copies(6);
+    let mut cluster = TestCluster::start(6);
     let (mut redis, keys) = (cluster.redis(), keys("item", 600));
     let value = |key: &String, round: u8| [key.as_bytes(), &[round; 20_000]].concat();
     // This is enough to force a checkpoint, after which the values are only in the file.

@@ -85,7 +85,7 @@ fn bytes_read(cluster: &TestCluster) -> [f64; 2] {
 fn gathered_reads_stay_in_their_zone() {
     let cluster = TestCluster::start_adjusted(
         24,
-        |options, _| options.gateway_args.extend(["--domain=zone-0".into(), "--copies=0".into()]),
+        |options, _| options.gateway_args.push("--domain=zone-0".into()),
         |manifest| {
             for server in &mut manifest.servers {
                 server.command.push(format!("--domain=zone-{}", server.id % 3));

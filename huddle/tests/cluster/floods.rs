@@ -19,7 +19,7 @@ async fn call(server: &ServerEntry) -> Connection {
     huddle_net::connect(&server.address, &Security::Plain, &hello).await.unwrap().0
 }
 
-fn metric(server: &ServerEntry, name: &str) -> u64 {
+pub fn metric(server: &ServerEntry, name: &str) -> u64 {
     let (_, text) = http_get(&server.http, "/metrics", None).unwrap();
     let prefix = format!("huddle_server_{name} ");
     text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
@@ -48,7 +48,6 @@ async fn flood_without_reading(mode: ReadMode) {
             repeat: None,
             borrow: None,
             as_of: None,
-            fences_after: 0,
             mode,
             wants_values: true,
             keys: ["large"].iter().collect(),

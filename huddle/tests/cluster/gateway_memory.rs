@@ -150,7 +150,7 @@ fn wide_queries_that_wait_for_a_silent_cell_make_way_for_one_that_doesnt_need_it
 #[test]
 fn small_values_that_wait_for_a_silent_cell_dont_keep_the_buffers_of_large_replies() {
     let cluster = TestCluster::start_with(6, |options, _| {
-        options.gateway_args.extend(["--deadline-ms=100000".into(), "--copies=0".into()]);
+        options.gateway_args.push("--deadline-ms=100000".into());
     });
     let mut busy = Talk::open(cluster.address());
     let (well, lost): (Vec<_>, Vec<_>) = keys("k", 40)

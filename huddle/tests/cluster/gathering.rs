@@ -57,7 +57,7 @@ fn under_hash_placement_items_move_only_when_told() {
 #[test]
 #[ignore = "long"]
 fn the_cluster_measures_its_price_and_says_what_it_saved() {
-    let cluster = TestCluster::start_without_copies(12);
+    let cluster = TestCluster::start(12);
     let sets = &filled_sets(&mut cluster.redis());
     // A measurement takes over 300 visits a second, which one client doesn't make on a busy machine.
     let mut readers =
@@ -96,7 +96,7 @@ fn an_operator_can_fix_the_price_and_free_it_again() {
 #[test]
 #[ignore = "long"]
 fn the_status_says_when_the_budget_holds_the_gain_back_and_its_command_helps() {
-    let cluster = TestCluster::start_without_copies(12);
+    let cluster = TestCluster::start(12);
     assert_eq!(cluster.status()["move_budget"], 90_000);
     succeeds(cluster.command("admin move-budget 8"));
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
@@ -118,7 +118,7 @@ fn the_status_says_which_memory_holds_the_gain_back() {
     let cluster = TestCluster::start_with(24, |options, _| {
         options.settings.evidence_bytes = Some(4096);
         options.server_args.push("--bundle-memory=20KiB".into());
-        options.gateway_args.extend(["--sign-bytes=1KiB".into(), "--copies=0".into()]);
+        options.gateway_args.push("--sign-bytes=1KiB".into());
     });
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
     let items = keys("item", 4000);
@@ -156,7 +156,7 @@ fn the_status_says_when_the_capacity_holds_the_gain_back() {
 #[test]
 #[ignore = "long"]
 fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
-    let cluster = TestCluster::start_without_copies(12);
+    let cluster = TestCluster::start(12);
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
     let pages: Vec<_> = (0..100).map(|page| keys(&format!("page-{page}"), 15)).collect();
     fill(&mut redis, &pages.concat());
@@ -184,7 +184,7 @@ fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
 #[test]
 #[ignore = "long"]
 fn a_large_set_gathers_although_it_is_all_that_the_cluster_holds() {
-    let cluster = TestCluster::start_without_copies(12);
+    let cluster = TestCluster::start(12);
     let (mut redis, keys) = (cluster.redis(), keys("item", 600));
     fill(&mut redis, &keys);
     wait_until("the set has gathered", || {

@@ -114,7 +114,7 @@ fn every_way_of_reading_finds_what_another_client_moved() {
     });
 
     for (reads, fanout) in [(Reads::Leader, 1), (Reads::AnyReplica, 1)] {
-        let options = RouterOptions { reads, copies: 0, ..RouterOptions::default() };
+        let options = RouterOptions { reads, ..RouterOptions::default() };
         let reader = connect(&cluster, &runtime, options);
         wait_until("the hints are in", || {
             let Ok(fetched) = runtime.block_on(reader.fetch(keys.clone())) else { return false };
@@ -281,7 +281,7 @@ fn options_may_stand_for_no_limit() {
     let mut options = Options::default();
     options.takes_any_cluster = true;
     (options.connect_timeout, options.router.deadline) = (Duration::MAX, Duration::MAX);
-    (options.router.hint_bytes_max, options.router.copies) = (usize::MAX, usize::MAX);
+    options.router.hint_bytes_max = usize::MAX;
     let seeds = [&cluster.manifest.servers[0].peer_address];
     let client = runtime.block_on(Client::connect(&seeds, options)).unwrap();
     let keys = fill(&client, &runtime, 1, &"tea".into());

@@ -42,7 +42,7 @@ fn up_describes_its_cluster_stops_it_and_resumes_it() {
 
 #[test]
 fn a_restart_just_after_a_death_ends_when_the_dead_server_returns() {
-    let (mut cluster, keys) = (TestCluster::start_without_copies(3), keys("item", 50));
+    let (mut cluster, keys) = (TestCluster::start(3), keys("item", 50));
     fill(&mut cluster.redis(), &keys);
     let Process::Server(leader) = cluster.leader(0) else { unreachable!() };
     let [dead, restarted] = [1, 2].map(|step| Process::Server((leader + step) % 3));

@@ -116,7 +116,7 @@ fn an_operator_replaces_a_running_leader() {
 
 #[test]
 fn settings_change_while_the_cluster_runs() {
-    let cluster = TestCluster::start_without_copies(6);
+    let cluster = TestCluster::start(6);
     let (mut redis, keys) = (cluster.redis(), keys("item", 100));
     succeeds(cluster.command("admin pause"));
     fill(&mut redis, &keys);

@@ -8,7 +8,7 @@ use crate::talk::Talk;
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_command_that_panics_changes_nothing_and_its_cell_starts_again() {
-    let mut cluster = TestCluster::start_without_copies(3);
+    let mut cluster = TestCluster::start(3);
     let planted = ["/usr/bin/env", "HUDDLE_PLANTED_BUG=PanicInCommand"].map(String::from);
     for server in &mut cluster.manifest.servers {
         server.command.splice(..0, planted.clone());

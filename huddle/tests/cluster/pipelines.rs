@@ -19,7 +19,7 @@ fn read(talk: &mut Talk, parts: &[String], replies: usize) -> String {
 
 #[test]
 fn a_pipeline_of_different_reads_is_counted_as_one_query() {
-    let cluster = TestCluster::start_without_copies(9);
+    let cluster = TestCluster::start(9);
     let (mut redis, keys) = (cluster.redis(), keys("item", 60));
     fill(&mut redis, &keys);
     let names = ["GET", "MGET", "EXISTS", "TTL", "STRLEN", "TYPE"].iter().cycle();
@@ -72,7 +72,7 @@ fn pipelines_and_transactions_are_gathered_however_they_are_written() {
 /// Long values fill a cell's replies, so that the key behind them is read several round trips after the other.
 #[test]
 fn an_mget_or_a_fetch_never_shows_a_later_write_without_an_earlier_one() {
-    let cluster = TestCluster::start_without_copies(6);
+    let cluster = TestCluster::start(6);
     let (mut reader, mut writer, all) = (cluster.redis(), cluster.redis(), keys("item", 60));
     let cells: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&all).query(&mut reader).unwrap();
     let of_cell = |cell| all.iter().zip(&cells).filter(move |it| *it.1 == cell).map(|it| it.0);

@@ -32,7 +32,6 @@ fn is_admitted(address: &str, port: Port, certificates: Option<&Path>) -> bool {
 fn under_mutual_tls_only_members_get_in() {
     let cluster = TestCluster::start_with(6, |options, scratch| {
         options.certs = Some(make_certificates(scratch.join("ours")));
-        options.copies = Some(0);
     });
     let (mut redis, keys) = (cluster.redis(), keys("item", 100));
     fill(&mut redis, &keys);
@@ -156,7 +155,7 @@ fn only_a_server_of_its_own_cluster_can_show_a_server_that_its_release_is_outdat
         cluster: Some(me.cluster),
         cluster_id: me.cluster_id,
         caller: Caller::Server(ServerId(1)),
-        versions: Versions { supported, active: Some(newest) },
+        versions: Versions { supported, minimum: Some(newest) },
         ..router.clone()
     };
 

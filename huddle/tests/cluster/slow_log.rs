@@ -13,7 +13,7 @@ fn entries(redis: &mut Connection, count: i64) -> Vec<Entry> {
 
 #[test]
 fn a_slow_query_is_logged_with_its_fanout_and_the_server_that_it_waited_for() {
-    let cluster = TestCluster::start_without_copies(6);
+    let cluster = TestCluster::start(6);
     let (mut redis, keys) = (cluster.redis(), keys("item", 40));
     fill(&mut redis, &keys);
     cmd("CLIENT").arg(&["SETNAME", "shop"]).exec(&mut redis).unwrap();
@@ -25,6 +25,8 @@ fn a_slow_query_is_logged_with_its_fanout_and_the_server_that_it_waited_for() {
     let [read, write] = entries(&mut redis, 2).try_into().unwrap();
     assert_eq!(read.0, write.0 + 1);
     assert_eq!(write.3, ["SET".into(), "k".repeat(128) + "... (2 more bytes)"]);
+    let (_, servers) = write.5.split_once(" server=").expect("a write names its servers");
+    assert!(servers.split(',').all(|it| it.parse().is_ok_and(|it: u32| it < 6)), "{servers}");
     let (_, _, micros, words, address, details) = read;
     assert_eq!((&*words[0], &words[1..31]), ("MGET", &keys[..30]));
     assert_eq!(words[31..], ["... (10 more arguments)"]);

@@ -58,15 +58,9 @@ impl TestCluster {
         Self::start_with(servers, |_, _| {})
     }
 
-    /// For tests of moves: with copies, fan-out can fall though nothing has moved.
-    pub fn start_without_copies(servers: u32) -> Self {
-        Self::start_with(servers, |options, _| options.copies = Some(0))
-    }
-
-    /// Its servers have no room for bundles either, so that only moves can gather a set.
+    /// Its servers have no room for bundles, so that only moves can gather a set.
     pub fn start_with_moves_alone(servers: u32) -> Self {
         Self::start_with(servers, |options, _| {
-            options.copies = Some(0);
             options.server_args.push("--bundle-memory=0".into());
         })
     }
@@ -171,7 +165,8 @@ impl TestCluster {
         eventually("a plan is applied", || {
             let plan = Some(run("")).filter(|plan| plan["answering"] == answering)?;
             let word = if plan["needs_others_off"] == true { "--others-are-off" } else { "" };
-            let done = run(&format!("--apply {} {word}", plan["hash"].as_str()?));
+            let more = if plan["needs_others_gone"] == true { "--others-are-gone" } else { "" };
+            let done = run(&format!("--apply {} {word} {more}", plan["hash"].as_str()?));
             (done["applied"] == true).then_some(plan)
         })
     }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use huddle_launch::http_get;
+use huddle_launch::{Process, http_get};
 
 use crate::support::{TestCluster, huddle, succeeds, wait_until};
 use crate::talk::Talk;
@@ -172,6 +172,46 @@ fn what_a_script_lacks_is_counted_once_for_each_call_and_logged() {
         assert!(metrics.lines().any(|it| it == line), "no {line}");
         assert_eq!(log.matches(name).count(), 1, "{name} in {log}");
     }
+}
+
+#[test]
+fn a_flush_is_logged_with_its_user_and_address() {
+    let cluster = start();
+    let (mut shop, mut operator) = (Talk::open(cluster.address()), log_in(&cluster, "high"));
+    operator.script("ACL SETUSER shop on >secret ~* +@all -flushall -> +OK");
+    shop.script(
+        "
+        AUTH shop secret    -> +OK
+        CLIENT SETNAME till -> +OK
+        FLUSHALL            -> -NOPERM...
+        FLUSHDB SOON        -> -ERR...
+        SELECT 3            -> +OK
+        MULTI               -> +OK
+        FLUSHDB             -> +QUEUED
+        EXEC                -> *1 +OK
+        ",
+    );
+    operator.script("FLUSHALL -> +OK");
+    let [shop, operator] = [shop, operator].map(|mut talk| {
+        let line = talk.ask("CLIENT INFO");
+        line.split(' ').find_map(|it| it.strip_prefix("addr=")).unwrap().to_owned()
+    });
+    let fields = [
+        format!(r#"database=3 user="shop" has_operator_password=false by={shop} client_name=till"#),
+        format!(r#"database=all user="default" has_operator_password=true by={operator}"#),
+    ];
+    let expected = fields
+        .iter()
+        .flat_map(|it| [format!("begins {it}"), format!("ended {it}")])
+        .collect::<Vec<_>>();
+    let logged = || {
+        let log = fs::read_to_string(cluster.log_path(Process::Gateway(0))).unwrap();
+        log.lines()
+            .filter_map(|it| Some(it.split_once("a flush ")?.1.to_owned()))
+            .collect::<Vec<_>>()
+    };
+    wait_until("both are logged", || logged().len() >= expected.len());
+    assert_eq!(logged(), expected);
 }
 
 #[test]

@@ -39,9 +39,6 @@ pub struct Args {
     /// Let each client read the servers itself, asking the gateway only where the cluster is.
     #[arg(long, conflicts_with_all = ["redis", "bare_socket"])]
     pub direct: bool,
-    /// Cached copies that each of those clients may keep [default: as many as the gateway].
-    #[arg(long, value_name = "N", requires = "direct")]
-    pub copies: Option<usize>,
     /// Which servers those clients read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,

@@ -161,7 +161,6 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     options.cluster_id = Some(cluster.cluster_id.parse()?);
     options.security =
         huddle_net::Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
-    options.router.copies = args.copies.unwrap_or(cluster.copies);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
     options.router.reads = match args.reads {
         None => options.router.reads,

@@ -62,7 +62,6 @@ impl Usage {
 pub struct Cluster {
     pub seeds: Vec<String>,
     pub cluster_id: String,
-    pub copies: usize,
 }
 
 /// The parts of a gateway's answer to `HUDDLE.STATUS` that are used here.

@@ -130,6 +130,8 @@ impl Gateway {
             format!("{address} is a Redis, not a Huddle gateway: name one with --gateway HOST:PORT")
         } else if text.starts_with("NOAUTH") || text.starts_with("WRONGPASS") {
             format!("{text} ({address} said so: check --password-file, and --gateway)")
+        } else if text.starts_with("NOPERM") {
+            text.to_owned()
         } else {
             return anyhow!("{text}");
         };

@@ -254,9 +254,6 @@ impl Layout {
         if !options.gateway_args.iter().any(|word| word.starts_with("--cluster-id")) {
             add("--cluster-id", self.cluster_id.clone().unwrap_or_else(|| "any".into()));
         }
-        if let Some(copies) = options.copies {
-            add("--copies", copies.to_string());
-        }
         if let Some(certs) = options.certs.as_ref().filter(|_| options.client_tls) {
             add("--tls-certificate", absolute(&certs.join(huddle_net::GATEWAY_CERTIFICATE_FILE))?);
             add("--tls-key", absolute(&certs.join(huddle_net::GATEWAY_KEY_FILE))?);

@@ -30,9 +30,6 @@ pub struct Options {
     #[arg(long, value_name = "G", default_value_t = 1)]
     #[arg(value_parser = value_parser!(u16).range(1..=1_000))]
     pub gateways: u16,
-    /// Cached copies that one gateway may keep; 0 is off
-    #[arg(long, value_name = "N")]
-    pub copies: Option<u64>,
     /// Threads that answer reads in each server [default: its share of the cores, up to 8]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
@@ -74,7 +71,6 @@ impl Options {
             dir: dir.into(),
             port: 0,
             gateways: 1,
-            copies: None,
             threads: None,
             password_file: None,
             certs: None,

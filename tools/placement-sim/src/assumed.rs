@@ -25,7 +25,6 @@ pub struct Assumed {
     move_budget: u64,
     move_price: f32,
     read_limit: String,
-    copies: usize,
     evidence_bytes: u64,
     bundle_memory: u64,
     sign_bytes: u64,
@@ -50,7 +49,6 @@ impl Assumed {
             move_budget: config.move_budget_items(),
             move_price: config.move_price(),
             read_limit: config.modelled_read_limit().to_string(),
-            copies: if config.has_crowd() { 0 } else { memory.copies },
             evidence_bytes: memory.evidence_bytes,
             bundle_memory: memory.bundle_memory(outcome.capacity_bytes),
             sign_bytes: memory.sign_bytes(config.cells(), outcome.capacity_bytes),
@@ -61,7 +59,7 @@ impl Assumed {
 
     /// A line for each assumption, beside the option that changes it. A capture shows its clients' `hosts`.
     pub fn describe(&self, hosts: usize) -> String {
-        let Self { servers, routers, rate, move_budget, move_price, read_limit, copies, .. } = self;
+        let Self { servers, routers, rate, move_budget, move_price, read_limit, .. } = self;
         let clock = if self.own_clock { "by the capture's own clock" } else { "evenly" };
         let mut gateways = format!("{routers} gateway{}", if *routers == 1 { "" } else { "s" });
         if hosts > *routers {
@@ -91,7 +89,6 @@ impl Assumed {
             ("--move-budget", format!("{move_budget} items a minute")),
             ("--move-price", format!("{move_price} visits for each item")),
             ("--read-limit", read_limit.clone()),
-            ("--copies", format!("{copies} in each gateway")),
             ("--evidence-bytes", format!("up to {} in each cell", ByteSize(self.evidence_bytes))),
             ("--bundle-memory", format!("{} on each server", ByteSize(self.bundle_memory))),
             ("--sign-bytes", format!("{} in each gateway", ByteSize(self.sign_bytes))),

@@ -68,7 +68,7 @@ pub struct Config {
     /// Leave every Nth line out of the replay, and report what those queries would touch at its end.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub unseen_every: Option<u32>,
-    /// Gateways, each with its own hints and copies. Each operation goes to one at random.
+    /// Gateways, each with its own hints. Each operation goes to one at random.
     #[arg(long, default_value_t = 1)]
     pub routers: usize,
     /// Zones, over which each cell's servers and the gateways are spread. Each gateway knows its own.
@@ -148,14 +148,9 @@ impl Config {
         self.servers as usize / 3
     }
 
-    /// Whether routers are so many that they hear through relays, and keep no copies of their own.
+    /// Whether routers are so many that they hear through relays.
     pub(crate) fn has_crowd(&self) -> bool {
         self.routers > DIRECT_ROUTERS_MAX
-    }
-
-    /// The copies that one router may keep.
-    pub(crate) fn router_copies(&self, scale: Scale) -> usize {
-        if self.has_crowd() { 0 } else { scale.shrink(self.memory.copies as u64) as usize }
     }
 
     /// The move budget, as a number of items.

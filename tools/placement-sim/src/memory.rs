@@ -31,11 +31,6 @@ pub struct MemoryArgs {
     #[arg(long, default_value_t = Options::default().hint_bytes_max as u64, value_name = "BYTES")]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub hint_bytes: u64,
-    /// Cached copies that one gateway may keep for itself; 0 is off. More than 64 gateways keep none.
-    /// With --policy hash the default is 0, and any more models a cache of the most read items.
-    #[arg(long, default_value_t = Options::default().copies)]
-    #[arg(default_value_if("policy", "hash", "0"))]
-    pub copies: usize,
 }
 
 impl MemoryArgs {

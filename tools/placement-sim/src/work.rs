@@ -48,10 +48,10 @@ impl Work {
         self.copied(owner, holder);
     }
 
-    /// A copy was revoked, at a server or else at a router.
-    pub fn revoked(&mut self, owner: CellId, holder: Option<SeatId>) {
+    /// A copy was revoked.
+    pub fn revoked(&mut self, owner: CellId, holder: SeatId) {
         self.add(SeatId::new(owner, 0), REVOCATION_VISITS);
-        holder.into_iter().for_each(|seat| self.add(seat, REVOCATION_VISITS));
+        self.add(holder, REVOCATION_VISITS);
     }
 
     fn replicate(&mut self, cell: CellId, visits: f64) {

@@ -126,6 +126,13 @@ fn of_tests(xtask: &Path, part: Part) -> anyhow::Result<Vec<Job>> {
         listing("audit", "checks/independent-audit/short.py target/debug/huddle --list"),
         Job { lane: Lane::Timed, uses: &["build"], after: DEBIAN, ..planted_loss },
         Job {
+            lane: Lane::Timed,
+            needs: &["python3"],
+            uses: &["build"],
+            shares_network: false,
+            ..Job::check("roll", "python3 -B checks/upgrade/roll.py target/debug/huddle")
+        },
+        Job {
             needs: STOCK_TOOLS,
             download: Some(".ci/stock/install"),
             after: &["install-debian", "install-clients"],

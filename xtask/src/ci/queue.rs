@@ -6,7 +6,7 @@ use super::times::Times;
 /// How tightly the jobs with real timeouts are packed. Their stage's length falls nearly in
 /// proportion, but more of them share the cores and the disk. Lower it if jobs fail in a whole run
 /// and pass alone. `journal/ci.md` has the minutes for each value.
-const CROWDING: f64 = 1.25;
+const CROWDING: f64 = 1.0;
 /// Before crowding, a timed job is given this many times the cores that it uses on average, since it
 /// works in bursts. Guessed.
 const HEADROOM: f64 = 2.0;

@@ -11,6 +11,8 @@ use super::job::{Outcome, Report};
 const LOG_LINES_SHOWN: usize = 40;
 /// A test's panic comes before its cluster's logs, which would hide it.
 const PANIC_LINES_SHOWN: usize = 6;
+/// The summary repeats so many, since it may be all that is kept of a run.
+const LAST_LINES_SHOWN: usize = 8;
 const LINE_CHARACTERS_SHOWN: usize = 400;
 
 /// Shows every check as it ends, and every case that didn't pass, with the end of a failure's log.
@@ -20,14 +22,18 @@ pub fn print_progress(report: &Report) {
     }
     println!("{report}");
     if let Outcome::Failed(_) = report.outcome {
-        let log = std::fs::read(&report.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines = Vec::from_iter(log.lines().filter(|line| !line.starts_with("case {")));
-        let (earlier, end) = lines.split_at(lines.len().saturating_sub(LOG_LINES_SHOWN));
-        let panic = earlier.iter().skip_while(|line| !line.contains("panicked at"));
-        for line in panic.take(PANIC_LINES_SHOWN).chain(end) {
-            println!("    | {line:.LINE_CHARACTERS_SHOWN$}");
-        }
+        print_end_of_log(report, LOG_LINES_SHOWN);
+    }
+}
+
+fn print_end_of_log(report: &Report, count: usize) {
+    let log = std::fs::read(&report.log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines = Vec::from_iter(log.lines().filter(|line| !line.starts_with("case {")));
+    let (earlier, end) = lines.split_at(lines.len().saturating_sub(count));
+    let panic = earlier.iter().skip_while(|line| !line.contains("panicked at"));
+    for line in panic.take(PANIC_LINES_SHOWN).chain(end) {
+        println!("    | {line:.LINE_CHARACTERS_SHOWN$}");
     }
 }
 
@@ -52,6 +58,7 @@ pub fn print(reports: &[Report], began: Instant, program: Option<&Path>) {
             println!("    log: {}", report.log.display());
         }
         if let Outcome::Failed(_) = report.outcome {
+            print_end_of_log(report, LAST_LINES_SHOWN);
             println!("    run it alone: .ci/run {}{option}", report.name);
         }
     }

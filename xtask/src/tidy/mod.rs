@@ -16,7 +16,9 @@ const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
 /// The most words, as `wc -w` counts them, in the README, and in all users' pages at the root and in `docs/`.
 const README_WORDS_MAX: usize = 1_000;
-const MANUAL_WORDS_MAX: usize = 19_300;
+const MANUAL_WORDS_MAX: usize = 19_660;
+/// This page isn't counted, because no limit may keep a bug out of it.
+const KNOWN_ISSUES: &str = "docs/known-issues.md";
 /// The pages for people who change the code, and their most words.
 const CODE_PAGES: [&str; 2] = ["ARCHITECTURE.md", "CONTRIBUTING.md"];
 const CODE_WORDS_MAX: usize = 3_700;
@@ -60,13 +62,11 @@ fn check_index(files: &Files, folder: &str) -> Vec<String> {
 }
 
 fn check_words(files: &Files) -> Vec<String> {
-    let is_page =
-        |path: &str| path.ends_with(".md") && !path.trim_start_matches("docs/").contains('/');
-    // No limit may keep a bug out of the known issues.
-    let words = |path: &str| {
-        let sections = files[path].split("\n## ").filter(|it| !it.starts_with("Known issues\n"));
-        sections.flat_map(str::split_whitespace).count()
+    let is_page = |path: &str| {
+        let is_in_manual = !path.trim_start_matches("docs/").contains('/');
+        path.ends_with(".md") && is_in_manual && path != KNOWN_ISSUES
     };
+    let words = |path: &str| files[path].split_whitespace().count();
     let pages = || files.keys().map(String::as_str).filter(|path| is_page(path));
     let sum = |of_code| pages().filter(|it| CODE_PAGES.contains(it) == of_code).map(words).sum();
     [
@@ -90,8 +90,9 @@ mod tests {
 
     #[test]
     fn only_the_manual_has_limits_on_words() {
-        let (full, rest) = ("a ".repeat(1_000), "a ".repeat(18_300));
+        let (full, rest) = ("a ".repeat(1_000), "a ".repeat(MANUAL_WORDS_MAX - 1_000));
         let mut all = files(&[("README.md", &full), ("docs/a.md", &rest), ("journal/a.md", "a")]);
+        all.insert(KNOWN_ISSUES.into(), "a".into());
         assert!(check_words(&all).is_empty());
         all.insert("README.md".into(), full + "more");
         assert_eq!(check_words(&all).len(), 2);

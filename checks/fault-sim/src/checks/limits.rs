@@ -54,12 +54,19 @@ impl Limits {
     }
 
     /// Takes what a replica holds and what has left its cell, and returns how many moves are new.
-    pub fn note_replica(&mut self, now: Micros, status: &CellStatus) -> Checked<u64> {
+    /// A salvaged cell releases nothing new: its disk's last Releases have been counted, or else are taken back.
+    pub fn note_replica(
+        &mut self,
+        now: Micros,
+        status: &CellStatus,
+        is_salvaged: bool,
+    ) -> Checked<u64> {
         let peak = self.peak_bytes.entry(status.id).or_default();
         *peak = status.bytes.max(*peak);
         let known = self.moved_total.entry(status.id).or_default();
         let new = status.moved.saturating_sub(*known);
         *known += new;
+        let new = if is_salvaged { 0 } else { new };
         self.released_at.extend((0..new).map(|_| now));
         self.check(now).map(|()| new)
     }
@@ -67,6 +74,7 @@ impl Limits {
     /// A recovery has given up the cell's history. What its salvaged disk holds is noted anew.
     pub fn forget(&mut self, cell: CellId) {
         self.peak_bytes.remove(&cell);
+        self.moved_total.remove(&cell);
     }
 
     /// Takes the bytes of a server's bundles. They are only in memory, so no old disk can

@@ -9,7 +9,7 @@
 //! - A key of a lost cell may be absent.
 //! - A key that a salvaged cell has had since the printed time may have any value that it has had
 //!   since, or that a commit tried to give it since, unless a whole cell owns it. It may be absent if it moved in since.
-//! - A commit that had such a key may lose its share of another.
+//! - A commit that had such a key may lose its share of another. So may one whose key has left a lost cell since.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -134,7 +134,7 @@ impl World {
         known.is_mending = charter.map.losses.step.is_some();
         let whole_cells = plan.cells.iter().filter(|it| it.verdict == Verdict::Whole).count();
         self.checks.settings.check_recovery(&charter.map, whole_cells, plan.cells.len())?;
-        let mut lost = Vec::new();
+        let (keys, mut lost) = (self.clients.keys.len(), Vec::new());
         for it in &plan.cells {
             match it.verdict {
                 Verdict::Whole => self.check_whole(it.cell, charter)?,
@@ -150,9 +150,12 @@ impl World {
                 }
             }
         }
-        let at_risk = Vec::from_iter(
-            (0..self.clients.keys.len()).filter(|&key| self.put_at_risk(key, &lost)),
-        );
+        let at_risk_until = |key| {
+            let stays = lost.iter().filter_map(|&cell| self.checks.losses.stays.get(&(cell, key)));
+            let left_at = stays.map(|it| it.until).max();
+            Some((key, self.put_at_risk(key, &lost).then_some(Micros::MAX).or(left_at)?))
+        };
+        let at_risk = BTreeMap::from_iter((0..keys).filter_map(at_risk_until));
         self.allow_orphans(&at_risk);
         let entries = &mut self.wide.as_mut().expect("only the wide mode recovers").entries;
         entries.forget(Group::Coordinator);

@@ -49,6 +49,8 @@ pub enum Promise {
     ComingBack,
     /// 6: a cluster is founded once, and shares nothing with another.
     OneCluster,
+    /// Until an upgrade is finalized, the earlier release can read all that is sent and stored.
+    WayBack,
     /// Liveness: once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
     /// Liveness: beside one server that is dead for good, every group serves or may wait.
@@ -151,6 +153,7 @@ impl World {
             return Ok(None);
         }
         checks.identity.check_server(node)?;
+        node.map().into_iter().for_each(|map| checks.settings.note_committed(map));
         checks.settings.check_power_cut()?;
         if let Some(wide) = &mut self.wide {
             // A lease outlasts a freeze, and no read relies on it alone.
@@ -200,7 +203,8 @@ impl World {
                 )
             },
         )?;
-        self.tally.moves += checks.limits.note_replica(self.now, &status)?;
+        self.tally.moves +=
+            checks.limits.note_replica(self.now, &status, cell.may_hold_given_keys())?;
         let is_mending = checks.losses.is_mending();
         let event = checks.ownership.note(cell, &status, &self.clients.keys, is_mending)?;
         if self.wide.is_some() {

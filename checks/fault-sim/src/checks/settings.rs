@@ -3,6 +3,9 @@
 //!
 //! It goes only by the orders and their answers. A setting must have the value of a confirmed order, or that of an
 //! order which may have come later. The settings that steer a cluster need to reach only half of its cells.
+//!
+//! A cell that was added after the change, or removed before its confirmation, needn't have it. The first holds nothing
+//! until it has a later map, and the second nothing any more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use huddle_base::probe;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::generation::Generation;
 use huddle_wire::service::{Change, Service};
 use huddle_wire::{Map, MoveBudget, RequestId};
 
@@ -23,6 +27,8 @@ struct Given {
     /// The last order that had been given when this one was answered.
     answered_after: Option<RequestId>,
     is_confirmed: bool,
+    /// How many maps had been committed when it was given.
+    maps_before: usize,
 }
 
 #[derive(Default)]
@@ -32,6 +38,8 @@ pub(crate) struct Settings {
     unjudged: Vec<RequestId>,
     /// The latest map that each machine has ever had on its disk.
     synced: BTreeMap<usize, Arc<Map>>,
+    /// Those that any server has had, oldest first.
+    committed: Vec<Arc<Map>>,
 }
 
 impl Settings {
@@ -43,7 +51,9 @@ impl Settings {
             Order::Configure(all) => all.iter().map(|it| configure(it.clone())).collect(),
             _ => vec![order.clone()],
         };
-        let given = |order| Given { id, order, answered_after: None, is_confirmed: false };
+        let maps_before = self.committed.len();
+        let given =
+            |order| Given { id, order, answered_after: None, is_confirmed: false, maps_before };
         self.given.extend(parts.into_iter().filter(|it| name(it).is_some()).map(given));
         id
     }
@@ -68,8 +78,13 @@ impl Settings {
         self.unjudged.push(id);
     }
 
+    pub fn note_committed(&mut self, map: &Arc<Map>) {
+        if self.committed.last().is_none_or(|it| age(it) < age(map)) {
+            self.committed.push(map.clone());
+        }
+    }
+
     pub fn note_synced(&mut self, machine: usize, map: &Arc<Map>) {
-        let age = |map: &Map| (map.generation(), map.version);
         if self.synced.get(&machine).is_none_or(|it| age(it) < age(map)) {
             self.synced.insert(machine, map.clone());
         }
@@ -81,7 +96,10 @@ impl Settings {
         std::mem::take(&mut self.unjudged).into_iter().flat_map(is_due).try_for_each(|given| {
             probe::hit("sim: a confirmed setting was judged against a power cut");
             let maps = self.synced.values().filter(|map| self.is_kept(given, map));
-            let cells = maps.clone().map(|it| it.live_cells().count()).min().unwrap_or(1);
+            let since =
+                self.committed[given.maps_before..].iter().filter(|it| self.is_kept(given, it));
+            let cells =
+                maps.clone().chain(since).map(|it| it.live_cells().count()).min().unwrap_or(1);
             let (disks, order) = (maps.count(), &given.order);
             ensure(disks >= 2 * (cells - cells_spared(order, cells)), Promise::Durable, || {
                 format!("{order:?} was confirmed to {cells} cells while it was on {disks} disks")
@@ -110,6 +128,10 @@ impl Settings {
         let mut rivals = self.given.iter().filter(may_be_later);
         rivals.any(|it| is_in_force(&it.order, map) && name(&it.order) == name(&confirmed.order))
     }
+}
+
+fn age(map: &Map) -> (Generation, u64) {
+    (map.generation(), map.version)
 }
 
 /// How many of `cells` may lack the change when it is confirmed.
@@ -144,6 +166,8 @@ fn name(order: &Order) -> Option<&str> {
         | Order::Replace(_)
         | Order::ReplaceAtOnce(_)
         | Order::AcceptClocks
+        | Order::Restart(_)
+        | Order::Finalize
         | Order::Retire(_) => return None,
     })
 }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use huddle_base::probe;
 use huddle_wire::coordination::Order;
-use huddle_wire::flush::FlushMessage;
+use huddle_wire::flush::{FlushId, FlushMessage};
 use huddle_wire::founding::Sender;
-use huddle_wire::peer::Output;
-use huddle_wire::{CellId, KeyHash, Map};
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::{CellId, KeyHash, Map, ServerEntry};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::caller::Question;
 use super::history::MUCH_LATER;
-use super::silences::on_flushes;
 use crate::checks::Checked;
 use crate::network::Process;
 use crate::scenario::pick;
@@ -135,12 +135,18 @@ impl World {
         }
     }
 
-    /// The mark then stays in the deciding cell's log, while its leader runs.
+    /// The mark then stays in the deciding cell's log, while its leader runs. Half of the time no other cell reaches it.
     fn hang_disks(&mut self, cell: CellId) {
         probe::hit("sim: the deciding cell's disks hung with the mark");
         let Some(map) = self.newest_map() else { return };
-        for server in map.cell(cell).into_iter().flat_map(|it| it.seats.servers) {
-            self.servers[server.0 as usize].disk_stalled_until = self.now + ABSENCE;
+        let Some(seats) = map.cell(cell).map(|it| it.seats) else { return };
+        let (until, is_cut_off) = (self.now + ABSENCE, self.random.random::<bool>());
+        let others = map.servers.iter().filter(|it| is_cut_off && seats.seat_of(it.id).is_none());
+        for server in seats.servers.map(|it| it.0 as usize) {
+            self.servers[server].disk_stalled_until = until;
+            let link =
+                |it: &ServerEntry| (Process::Server(it.id.0 as usize), Process::Server(server));
+            self.network.cuts.extend(others.clone().map(|it| (link(it), until)));
         }
     }
 
@@ -175,4 +181,15 @@ impl World {
             }
         }
     }
+}
+
+fn on_flushes(message: &PeerMessage) -> impl Iterator<Item = (FlushId, FlushMessage)> {
+    let messages = match message {
+        PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. } => &messages[..],
+        _ => &[],
+    };
+    messages.iter().filter_map(|it| match it {
+        MoveMessage::Flush(id, message) => Some((*id, *message)),
+        _ => None,
+    })
 }

@@ -210,8 +210,3 @@ impl FlushCaller for Caller {
         None
     }
 }
-
-/// The flush to which [`Caller::new_id`] gave this id.
-pub(super) fn flush_of(id: FlushId) -> usize {
-    (id.0 >> 32) as usize
-}

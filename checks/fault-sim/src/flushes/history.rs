@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use huddle_base::probe;
 use huddle_wire::keyspace::Database;
 
 use super::caller::News;
@@ -42,8 +41,6 @@ pub(super) struct Flush {
     pub end: Option<(Micros, News)>,
     pub settled_at: Option<Micros>,
     pub has_sent_mark: bool,
-    /// Whether some cell has asked the deciding one in vain for 8 s.
-    pub has_lost_cell: bool,
 }
 
 impl Flush {
@@ -139,23 +136,11 @@ impl History {
                         || !write.keys.contains(other)
                         || list.contains(&number)
                 });
-                ensure(is_whole || self.may_be_torn(write, key), Promise::Serializable, || {
+                ensure(is_whole, Promise::Serializable, || {
                     format!("a write was left in part: {number}, {write:?}, {read:?}")
                 })?;
             }
         }
         Ok(())
-    }
-
-    fn may_be_torn(&self, write: &Write, key: usize) -> bool {
-        let is_excused = self.flushes_of(key).any(|it| {
-            it.has_lost_cell
-                && it.confirmed_at().is_none()
-                && write.start <= it.spares_writes_from()
-        });
-        if is_excused {
-            probe::hit("sim: a flush that had lost a cell left a write in part");
-        }
-        is_excused
     }
 }

@@ -7,7 +7,6 @@ mod ambushes;
 mod caller;
 mod calls;
 mod history;
-mod silences;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,16 +16,15 @@ use huddle_base::{Time, probe};
 use huddle_router::Ticket;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::flush::{FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::FlushRequest;
 use huddle_wire::founding::Sender;
 use huddle_wire::keyspace::Database;
 use huddle_wire::peer::Output;
 use huddle_wire::{CellId, ConnectionId, Map};
 use rand::Rng;
 
-use self::caller::{Caller, News, Question, flush_of};
+use self::caller::{Caller, News, Question};
 use self::history::{Flush, History};
-use self::silences::Silences;
 use crate::checks::{Checked, Promise, ensure};
 use crate::network::Process;
 use crate::scenario::Scenario;
@@ -60,7 +58,6 @@ pub(crate) struct Flushes {
     open: BTreeMap<(usize, Ticket), calls::Open>,
     /// The writes whose outcome is unknown.
     unresolved: BTreeMap<(usize, Ticket), usize>,
-    pub silences: Silences,
     /// The mean time between two flushes.
     gap: Micros,
     next_at: Micros,
@@ -280,12 +277,7 @@ impl World {
         sender: Sender,
         output: Output,
     ) -> Option<Output> {
-        let Some(flushes) = &mut self.flushes else { return Some(output) };
-        if let Output::Peer(_, message) = &output {
-            for id in flushes.silences.note_sent(server, message) {
-                flushes.history.flushes[flush_of(id)].has_lost_cell = true;
-            }
-        }
+        let Some(flushes) = &self.flushes else { return Some(output) };
         let Output::Notice(connection, notice) = output else {
             return self.delay_news(sender, output);
         };
@@ -305,7 +297,7 @@ impl World {
         if self.newest_map().is_some_and(|it| it.settings.capacity_bytes < founding_bytes) {
             self.give(Order::SetCapacity(founding_bytes))?;
         }
-        self.run_for(HOLD_SPAN.as_micros() as Micros)?;
+        self.run_for(8 * SECOND)?;
         self.flushes().history.judge()?;
         (self.flushes().is_concluding, self.flushes().failures) = (true, 0);
         let all = Vec::from_iter(0..self.clients.keys.len());

@@ -47,7 +47,7 @@ impl World {
                 self.family(0).into_iter().for_each(|it| self.routers[it].paused_until = until);
             }
             Act::WithdrawRouter => {
-                self.give_router(0, |router, now| router.close_session(now));
+                self.give_router(0, |router, now| router.withdraw(now));
                 return self.run_router(0);
             }
             Act::AddCell => return self.give(Order::AddCell),

@@ -276,15 +276,23 @@ pub(super) fn waking(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
     (WAKING.0, retold(WAKING.1, random))
 }
 
-/// That of `--tails`: bugs 512 and 518.
+/// Those of `--tails`. In bug 512's, the item goes elsewhere while its first target still has it staged.
 #[rustfmt::skip]
 const TAIL: &[Act] = &[
     Write, Cut(A, B | C), Move(A), Wait(300), Kill(A), Heal, Lose(B | C, ALL, Cancellations), Wait(2500),
     Move(B | C), Wait(1500), Destroy(B | C), Start(A), Heal, Wait(500), Recover, Wait(12_000), Write,
 ];
 
+/// In bug 518's it stays, and that target drops it.
+#[rustfmt::skip]
+const CANCELLED_TAIL: &[Act] = &[
+    Write, Wait(3000), Cut(A, B | C), Move(A), Wait(300), Kill(A), Heal, Wait(3000), Destroy(B | C), Start(A),
+    Wait(500), Recover, Wait(12_000), Write,
+];
+
 pub(super) fn tail(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
-    ("plot: the last disk ends in a release that was never committed", retold(TAIL, random))
+    let story = pick(random, &[TAIL, CANCELLED_TAIL]);
+    ("plot: the last disk ends in a release that was never committed", retold(story, random))
 }
 
 /// A plot's name, and its acts.

@@ -10,6 +10,8 @@ use huddle_base::probe;
 use huddle_recover::{Obstacle, Options, Outcome, Plan};
 use huddle_wire::CellStage;
 use huddle_wire::control::survey::{Charter, Enrolment, PlanHash};
+use huddle_wire::coordination::Order;
+use huddle_wire::recovery::RecoveryStep;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -27,6 +29,8 @@ const RUNS_MAX: u32 = 12;
 pub(super) struct Operator {
     /// Whether disks were destroyed since the last recovery.
     has_lost_disks: bool,
+    /// Whether it has raised the capacity since then.
+    has_made_room: bool,
     /// The machines that it has vouched for. They stay off until it has emptied them.
     switched_off: BTreeSet<usize>,
 }
@@ -109,7 +113,9 @@ impl World {
     /// With `has_mishaps`, a second operator may apply it too, and either run may die.
     fn apply(&mut self, beside: usize, hash: PlanHash, has_mishaps: bool) -> Checked<bool> {
         let others_are_off = self.checks.losses.needs_others_off(hash);
-        let options = Options { apply: Some(hash), others_are_off, ..Options::default() };
+        // Such a word changes nothing but whether the plan is applied.
+        let options =
+            Options { apply: Some(hash), others_are_off, others_are_gone: true, keep: Vec::new() };
         let has_mishaps = has_mishaps && self.is_fault_phase;
         let count = if has_mishaps && self.random.random_bool(0.3) { 2 } else { 1 };
         if count == 2 {
@@ -178,6 +184,22 @@ impl World {
         if is_due {
             probe::hit("sim: a recovery ends a lasting wait");
             self.recover()?;
+        }
+        Ok(is_due)
+    }
+
+    /// Undoes a lowering of the capacity, if a mend stays at a step for which the guide says so. Says whether it has.
+    pub fn make_room_for_mend(&mut self) -> Checked<bool> {
+        let capacity_bytes = self.scenario.settings.capacity_bytes;
+        let lacks_room = self.newest_map().is_some_and(|map| {
+            matches!(map.losses.step, Some(RecoveryStep::Settle | RecoveryStep::Rebuild))
+                && map.promised.capacity_bytes < capacity_bytes
+        });
+        let is_due =
+            lacks_room && !std::mem::replace(&mut self.wide_mut().operator.has_made_room, true);
+        if is_due {
+            probe::hit("sim: the operator raised the capacity for a mend");
+            self.give(Order::SetCapacity(capacity_bytes))?;
         }
         Ok(is_due)
     }

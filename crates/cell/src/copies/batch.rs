@@ -4,13 +4,14 @@
 //! writes. While revocations are few, each goes out at once. Beyond a set pace, writes to copied items
 //! wait here for the next batch. Their copies stay valid meanwhile, so reads lose nothing by it.
 //!
+//! A new leader must revoke every item at every holder, until they have sent their lists. So its batches are further apart.
+//!
 //! Invariants: writes to one item leave in the order in which they came, and none waits here for more
-//! than [`INTERVAL_MAX`]. No answer depends on the rest.
+//! than [`INTERVAL_MAX`] once the lists have come. No answer depends on the rest.
 
 use std::time::Duration;
 
 use huddle_base::{Time, TokenBucket, probe};
-use huddle_copies::Address;
 use huddle_wire::KeyHash;
 
 use super::Copies;
@@ -21,10 +22,10 @@ use crate::log::context::Context;
 pub const REVOCATION_INTERVAL_DEFAULT: Duration = Duration::from_millis(1);
 /// A quiet leader may be this far ahead of that pace. Guessed: a few writes to items that all hold.
 const BURST: Duration = Duration::from_millis(200);
-/// The longest time between two batches. Guessed.
-const INTERVAL_MAX: Duration = Duration::from_millis(50);
-/// The same while only servers hold the copies. Derived: a write must take under 10 ms, with its disks.
-const INTERVAL_FOR_SERVERS_MAX: Duration = Duration::from_millis(2);
+/// The longest time between two batches. Derived: a write must take under 10 ms, with its disks.
+const INTERVAL_MAX: Duration = Duration::from_millis(2);
+/// It is longer by this for each holder that has sent no list. Derived: they then cost 4,000 messages a second.
+const INTERVAL_PER_UNLISTED: Duration = Duration::from_micros(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Batch {
@@ -40,14 +41,13 @@ impl Batch {
         Self { revocation_interval, ..Self::default() }
     }
 
-    /// One holder has been sent a revocation.
-    pub fn count_notice(&mut self, now: Time, holder: Option<Address>) {
-        let debt_max = match holder {
-            Some(Address::Server(_)) => self.pace.debt(now).max(BURST + INTERVAL_FOR_SERVERS_MAX),
-            Some(Address::Router(_)) | None => BURST + INTERVAL_MAX,
-        };
-        self.pace.spend(now, self.revocation_interval);
-        self.pace.limit_debt(now, debt_max);
+    /// So many holders have been sent a revocation, while so many have sent no list.
+    pub fn count_notices(&mut self, now: Time, holders: usize, unlisted: usize) {
+        if holders == 0 {
+            return;
+        }
+        self.pace.spend(now, self.revocation_interval * holders as u32);
+        self.pace.limit_debt(now, BURST + INTERVAL_MAX + INTERVAL_PER_UNLISTED * unlisted as u32);
         if self.writes.is_empty() {
             self.due = now + self.pace.debt(now).saturating_sub(BURST);
         }

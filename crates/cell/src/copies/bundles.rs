@@ -3,11 +3,10 @@
 //! `reading/lending` answers from them, and `leader/copying` buys copies for other servers' bundles.
 
 use huddle_base::Time;
-use huddle_copies::Address;
 use huddle_wire::ServerId;
 use huddle_wire::copies::{Fence, GrantorSays, HolderSays, Place, ToGrantor, ToHolder};
 use huddle_wire::enrolment::Ban;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::policy::ShelfReport;
 use huddle_wire::vouching::{FenceMessage, Process};
 
@@ -15,21 +14,26 @@ use crate::Cell;
 
 impl Cell {
     /// Takes another cell's message for this server's bundles.
-    pub fn handle_grantor(&mut self, now: Time, from: ServerId, mut message: ToHolder) {
+    pub fn handle_grantor(&mut self, now: Time, from: ServerId, message: ToHolder) {
         // Servers that a recovery left behind may not have heard so.
         if message.is_left_behind(&self.context.map) {
             return;
         }
-        if let GrantorSays::Grant(key, Some(copy)) | GrantorSays::Push(key, copy, _) =
-            &mut message.body
+        if let GrantorSays::Grant(key, Some(copy)) | GrantorSays::Push(key, copy, _) = &message.body
         {
-            self.context.stamps.take_changes(now, (message.cell, key), copy);
+            let (changes, latest) =
+                (copy.changes.clone(), (copy.age.changed, copy.stored.as_ref()));
+            self.context.stamps.take_changes(now, (message.cell, key), latest, changes);
+        }
+        if let GrantorSays::Revoke(items) = &message.body {
+            items.iter().for_each(|&item| self.hot.heat.note_write(item));
         }
         let is_grant = matches!(message.body, GrantorSays::Grant(..) | GrantorSays::Push(..));
         if is_grant {
             self.make_room(now);
         }
         self.bundles.handle_message(now, from, message);
+        self.has_news_for_bundles = true;
         // The next message may revoke it again.
         if is_grant {
             self.reading().advance_borrowers(now);
@@ -54,12 +58,13 @@ impl Cell {
             let ended = ToHolder { cell: *cell, session: *session, place: Place::default(), body };
             context.send_to_server(from, PeerMessage::ToHolder(ended));
         }
-        self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
+        self.copies.handle_message(now, &mut self.context, from, message);
     }
 
     /// Takes a message about the end of a session, which may be this server's, a peer's or another cell's server's.
     pub fn handle_fence_message(&mut self, now: Time, from: ServerId, message: FenceMessage) {
         let FenceMessage::Report { owner, holder, finding } = message else {
+            self.has_news_for_bundles = true;
             return self.bundles.handle_fence_message(now, from, message);
         };
         let replica = &self.context.replica;
@@ -106,9 +111,17 @@ impl Cell {
 
     /// Call it after applying entries, so that copies give way in the same turn.
     pub(crate) fn advance_bundles(&mut self, now: Time) {
+        self.has_news_for_bundles = false;
         self.make_room(now);
         let seats = (self.context.state.id, self.context.replica.seats().servers);
+        let replica = &self.context.replica;
+        self.bundles
+            .set_fit(now, replica.joined() && !replica.is_resigning() && !replica.is_behind());
+        self.bundles.hasten_round(self.context.replica.chores_horizon(now));
         self.bundles.advance(now, &self.context.map, seats);
+        while let Some((to, message)) = self.bundles.poll_gift() {
+            self.context.send(to, CellMessage::Gift(message));
+        }
         while let Some((to, message)) = self.bundles.poll_fence_message() {
             self.context.send_to_server(to, PeerMessage::Fence(message));
         }
@@ -125,10 +138,7 @@ impl Cell {
         let capacity_bytes = self.context.capacity_bytes().min(asked);
         let state = &self.context.state;
         let held_bytes = state.totals.bytes + state.backup.map_or(0, |it| it.held_bytes());
-        let mut free_bytes = capacity_bytes.saturating_sub(held_bytes);
-        if !self.context.replica.may_read(now) {
-            free_bytes = free_bytes.min(self.bundles.counts().bytes);
-        }
-        self.bundles.set_room(now, free_bytes, capacity_bytes);
+        let free_bytes = capacity_bytes.saturating_sub(held_bytes);
+        self.bundles.set_room(now, free_bytes, capacity_bytes, self.context.replica.may_read(now));
     }
 }

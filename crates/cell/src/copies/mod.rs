@@ -11,19 +11,16 @@ pub(crate) mod bundles;
 pub(crate) mod vouching;
 mod waiting_changes;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, WallClock, probe};
-use huddle_copies::{Action, Address, Grantor, Wish};
+use huddle_copies::{Action, Grantor, Wish};
 use huddle_state::Command;
-use huddle_wire::bundles::CopyHolders;
-use huddle_wire::control::Notice;
-use huddle_wire::copies::{GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder};
+use huddle_wire::copies::{GrantorSays, Place, ToGrantor, ToHolder};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{ConnectionId, KeyHash, ServerId};
+use huddle_wire::{KeyHash, ServerId};
 
 use self::batch::Batch;
 pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
@@ -41,10 +38,6 @@ pub(crate) struct Copies {
     pub grantor: Option<Grantor>,
     /// The wishes whose items are being read from the disk.
     pub fetching: Vec<(Awaited, Wish)>,
-    /// The routers that hold copies and are connected here, whoever leads.
-    callers: BTreeMap<ConnectionId, Session>,
-    /// The last leader that they were told of.
-    leader: Option<ServerId>,
     batch: Batch,
     waiting: Waiting,
     /// The items whose copies were revoked so that they can be evicted, and when they are forgotten.
@@ -64,54 +57,32 @@ impl Copies {
 
     pub fn begin_leading(&mut self, now: Time, term: u64, context: &Context) {
         let leadership = (context.state.id, term, context.map.mark_of_losses());
-        let (cell, roster) = (context.state.id, &context.state.roster);
-        let grantor = self.grantor.insert(Grantor::new(now, leadership, roster.members()));
-        for (&connection, &session) in &self.callers {
-            let hello = ToGrantor::new(cell, session, HolderSays::Hello);
-            grantor.handle_message(now, Address::Router(connection), hello, &roster.fences);
-        }
+        self.grantor = Some(Grantor::new(now, leadership, context.state.roster.members()));
     }
 
     pub fn handle_message(
         &mut self,
         now: Time,
         context: &mut Context,
-        from: Address,
+        from: ServerId,
         message: ToGrantor,
     ) {
         if message.cell != context.state.id {
             return;
         }
-        match from {
-            Address::Router(connection) => _ = self.callers.insert(connection, message.session),
-            Address::Server(_) if self.grantor.is_none() => {
-                name_leader(context, from, message.session)
-            }
-            Address::Server(_) => {}
-        }
         if let Some(grantor) = &mut self.grantor {
-            grantor.handle_message(now, from, message, &context.state.roster.fences);
+            return grantor.handle_message(now, from, message, &context.state.roster.fences);
         }
-    }
-
-    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        self.callers.remove(&connection);
-        self.grantor.iter_mut().for_each(|grantor| grantor.handle_closed(now, connection));
+        let ToGrantor { cell, session, .. } = message;
+        let body = GrantorSays::NotLeader(context.replica.leader());
+        let answer = ToHolder { cell, session, place: Place::default(), body };
+        context.send_to_server(from, PeerMessage::ToHolder(answer));
     }
 
     pub fn advance(&mut self, now: Time, context: &mut Context, wall_clock: WallClock) {
-        // A new leader's writes wait until they have called it.
-        let leader = context.replica.leader().or(self.leader);
-        if std::mem::replace(&mut self.leader, leader) != leader
-            && leader != Some(context.config.me)
-        {
-            for (&connection, &session) in &self.callers {
-                name_leader(context, Address::Router(connection), session);
-            }
-        }
         let Some(grantor) = &mut self.grantor else { return };
         grantor.revoke_expiring(now, wall_clock.at(now));
-        grantor.advance(now, &context.state.roster.fences);
+        grantor.advance(now, context.replica.hears_promptly(now));
         grantor.propose(|change| context.propose_untracked(&Command::Roster(change)).is_ok());
         self.send(context);
     }
@@ -119,7 +90,7 @@ impl Copies {
     /// Revokes every copy of the items.
     fn revoke(&mut self, now: Time, context: &mut Context, items: &[KeyHash]) {
         if let Some(grantor) = &mut self.grantor {
-            grantor.revoke(now, items, |holder| self.batch.count_notice(now, holder));
+            self.batch.count_notices(now, grantor.revoke(now, items), grantor.unlisted());
         }
         self.send(context);
     }
@@ -132,17 +103,8 @@ impl Copies {
         self.grantor.as_ref().is_some_and(|grantor| grantor.is_held(item))
     }
 
-    pub fn holders(&self, item: KeyHash) -> CopyHolders {
-        let mut holders = CopyHolders::default();
-        for address in self.grantor.iter().flat_map(|grantor| grantor.holders(item)) {
-            match address {
-                Some(Address::Server(server)) => holders.servers.push(server),
-                Some(Address::Router(_)) | None => holders.routers += 1,
-            }
-        }
-        holders.servers.sort_unstable();
-        holders.servers.dedup();
-        holders
+    pub fn holders(&self, item: KeyHash) -> Vec<ServerId> {
+        self.grantor.iter().flat_map(|grantor| grantor.holders(item)).collect()
     }
 
     /// Whether an expired item may be deleted now. If not, its copies are revoked, for the next try.
@@ -180,7 +142,9 @@ impl Copies {
     fn send(&mut self, context: &mut Context) {
         while let Some(action) = self.grantor.as_mut().and_then(Grantor::poll_action) {
             match action {
-                Action::Tell(to, message) => tell(context, to, message),
+                Action::Tell(to, message) => {
+                    context.send_to_server(to, PeerMessage::ToHolder(message))
+                }
                 Action::Ask(to, ask) => context.send_to_server(to, PeerMessage::Fence(ask)),
                 Action::TellAllCells(session) => {
                     for (to, _) in context.map.live_cells().filter(|it| it.0 != context.state.id) {
@@ -195,16 +159,4 @@ impl Copies {
         let due = self.grantor.as_ref().map_or(Time::NEVER, |it| it.poll_timeout(wall_clock));
         due.min(self.batch.poll_timeout())
     }
-}
-
-fn tell(context: &mut Context, to: Address, message: ToHolder) {
-    match to {
-        Address::Router(connection) => context.notify(connection, Notice::Copies(message)),
-        Address::Server(server) => context.send_to_server(server, PeerMessage::ToHolder(message)),
-    }
-}
-
-fn name_leader(context: &mut Context, to: Address, session: Session) {
-    let (cell, body) = (context.state.id, GrantorSays::NotLeader(context.replica.leader()));
-    tell(context, to, ToHolder { cell, session, place: Place::default(), body });
 }

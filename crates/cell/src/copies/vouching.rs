@@ -3,6 +3,8 @@
 //! A peer adds a *voucher* to its answer. Copies are lent only by the voucher of the latest check that has passed, or of a
 //! later one. That check was sent after any read that is being answered had arrived.
 //!
+//! A read without a check leaves that to a [witness](huddle_wire::word). Its copies aren't known to have held together.
+//!
 //! # Why such copies held together
 //!
 //! Take a copy that was here when the check was sent, and still is. Had a change to its item entered the log by then, the
@@ -10,9 +12,11 @@
 //! the cell's own items, if they had been applied by then, and the check has shown no later entry for them.
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_copies::Bundles;
 use huddle_replica::Replica;
-use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::{RouterId, ServerId};
 
 use crate::Cell;
 
@@ -39,6 +43,23 @@ pub(crate) struct Vouched {
     /// It counts for the copies of owners that have logged this revision of the naming, or a later one.
     pub named_since: u32,
     pub instant: Option<Instant>,
+    /// If no peer has spoken yet: those that the router may hear, each with its own `named_since`.
+    pub witnesses: Option<[Option<(RouterId, u32)>; 2]>,
+}
+
+impl Vouched {
+    /// For a read that has had no check.
+    pub fn by_witness(bundles: &Bundles) -> Option<Self> {
+        let named = bundles.named_peers();
+        let named_since = named.iter().flatten().map(|it| it.1).min()?;
+        Some(Self { named_since, instant: None, witnesses: Some(named) })
+    }
+
+    /// Those of the witnesses that count for owners which have all logged this revision.
+    pub fn witnesses_as_of(self, logged: u32) -> Option<[Option<RouterId>; 2]> {
+        let counts = |since| since <= logged || planted::is_on(Bug::CountPeerBeforeLogged);
+        Some(self.witnesses?.map(|named| named.filter(|it| counts(it.1)).map(|it| it.0)))
+    }
 }
 
 impl Vouching {
@@ -88,7 +109,7 @@ impl Cell {
             && answered.is_none_or(|(last, it)| (last, named_since) < (check, it.named_since))
         {
             let instant = (check == *asked).then_some(*instant);
-            *answered = Some((check, Vouched { named_since, instant }));
+            *answered = Some((check, Vouched { named_since, instant, witnesses: None }));
         }
     }
 }

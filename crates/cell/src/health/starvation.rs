@@ -80,6 +80,11 @@ impl Starvation {
         context.replica.transfer_leadership(now, follower);
     }
 
+    /// Whether it waits little for a core, and hasn't lately handed over for lack of one.
+    pub fn could_lead(&self, now: Time) -> bool {
+        self.waited.get() < OFFER_WAIT_MAX && now >= self.rests_until
+    }
+
     fn wants_relief(&self, context: &Context) -> bool {
         self.waited.get() >= STARVED_WAIT
             && context.replica.leads()

@@ -125,7 +125,8 @@ impl Context {
         work_bytes: usize,
         purpose: Purpose,
     ) -> Result<Position, ProposeError> {
-        let position = self.replica.propose_work(work_bytes, command.encode())?;
+        let position =
+            self.replica.propose_work(work_bytes, command.encode_in(self.state.format.version))?;
         self.has_proposed = true;
         self.proposals.push_back((position, purpose));
         Ok(position)
@@ -133,7 +134,7 @@ impl Context {
 
     /// Proposes an entry whose outcome nobody is to be told.
     pub fn propose_untracked(&mut self, command: &Command) -> Result<Position, ProposeError> {
-        let position = self.replica.propose(command.encode())?;
+        let position = self.replica.propose(command.encode_in(self.state.format.version))?;
         self.has_proposed = true;
         Ok(position)
     }
@@ -247,6 +248,9 @@ impl Context {
     }
 
     pub fn reply(&mut self, requester: Requester, body: ReplyBody) {
+        if requester.connection == Requester::NOBODY.connection {
+            return;
+        }
         let (term, leader) = (self.replica.term(), self.replica.leader());
         let reply = Reply {
             id: requester.id,
@@ -266,7 +270,9 @@ impl Context {
     }
 
     pub fn notify(&mut self, connection: ConnectionId, notice: Notice) {
-        self.outputs.push_back(Output::Notice(connection, notice));
+        if connection != Requester::NOBODY.connection {
+            self.outputs.push_back(Output::Notice(connection, notice));
+        }
     }
 
     pub fn notify_not_leader(&mut self, connection: ConnectionId, id: Option<RequestId>) {

@@ -53,8 +53,8 @@ impl Fetching {
         missing.map_or(Ok(()), |fetch| Err(self.start(|| Some(fetch))))
     }
 
-    /// If any of these records isn't in memory, has them fetched and then read on that thread, as they are now. The
-    /// table learns nothing from it.
+    /// If any of these records may not be in memory, has them fetched and then read on that thread, as they are now. The
+    /// table learns nothing from it, and queries' reads get past it.
     pub fn read_if_cold<'k, T: Send + 'static>(
         &mut self,
         table: &mut dyn Table,
@@ -65,10 +65,16 @@ impl Fetching {
             keys.map(|(section, key)| ItemKey::new(key).within(section, <[u8]>::to_vec));
         let (sender, result) = mpsc::channel();
         let fetch_and_read = || {
-            let fetch = table.missing(&mut names, FETCHED_BYTES_MAX)?.without_learning();
+            // Asking a cold table takes a system call for each record, so that is left to the other thread too.
+            let fetch = match table.is_cold() {
+                true => None,
+                false => Some(table.missing(&mut names, FETCHED_BYTES_MAX)?),
+            };
+            let mut unasked = Vec::from_iter(names).into_iter();
             let frozen = table.freeze();
             Some(Fetch::new(move || {
-                fetch.run();
+                let fetch = fetch.or_else(|| frozen.missing(&mut unasked, FETCHED_BYTES_MAX));
+                fetch.into_iter().for_each(Fetch::run_in_background);
                 _ = sender.send(read(&*frozen));
             }))
         };

@@ -15,7 +15,6 @@ use huddle_replica::{Position, Replica};
 use huddle_state::{Command, Phase, State, Touched};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
-use huddle_wire::copies::Fence;
 use huddle_wire::enrolment::Floor;
 use huddle_wire::word::Word;
 
@@ -49,8 +48,7 @@ pub(crate) struct Pending {
     slots_index: Option<u64>,
     /// The last unapplied entry that sets the capacity, and the least that any of them sets.
     capacity: Option<(u64, u64)>,
-    /// The unapplied entries that set a fence, and the last that seals the cell.
-    fences: Vec<(u64, Fence)>,
+    /// The last unapplied entry that seals the cell.
     seal_index: Option<u64>,
     /// The highest floor of any entry that it has held.
     floor: u32,
@@ -84,9 +82,6 @@ impl Pending {
             match &command {
                 Command::SetCapacity(capacity) => {
                     self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
-                }
-                Command::Roster(change) => {
-                    self.fences.extend(change.fence().map(|it| (entry.index, it)))
                 }
                 Command::Commit(command) => {
                     let steps = command.share().into_iter().flat_map(|it| &it.commit.steps);
@@ -153,16 +148,11 @@ impl Pending {
         }
         self.slots_index = self.slots_index.filter(|&at| at > index);
         self.capacity = self.capacity.filter(|&(at, _)| at > index);
-        self.fences.retain(|&(at, _)| at > index);
         self.seal_index = self.seal_index.filter(|&at| at > index);
     }
 
     pub fn needs_stamp(&self, index: u64) -> bool {
         self.unstamped.binary_search(&index).is_err()
-    }
-
-    pub fn fences(&self) -> impl Iterator<Item = Fence> {
-        self.fences.iter().map(|&(_, fence)| fence)
     }
 
     /// What replies must say, since another replica may have applied any of these entries.

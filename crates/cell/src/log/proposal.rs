@@ -20,6 +20,9 @@ pub(crate) struct Requester {
 }
 
 impl Requester {
+    /// For work that the cell gives itself. What is sent to its connection is dropped.
+    pub const NOBODY: Self = Self { connection: ConnectionId(u64::MAX - 7), id: RequestId(0) };
+
     pub fn new(connection: ConnectionId, id: RequestId) -> Self {
         Self { connection, id }
     }

@@ -6,7 +6,7 @@ use huddle_wire::ServerId;
 use huddle_wire::commit::shares::CommitId;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::stamps::{Issued, StampNews};
+use huddle_wire::stamps::{Issued, StampNews, StampedEntries};
 
 use super::context::Context;
 use super::pending::Pending;
@@ -48,15 +48,6 @@ impl Context {
         }
     }
 
-    /// That of another term may be of a log that has since been cut.
-    pub fn take_stamp_news(&mut self, message: &mut ReplicaMessage) {
-        if let ReplicaMessage::Linked { term, body: Body::Applied(_, news), .. } = message
-            && let Some(news) = news.take().filter(|_| *term == self.replica.term())
-        {
-            self.stamps.handle_news(*news);
-        }
-    }
-
     /// Call it before entries are applied.
     pub fn advance_stamps(&mut self, now: Time, pending: &Pending) {
         let log = (&mut self.replica, |index| pending.needs_stamp(index));
@@ -68,6 +59,11 @@ impl Context {
 }
 
 impl Cell {
+    /// The stamps that this replica has taken last, the latest first.
+    pub fn last_stamps(&self, count: usize) -> Vec<StampedEntries> {
+        self.context.stamps.recent.read().entries.latest().take(count).collect()
+    }
+
     /// Takes a counter's answer.
     pub fn handle_issued(&mut self, now: Time, from: ServerId, issued: Issued) {
         let Context { stamps, replica, .. } = &mut self.context;

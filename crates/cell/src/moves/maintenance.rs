@@ -1,6 +1,6 @@
 //! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
 //!
-//! It proposes the entries that found the cell, change its capacity or its rules of eviction, pay for copies, return unused permits and seal
+//! It proposes the entries that found the cell, change its format, its capacity or its rules of eviction, pay for copies, return unused permits and seal
 //! it, one at a time. It also makes the leader's reports, which may be lost: each repeats the whole
 //! state.
 
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
+use huddle_replica::CHORE_GRACE;
 use huddle_state::{Capacity, Command, Phase, Reconciling, Recovery, Slots, State};
 use huddle_wire::CellStage;
 use huddle_wire::coordination::Report;
@@ -91,11 +92,13 @@ impl Leader {
         if has_news || (has_work && self.free_permits(context) == 0) {
             self.maintenance.report_soon();
         }
-        if now >= self.maintenance.report_at {
+        let is_regular = self.maintenance.report_at > self.maintenance.urgent_report_at;
+        let horizon = if is_regular { context.replica.chores_horizon(now) } else { now };
+        if horizon >= self.maintenance.report_at {
             self.maintenance.report = Some(self.report(now, context));
             self.maintenance.reported = (phase, serial, slots.clone());
             self.maintenance.reported_recovery = recovery;
-            self.maintenance.report_at = now + REPORT_INTERVAL;
+            self.maintenance.report_at = now + REPORT_INTERVAL + CHORE_GRACE;
             self.maintenance.urgent_report_at = now + URGENT_REPORT_INTERVAL;
             if planted::is_on(Bug::DropStagedOnTimeout) {
                 let staged = context.state.incoming.iter().map(|(&number, it)| (it.source, number));
@@ -119,7 +122,10 @@ impl Leader {
             serial: context.map.capacity_serial,
             bytes: context.map.settings.capacity_bytes,
         };
-        if totals.phase == Phase::Unfounded {
+        let format = context.map.formats.active;
+        if context.state.format.version < format && entry.stage != CellStage::New {
+            Some(Command::SetFormat(format))
+        } else if totals.phase == Phase::Unfounded {
             // Until the coordinator knows that the cell's Raft group has started, three empty disks
             // could start it again. So until then it must be home to nothing.
             let slots = entry.founding_slots.filter(|it| it.first <= it.last);
@@ -163,6 +169,7 @@ impl Leader {
             cell: context.state.id,
             applied: context.replica.applied(),
             founded: totals.phase != Phase::Unfounded,
+            format: context.state.format.version,
             bytes: totals.bytes,
             peak_bytes: totals.peak_bytes,
             capacity_serial: totals.capacity_serial,
@@ -180,6 +187,8 @@ impl Leader {
             paid_for_copies: self.spent_on_copies(),
             returned_total: totals.permits.returned_total,
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
+            is_paused: context.map.settings.moves_paused,
+            removed: context.state.removals.counts.since(self.removed_before).unwrap_or_default(),
             demand,
             slots: context.state.slots.held().collect(),
             recovery: totals.recovery.progress,

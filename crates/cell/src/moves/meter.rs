@@ -5,7 +5,7 @@
 
 use huddle_base::{DecayingAverage, Time};
 use huddle_state::Command;
-use huddle_wire::data::{Answer, COLD_BIT};
+use huddle_wire::data::COLD_BIT;
 use huddle_wire::usage::{CpuTime, Usage, Work};
 
 use crate::Cell;
@@ -30,12 +30,14 @@ impl Meter {
         self.work.items_observed += if leads { items } else { 0 };
     }
 
-    fn note_cpu_time(&mut self, now: Time, cpu: CpuTime, leads: bool) {
-        if let Some(earlier) = self.latest.replace(Usage { at: now, cpu, work: self.work, leads }) {
+    /// Says how busy the server has been since the last reading.
+    fn note_cpu_time(&mut self, now: Time, cpu: CpuTime, leads: bool) -> f32 {
+        self.latest.replace(Usage { at: now, cpu, work: self.work, leads }).map_or(0.0, |earlier| {
             let seconds = (now - earlier.at).as_secs_f32().max(1e-6);
             let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
             self.utilization.add_for(busy_seconds / seconds, seconds, LOAD_SECONDS);
-        }
+            busy_seconds / seconds
+        })
     }
 
     pub fn count_entry(&mut self, command: &Command) {
@@ -49,15 +51,11 @@ impl Meter {
     }
 }
 
-/// The bytes of the whole values among some answers.
-pub(crate) fn value_bytes(answers: &[Answer]) -> u64 {
-    answers.iter().filter_map(Answer::value_bytes).sum::<usize>() as u64
-}
-
 impl Cell {
     /// Takes a reading of the server's CPU clocks.
     pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
-        self.traffic.meter.note_cpu_time(now, cpu, self.leader.is_some());
+        let share = self.traffic.meter.note_cpu_time(now, cpu, self.leader.is_some());
+        self.hot.heat.note_load(now, share);
         let load = ((self.traffic.meter.utilization.get() * 1000.0) as u32).min(COLD_BIT - 1);
         self.context.load =
             load | if self.context.replica.table().is_cold() { COLD_BIT } else { 0 };

@@ -10,6 +10,7 @@ mod copying;
 pub(crate) mod evidence;
 mod homing;
 mod incoming;
+pub(crate) mod ledger_handover;
 mod maintenance;
 pub(crate) mod meter;
 mod orders;
@@ -26,7 +27,7 @@ use huddle_base::Time;
 use huddle_placement::{Explanation, Ledger};
 use huddle_state::Applied;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Directive, Report};
+use huddle_wire::coordination::{Directive, Removed, Report};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
@@ -71,6 +72,8 @@ pub(crate) struct Leader {
     homing: Homing,
     maintenance: Maintenance,
     recovering: Recovering,
+    /// When it began to lead.
+    removed_before: Removed,
 }
 
 impl Leader {
@@ -97,6 +100,7 @@ impl Leader {
             homing: Homing::new(context.config.seed),
             maintenance: Maintenance::new(now),
             recovering: Recovering::default(),
+            removed_before: context.state.removals.counts,
         }
     }
 
@@ -183,10 +187,6 @@ impl Leader {
             MoveMessage::Repointed { keys } => self.closing.repointing.confirmed(keys),
             MoveMessage::Recovery(message) => {
                 self.recovering.handle_message(context, from, message)
-            }
-            MoveMessage::Recall { number } => incoming::give_back(context, from, number),
-            MoveMessage::Recalled { number, items } => {
-                recovery::take_back(context, MoveId { target: from, number }, items)
             }
             MoveMessage::HomesMoved { homes } => self.closing.repointing.homes_moved(&homes),
         }
@@ -276,8 +276,12 @@ impl Leader {
 
     /// Permits wanted for moves that the ledger didn't choose, or that writes wait for.
     fn permits_needed(&self, now: Time, context: &Context) -> u64 {
-        self.orders.items_waiting()
-            + self.ledger.permits_for_writes(now)
+        let for_writes = self.ledger.permits_for_writes(now);
+        if context.map.settings.moves_paused {
+            return for_writes;
+        }
+        for_writes
+            + self.orders.items_waiting()
             + self.copying.permits_needed()
             + self.homing.items_waiting(now, context, self.in_flight.count())
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_placement::Ledger;
 use huddle_state::{Header, ItemKey, State};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::Effect;
@@ -99,11 +100,12 @@ impl Leader {
     }
 
     /// Answers every order for a move or a copy that is still open.
-    pub fn step_down(self, context: &mut Context) {
+    pub fn step_down(self, context: &mut Context) -> Ledger {
         for order in self.orders.queue {
             abandon(context, order.requester, order.open_moves > 0 || order.moved > 0);
         }
         self.copying.abandon_orders(context);
+        self.ledger
     }
 
     pub(super) fn spend_on_orders(&mut self, now: Time, context: &mut Context) {

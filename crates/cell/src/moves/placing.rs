@@ -76,11 +76,17 @@ impl Holdings for View<'_> {
 
 impl Leader {
     pub(super) fn spend_on_ledger(&mut self, now: Time, context: &mut Context) {
-        let permits = u32::try_from(self.allowance(context).items).unwrap_or(u32::MAX);
+        let permits =
+            u32::try_from(self.allowance_despite_pause(context).items).unwrap_or(u32::MAX);
         if permits == 0 {
             return;
         }
-        for plan in self.ledger.plan(now, permits, &View { context, in_flight: &self.in_flight }) {
+        let view = View { context, in_flight: &self.in_flight };
+        let plans = match context.map.settings.moves_paused {
+            true => self.ledger.plan_for_writes(now, permits, &view),
+            false => self.ledger.plan(now, permits, &view),
+        };
+        for plan in plans {
             let key_of = |hash| {
                 let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
                 State::with_owned(context.replica.table(), hash, copy)
@@ -106,7 +112,7 @@ impl Leader {
     /// moves will make that room.
     pub fn make_room_for_write(&mut self, now: Time, context: &Context, level_bytes: u64) -> bool {
         let (settings, state) = (&context.map.settings, &context.state);
-        if settings.moves_paused || settings.move_budget == MoveBudget::Items(0) {
+        if settings.move_budget == MoveBudget::Items(0) {
             return false;
         }
         // An item that has left has a pointer here until its move is closed.

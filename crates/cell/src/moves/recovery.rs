@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_state::{
     Command, Header, Phase, ReconcileCommand, RecoveryCommand, Section, State, plan_rebuild,
     scan_keys_after,
 };
 use huddle_wire::keyspace::is_within_limit;
-use huddle_wire::moves::{Decision, MoveMessage, OfferedItem};
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
-use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
+use huddle_wire::{CellId, CellStage, KeyHash, MoveId, Slot, SlotRange};
 
 use super::reconciling;
 use crate::log::context::Context;
@@ -27,6 +28,8 @@ const ANNOUNCEMENT_KEYS_MAX: usize = 512;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A home ignores announcements while this many of its entries are waiting. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 64;
+/// The most doubted Releases that are asked about at once. Derived: each answer takes an entry.
+const RECALLS_MAX: usize = BACKLOG_ENTRIES_MAX;
 
 /// The last slot that has been rebuilt, and the parts since.
 type Rebuilt = (Option<Slot>, Option<(SlotRange, u32)>);
@@ -49,6 +52,8 @@ pub(super) struct Recovering {
     is_proposing: bool,
     /// Nothing is repeated before this.
     repeat_at: Option<Time>,
+    /// How often it has asked about doubted Releases.
+    recalls: u32,
     announcing: Announcing,
     /// Items that their home says have a later owner, or none.
     outdone: Vec<(Bytes, u64)>,
@@ -108,7 +113,20 @@ impl Recovering {
                     self.outdone = outdone;
                 }
             }
-            RecoveryMessage::Verify { .. } | RecoveryMessage::Verified { .. } => {}
+            // Until it has begun the mend, its log may still have an adoption to apply.
+            RecoveryMessage::Recall { serial, number }
+                if serial <= context.state.totals.recovery.serial =>
+            {
+                let has_adopted = context.state.doubts.has_adopted(number);
+                let answer = RecoveryMessage::Recalled { number, has_adopted };
+                context.outbox.send(from, MoveMessage::Recovery(answer));
+            }
+            RecoveryMessage::Recalled { number, has_adopted } => {
+                end_doubt(context, MoveId { target: from, number }, has_adopted);
+            }
+            RecoveryMessage::Verify { .. }
+            | RecoveryMessage::Verified { .. }
+            | RecoveryMessage::Recall { .. } => {}
         }
     }
 
@@ -175,6 +193,10 @@ impl Recovering {
         let finish = |finished| RecoveryCommand::Finish(Progress { serial, finished });
         match finished {
             _ if finished >= asked => None,
+            RecoveryStep::Stop if !context.state.doubts.releases.is_empty() => {
+                self.recall(now, context, serial);
+                None
+            }
             RecoveryStep::Stop => {
                 let is_done = context.state.incoming.is_empty()
                     && context.orphaned_verdicts().next().is_none();
@@ -213,6 +235,24 @@ impl Recovering {
                 }
             },
         }
+    }
+
+    /// Asks the targets of doubted Releases. One that is gone can vouch for none.
+    fn recall(&mut self, now: Time, context: &mut Context, serial: u32) {
+        let doubted = context.state.doubts.releases.keys().take(RECALLS_MAX);
+        for id in Vec::from_iter(doubted.copied()) {
+            if context.stage_of(id.target) == Some(CellStage::Removed) {
+                end_doubt(context, id, false);
+                continue;
+            }
+            if self.recalls > 0 {
+                context.outbox.try_next_seat(&context.map, id.target, self.recalls);
+            }
+            let recall = RecoveryMessage::Recall { serial, number: id.number };
+            context.outbox.send(id.target, MoveMessage::Recovery(recall));
+        }
+        self.recalls = self.recalls.wrapping_add(1);
+        self.repeat_at = Some(now + REPEAT_INTERVAL);
     }
 
     /// Sends the next announcement, and says whether there was one.
@@ -268,12 +308,15 @@ fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64
     }
 }
 
-/// The target learns the outcome when either cell next repeats its message.
-pub(super) fn take_back(context: &mut Context, id: MoveId, items: Vec<OfferedItem>) {
-    let is_open = context.state.decision(id).is_some_and(|it| it != Decision::CANCELLED);
-    if is_open && context.is_reconciling() && context.proposals().len() < BACKLOG_ENTRIES_MAX {
-        let command = RecoveryCommand::Reconcile(ReconcileCommand::TakeBack { id, items });
-        _ = context.propose(&Command::Recover(command), Purpose::Moves);
+/// Trusts a doubted Release, or takes its move back. The target hears when either cell next repeats its message.
+fn end_doubt(context: &mut Context, id: MoveId, has_adopted: bool) {
+    let Some(items) = context.state.doubts.releases.get(&id) else { return };
+    if context.proposals().len() < BACKLOG_ENTRIES_MAX {
+        let command = match has_adopted && !planted::is_on(Bug::ForgetAdoptions) {
+            true => ReconcileCommand::Trust(id),
+            false => ReconcileCommand::TakeBack { id, items: items.clone() },
+        };
+        _ = context.propose(&Command::Recover(RecoveryCommand::Reconcile(command)), Purpose::Moves);
     }
 }
 

@@ -105,9 +105,13 @@ impl Absences {
         }
     }
 
+    pub fn is_due(&self, now: Time) -> bool {
+        !self.named.is_empty() && self.batch_at <= now
+    }
+
     /// It needs no timer, since a cell advances at each heartbeat.
     pub fn advance(&mut self, now: Time, context: &mut Context, leader: Option<&Leader>) {
-        if self.named.is_empty() || now < self.batch_at {
+        if !self.is_due(now) {
             return;
         }
         self.batch_at = now + BATCH_WAIT;

@@ -14,7 +14,7 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal};
+use huddle_wire::data::{Answer, Read, ReadMode, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, Dates, Entry};
 use huddle_wire::stamps::ReplyStamps;
@@ -150,7 +150,7 @@ pub(super) fn look_up(
                 (reply_bytes, until) = (reply_bytes + span.value_bytes(), until.min(expires_at));
                 served.push(key.hash);
                 note_date(version, None);
-                return Answer::Framed { span, copy: CopyOffer::None };
+                return Answer::Framed { span };
             }
             Got::Record(record) => record,
         };
@@ -359,4 +359,9 @@ pub(super) fn value_bytes(answer: &Answer) -> usize {
         Answer::Told { told, .. } => told.iter().map(Told::size_bytes).sum(),
         other => other.value_bytes().unwrap_or(0),
     }
+}
+
+/// The same for all answers of a reply.
+pub(super) fn served_bytes(answers: &[Answer]) -> u64 {
+    answers.iter().map(value_bytes).sum::<usize>() as u64
 }

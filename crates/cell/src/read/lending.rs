@@ -1,6 +1,6 @@
 //! Answering a read from this server's bundles, beside its cell's own items.
 //!
-//! A key that has a copy is *lent*, if the read's check has spoken for that (`copies/vouching`). The reply names the
+//! A key that has a copy is *lent*, if the read's check has spoken for that, or a witness can (`copies/vouching`). The reply names the
 //! copy's session and origin, and says which answers held together. Any other key is the cell's to answer, so only an
 //! owner or a home ever says "absent". A copy may be of any type, and answers by its owner's code.
 //!
@@ -18,15 +18,16 @@ use huddle_state::ItemKey;
 use huddle_wire::KeyHash;
 use huddle_wire::ask::Ask;
 use huddle_wire::bundles::{Lent, Together};
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode};
+use huddle_wire::data::{Answer, Read, ReadMode};
 use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use huddle_wire::item::Kind;
 use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::looks::Looked;
 use huddle_wire::stamps::ReplyStamps;
 
 use super::answers::{ReadResults, is_within_limits, reply_bytes_max, value_bytes};
 use super::{Reading, past};
-use crate::copies::vouching::Vouched;
+use crate::copies::vouching::{Instant, Vouched};
 use crate::log::proposal::Requester;
 use crate::stamps::Recent;
 
@@ -67,34 +68,46 @@ impl Borrowers {
 /// The keys that may be lent, each after its position.
 fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
     let may_lend = read.borrow.is_some()
-        && read.mode == ReadMode::Checked
+        && read.mode != ReadMode::SignOfLife
         && read.wants_values
         && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.lock.is_none());
     read.keys.iter().take(if may_lend { usize::MAX } else { 0 }).enumerate()
 }
 
-/// Answers what it can from copies, and the rest by `look_up`.
+/// Answers what it can from copies, and the rest by `look_up`. `time` is the latest that it may be.
 pub(super) fn look_up(
-    now: Time,
+    (now, time): (Time, UnixMillis),
     (held, recent): (&Lock<Held>, &Lock<Recent>),
     (read, vouched): (&Read, Option<Vouched>),
     look_up: impl FnOnce(&Read) -> ReadResults,
 ) -> ReadResults {
-    let Some(Vouched { named_since, mut instant }) =
-        vouched.filter(|_| borrowed(read).next().is_some())
-    else {
+    let Some(vouched) = vouched.filter(|_| borrowed(read).next().is_some()) else {
         return look_up(read);
     };
+    let (Vouched { named_since, mut instant, .. }, mut logged) = (vouched, u32::MAX);
     let (count, held) = (read.keys.len(), held.read());
     let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
     let (session, copies) = (held.session(), Vec::with_capacity(count));
-    let mut lent =
-        Lent { session, together: Together::OwnItems, expires_at: UnixMillis::NEVER, copies };
+    let mut lent = Lent {
+        session,
+        witnesses: None,
+        together: Together::OwnItems,
+        apart: Vec::new(),
+        time,
+        expires_at: UnixMillis::NEVER,
+        copies,
+    };
     let (mut room_bytes, mut revoked) = (reply_bytes_max(read), Vec::new());
     let (mut of_copies, mut work_bytes) = (ReplyStamps::default(), 0);
     let mut wanted = Vec::with_capacity(count);
     wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
-    let found = held.get_all(&wanted);
+    let mut found = held.get_all(&wanted);
+    let looked = read.borrow.as_ref().and_then(|it| it.looked.as_deref());
+    let seen = looked.map(|it| take_looked(read, it, &mut instant)).unwrap_or_default();
+    seen.iter().for_each(|(position, copy)| found[*position] = Some(copy));
+    lent.apart = looked.map(|it| it.apart.clone()).unwrap_or_default();
+    revoked.extend(looked.iter().flat_map(|it| &it.unknown).map(|&at| usize::from(at)));
+    let is_seen = |position| seen.binary_search_by_key(&position, |it| it.0).is_ok();
     let recent = recent.read();
     let block_bytes = if read.asks.is_empty() { likely_block_bytes(&found) } else { 0 };
     let mut block = Vec::with_capacity(block_bytes.min(room_bytes));
@@ -106,15 +119,23 @@ pub(super) fn look_up(
             Some(copy) if !copy.can_answer(asks) => {}
             Some(copy)
                 if held.logged_by(copy.origin.cell) < named_since
+                    && !is_seen(position)
                     && !planted::is_on(Bug::CountPeerBeforeLogged) =>
             {
                 probe::hit("bundles: a copy's owner hadn't logged the peer that vouched")
             }
             Some(copy) => {
                 instant.take_if(|it| {
-                    held.has_come_since(copy, it.taken) && !planted::is_on(Bug::JoinLateCopy)
+                    held.has_come_since(copy, it.taken)
+                        && !is_seen(position)
+                        && !planted::is_on(Bug::JoinLateCopy)
                 });
                 let key = (position, ItemKey { hash: item, bytes: key });
+                let stamp = match is_seen(position) {
+                    true => recent.history.stamp_of(key.1, copy.origin.changed()),
+                    false => copy.recent_stamp(now),
+                };
+                of_copies.copies.extend(stamp.map(|it| (position as u16, it)));
                 let earlier = past::lend(&recent, read, key, copy, &mut of_copies);
                 let (answer, spent_bytes) = if let Some(answer) = earlier {
                     answer
@@ -137,6 +158,7 @@ pub(super) fn look_up(
                     lent.expires_at = lent.expires_at.min(copy.expires_at);
                 }
                 lent.copies.push((position as u16, copy.origin));
+                logged = logged.min(held.logged_by(copy.origin.cell));
                 items.push(item);
             }
             None => revoked.extend(held.may_be_refilling(now, item).then_some(position)),
@@ -156,6 +178,7 @@ pub(super) fn look_up(
     let mut results = look_up(&part_of(read, &rest, room_bytes));
     let has_own_items =
         |applied: u64| results.dates.age.changed <= applied || planted::is_on(Bug::JoinLateOwnItem);
+    lent.witnesses = vouched.witnesses_as_of(logged);
     lent.together = match instant {
         Some(it) if it.applied.is_some_and(has_own_items) => Together::All,
         Some(_) => Together::EachKind,
@@ -171,9 +194,7 @@ pub(super) fn look_up(
     }
     for (&at, answer) in rest.iter().zip(results.answers) {
         answers[at] = match answer {
-            Answer::Framed { span, copy } => {
-                Answer::Framed { span: span.behind(block.len()), copy }
-            }
+            Answer::Framed { span } => Answer::Framed { span: span.behind(block.len()) },
             other => other,
         };
     }
@@ -181,6 +202,23 @@ pub(super) fn look_up(
     block.extend_from_slice(&results.framed);
     let (framed, lent) = (block.into(), Some(Box::new(lent)));
     ReadResults { answers, framed, lent, lent_items: items, may_await, ..results }
+}
+
+/// The items that looks have found, each after its position. The instant becomes the read's arrival.
+fn take_looked(read: &Read, looked: &Looked, instant: &mut Option<Instant>) -> Vec<(usize, Copy)> {
+    if !looked.items.is_empty() {
+        *instant = instant.map(|checked| {
+            let (taken, applied) = looked.since;
+            match planted::is_on(Bug::JoinLookWithLaterItems) {
+                true => checked,
+                false => Instant { taken, applied: checked.applied.map(|it| it.min(applied)) },
+            }
+        });
+    }
+    let copy = |(at, version): &(u16, _)| {
+        (usize::from(*at), Copy::for_one_read(&read.keys[usize::from(*at)], version))
+    };
+    looked.items.iter().map(copy).collect()
 }
 
 /// The owner's followers would only ask their leader about an item that is being written.
@@ -204,10 +242,7 @@ fn answer_from(copy: &Copy, asks: &[Ask], block: &mut Vec<u8>) -> (Answer, usize
     let Stored { kind, payload, .. } = Stored::parse(&copy.stored);
     match kind {
         Kind::String if asks.is_empty() && payload.len() < UNCOPIED_BYTES_MIN => {
-            return (
-                Answer::Framed { span: Span::append(block, payload), copy: CopyOffer::None },
-                0,
-            );
+            return (Answer::Framed { span: Span::append(block, payload) }, 0);
         }
         Kind::String => {}
         Kind::Hash | Kind::Set => probe::hit("bundles: a hash or a set was lent"),
@@ -238,6 +273,28 @@ fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
 }
 
 impl Reading<'_> {
+    /// Returns the read, unless it now waits for looks at its hot keys. It needs none while they all have copies.
+    pub(super) fn await_looks(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: Read,
+    ) -> Option<Read> {
+        let Some(hot) = read.borrow.as_ref().map(|it| &it.hot).filter(|it| !it.is_empty()) else {
+            return Some(read);
+        };
+        if borrowed(&read).next().is_none() || !is_within_limits(&read) {
+            return Some(read);
+        }
+        let held = self.bundles.held().read();
+        let keys = hot.iter().map(|it| usize::from(it.0)).filter(|&at| at < read.keys.len());
+        if keys.map(|at| &read.keys[at]).all(|key| held.get(KeyHash::of(key), key).is_some()) {
+            return Some(read);
+        }
+        let since = (held.taken(), self.context.replica.applied());
+        self.hot.look_for(now, (requester, read), (self.context.state.id, since))
+    }
+
     /// Returns the read, unless it now waits for new values.
     pub(super) fn await_new_values(
         &mut self,

@@ -16,10 +16,10 @@
 mod absences;
 mod answers;
 mod checks;
-mod fence_news;
 mod lending;
 pub(crate) mod listing;
 mod locked;
+mod looking;
 mod past;
 mod read_time;
 mod reader;
@@ -32,7 +32,7 @@ use huddle_base::{Time, probe};
 use huddle_copies::Bundles;
 use huddle_state::ItemKey;
 use huddle_store::Fetch;
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
+use huddle_wire::data::{Answer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
 use huddle_wire::snapshot::Repeat;
 use huddle_wire::word::Word;
@@ -42,24 +42,23 @@ use self::absences::{Absences, missed_keys};
 use self::answers::{Holdings, ReadAuthority, ReadResults};
 pub use self::checks::Arrival;
 pub(crate) use self::checks::{Question, Unchecked};
-use self::fence_news::LoggedFences;
 pub(crate) use self::lending::Borrowers;
 pub(crate) use self::locked::LockedOut;
 use self::read_time::ReadTime;
-use self::reader::Advised;
 pub use self::reader::{Attempt, Reader, Served};
 pub use self::waiting_reads::WaitCounts;
 pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
 use crate::copies::Copies;
-use crate::copies::vouching::Vouching;
+use crate::copies::vouching::{Vouched, Vouching};
+use crate::hot::Hot;
 use crate::locate::signs::GatheredSets;
 use crate::log::context::Context;
 use crate::log::pending::Pending;
 use crate::log::proposal::Requester;
 use crate::moves::Leader;
 use crate::moves::evidence::Evidence;
-use crate::moves::meter::{Meter, value_bytes};
+use crate::moves::meter::Meter;
 use crate::upkeep::expiry::{Expiry, HeldRead};
 use crate::write::backlog::Backlog;
 use crate::write::committing::Committing;
@@ -94,6 +93,7 @@ pub(crate) struct Reading<'a> {
     pub bundles: &'a mut Bundles,
     pub vouching: &'a Vouching,
     pub borrowers: &'a mut Borrowers,
+    pub hot: &'a mut Hot,
 }
 
 /// A read with a smaller part of its query than one in this many is of no gathered set. Guessed.
@@ -107,7 +107,8 @@ pub(crate) struct Traffic {
     pub absences: Absences,
     /// Routers' questions without keys that it has answered.
     pub pings: u64,
-    advised: Advised,
+    /// Other servers' looks that it has answered as an owner.
+    pub looks: u64,
 }
 
 impl Traffic {
@@ -118,7 +119,7 @@ impl Traffic {
             evidence: Evidence::default(),
             absences: Absences::default(),
             pings: 0,
-            advised: Advised::default(),
+            looks: 0,
         }
     }
 
@@ -150,15 +151,21 @@ impl Cell {
     /// Whether the reads since the last [`Cell::advance`] have left it anything that shouldn't wait
     /// for its next timeout. Most leave nothing, and advancing costs as much as a small read.
     pub fn have_reads_left_work(&self) -> bool {
+        self.has_waiting_reads() || self.have_reads_left_more_than_waits()
+    }
+
+    pub(crate) fn has_waiting_reads(&self) -> bool {
+        !self.unchecked.is_empty() || !self.waiting_reads.is_empty() || !self.borrowers.is_empty()
+    }
+
+    pub(crate) fn have_reads_left_more_than_waits(&self) -> bool {
         let has_bids =
             |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.purchase_count() > 0;
         self.leader.is_some() && self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed()
-            || !self.unchecked.is_empty()
-            || !self.waiting_reads.is_empty()
             || !self.traffic.gathered.news.is_empty()
             || !self.locked_out.is_empty()
-            || !self.borrowers.is_empty()
+            || self.hot.has_readers()
             || self.traffic.evidence.needs_timer()
             || self.leader.as_ref().is_some_and(has_bids)
     }
@@ -186,9 +193,7 @@ impl Reading<'_> {
             }
         }
         self.advance_locked_out(now);
-        self.advance_borrowers(now);
-        self.advance_checks(now);
-        self.advance_waiting_reads(now);
+        self.advance_waiters(now);
         let term = self.leader.as_ref().map(|leader| leader.term);
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
             self.read_again(now, &held);
@@ -210,13 +215,22 @@ impl Reading<'_> {
         }
     }
 
+    /// Goes on with the reads that wait for a copy, a check or an entry.
+    pub fn advance_waiters(&mut self, now: Time) {
+        self.advance_borrowers(now);
+        self.advance_checks(now);
+        self.advance_waiting_reads(now);
+    }
+
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
-        if let Some(read) = self.await_new_values(now, requester, read) {
+        if let Some(read) = self.await_looks(now, requester, read)
+            && let Some(read) = self.await_new_values(now, requester, read)
+        {
             self.admit(now, requester, read);
         }
     }
 
-    fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
+    pub fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
         if let Some(&Repeat { lock: Some(rank), time: Some(time), .. }) = read.repeat.as_deref() {
@@ -248,12 +262,10 @@ impl Reading<'_> {
     }
 
     fn answer_ping(&mut self, now: Time, requester: Requester, ping: &Read) {
-        let news = LoggedFences::of(&self.context.state, self.pending)
-            .news(ping.fences_after, self.context.time_of_day(now).latest);
         self.traffic.pings += 1;
         self.context.reply(
             requester,
-            ReplyBody::keyless(news, self.context.replica.applied(), self.word(now, ping)),
+            ReplyBody::keyless(self.context.replica.applied(), self.word(now, ping)),
         );
     }
 
@@ -270,7 +282,11 @@ impl Reading<'_> {
                 true => replica.word(),
                 false => Word { is_checked, ..self.pending.word(replica) },
             };
-        Word { time: self.context.clock.at(now).earliest, ..word }
+        Word {
+            time: self.context.clock.at(now).earliest,
+            vouchers: self.bundles.vouchers(),
+            ..word
+        }
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
@@ -384,7 +400,10 @@ impl Reading<'_> {
             recent,
         };
         let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
-        let mut vouched = self.vouching.vouched(replica).filter(|_| read.borrow.is_some());
+        let mut vouched = read.borrow.as_ref().and_then(|_| match read.mode {
+            ReadMode::Checked => self.vouching.vouched(replica),
+            _ => Vouched::by_witness(self.bundles),
+        });
         // The read may have waited, and its own check then allowed for less than the latest.
         if let Some(instant) = vouched.as_mut().and_then(|it| it.instant.as_mut())
             && !replica.leads_with_latest_table()
@@ -392,23 +411,27 @@ impl Reading<'_> {
         {
             instant.applied = None;
         }
-        lending::look_up(now, (self.bundles.held(), recent), (read, vouched), own)
+        lending::look_up(
+            (now, self.context.time_of_day(now).latest),
+            (self.bundles.held(), recent),
+            (read, vouched),
+            own,
+        )
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults {
-            mut answers, framed, served, mut dates, lent, lent_items, stamps, ..
-        } = results;
+        if requester.connection == Requester::NOBODY.connection {
+            return self.answer_look(now, requester.id, &results.answers);
+        }
+        let ReadResults { answers, framed, served, mut dates, lent, lent_items, stamps, .. } =
+            results;
         if read.repeat.is_some() {
             dates.rank_clock = self.context.rank_clock;
         }
-        self.advise(read, &mut answers);
-        let news = LoggedFences::of(&self.context.state, self.pending)
-            .news(read.fences_after, self.context.time_of_day(now).latest);
         self.traffic.meter.count_reads(
             1,
             (served.len() + lent_items.len()) as u64,
-            value_bytes(&answers),
+            answers::served_bytes(&answers),
             self.leader.is_some(),
         );
         self.traffic.pings += u64::from(answers.is_empty());
@@ -416,7 +439,8 @@ impl Reading<'_> {
         self.traffic.absences.count_misses(now, &missed_keys(read, &answers));
         let word = self.word(now, read);
         self.context
-            .reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent, stamps });
+            .reply(requester, ReplyBody::Read { answers, framed, dates, word, lent, stamps });
+        self.hot.heat.note_read(now, [&served, &lent_items]);
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);
         self.traffic.evidence.record(
@@ -425,20 +449,5 @@ impl Reading<'_> {
             read.summary.as_ref(),
             served,
         );
-    }
-
-    /// A leader marks the values that the router should ask a copy of.
-    fn advise(&self, read: &Read, answers: &mut [Answer]) {
-        let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
-        let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) else { return };
-        for (key, answer) in read.keys.iter().zip(answers) {
-            if let Answer::Value { copy, .. }
-            | Answer::Framed { copy, .. }
-            | Answer::Told { exists: true, copy, .. } = answer
-                && leader.ledger.is_shared(KeyHash::of(key))
-            {
-                *copy = CopyOffer::Advised;
-            }
-        }
     }
 }

@@ -61,7 +61,8 @@ pub(super) fn reply_stamps(
     Box::new(ReplyStamps { born, through, ..stamps })
 }
 
-/// Adds what there is to say of a copy to `stamps`. Returns the answer and its work, unless the copy itself is to give it.
+/// Notes in `stamps` what a copy's past shows. Returns the answer and its work, unless the copy itself is to give it.
+#[inline]
 pub(super) fn lend(
     recent: &Recent,
     read: &Read,
@@ -70,7 +71,6 @@ pub(super) fn lend(
     stamps: &mut ReplyStamps,
 ) -> Option<(Answer, usize)> {
     let latest = copy.origin.changed();
-    stamps.copies.extend(recent.history.stamp_of(key, latest).map(|it| (position as u16, it)));
     if known(read, position, latest.cell)? >= latest.index {
         return Some((Answer::Unchanged, 0));
     }

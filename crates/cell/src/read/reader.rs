@@ -21,11 +21,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{CellClock, SeededSet, Time, UnixMillis, WallClock, probe};
+use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
 use huddle_copies::{Held, Lock};
 use huddle_state::{CellTime, Changes, Locks, Slots, Versions};
 use huddle_store::{Fetch, FrozenTable};
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
+use huddle_wire::data::{Read, ReadMode, Refusal, Reply, ReplyBody, Request};
 use huddle_wire::enrolment::Floor;
 use huddle_wire::keys::Keys;
 use huddle_wire::policy::Summary;
@@ -36,7 +36,6 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 use super::absences::missed_keys;
 use super::answers::{self, Holdings, ReadAuthority, ReadResults};
 use super::checks::{Arrival, Arrivals, Question};
-use super::fence_news::LoggedFences;
 use super::lending;
 use super::locked::meets_lock;
 use super::read_time::ReadTime;
@@ -44,14 +43,7 @@ use crate::Cell;
 use crate::copies::vouching::Vouched;
 use crate::log::pending::PendingItems;
 use crate::log::reliances::ReliedExpiries;
-use crate::moves::Leader;
-use crate::moves::meter::value_bytes;
 use crate::stamps::Recent;
-
-/// The most items that readers advise at one time. The list starts again when it is full. Guessed.
-const ADVISED_ITEMS_MAX: usize = 4096;
-/// Guessed: an item that deserves copies is in very many reads, so a few are enough to find it.
-const READS_PER_ADVICE: u64 = 4;
 
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
@@ -70,13 +62,12 @@ pub struct Reader {
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
-    fences: LoggedFences,
     word: Word,
     locks: Arc<Locks>,
     /// These aren't frozen: a copy leaves them before its revocation is answered.
     copies: Arc<Lock<Held>>,
     vouched: Option<Vouched>,
-    advised: Arc<SeededSet<KeyHash>>,
+    witnessed: Option<Vouched>,
     clock: CellClock,
     time: CellTime,
     idle_through: UnixMillis,
@@ -114,13 +105,6 @@ pub struct Served {
     value_bytes: u64,
 }
 
-/// The items that a leader's readers advise routers to copy. They can't ask the ledger.
-#[derive(Debug, Default)]
-pub(crate) struct Advised {
-    items: Arc<SeededSet<KeyHash>>,
-    reads: u64,
-}
-
 impl Cell {
     /// Begins a check for the reads that reading threads have received, up to the `last`.
     pub fn handle_arrivals(&mut self, now: Time, last: Arrival) {
@@ -151,12 +135,11 @@ impl Cell {
             } else {
                 self.pending.items()
             },
-            fences: LoggedFences::of(state, &self.pending),
-            word: self.pending.word(replica),
+            word: Word { vouchers: self.bundles.vouchers(), ..self.pending.word(replica) },
             locks: state.shares.locks().clone(),
             copies: Arc::clone(self.bundles.held()),
             vouched: self.vouching.vouched(replica),
-            advised: self.traffic.advised.items.clone(),
+            witnessed: Vouched::by_witness(&self.bundles),
             clock: self.context.clock,
             time: state.time.unwrap_or_default(),
             idle_through: self.context.idle_through,
@@ -175,14 +158,13 @@ impl Cell {
         self.traffic.pings += pings;
         self.traffic.absences.count_misses(now, &missed);
         self.waiting_reads.count_vouched(visits);
+        if visits > 0 {
+            self.hot.heat.note_read(now, [&items, &lent_items]);
+        }
         self.bundles.count_read(now, summary.as_ref(), items.len(), &lent_items);
         let items_served = (items.len() + lent_items.len()) as u64 + more_items;
         self.traffic.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
-        let is_skipped = summary.as_ref().is_some_and(|summary| summary.is_skipped);
-        if let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) {
-            self.traffic.advised.review(leader, &items);
-        }
         self.traffic.note_set(now, &self.context, summary.as_ref(), &items);
         self.traffic.evidence.record(now, self.leader.as_mut(), summary.as_ref(), items);
         self.traffic.evidence.count(self.leader.as_mut(), more_items);
@@ -245,6 +227,7 @@ impl Reader {
         let has_lock = read.repeat.as_ref().is_some_and(|repeat| repeat.lock.is_some());
         let is_pending = |key| pending.contains(&KeyHash::of(key));
         self.authority.leads && has_lock
+            || read.borrow.as_ref().is_some_and(|it| !it.hot.is_empty())
             || !pending.is_empty() && read.keys.iter().any(is_pending)
             || meets_lock(&self.locks, read)
     }
@@ -252,11 +235,10 @@ impl Reader {
     fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
         let time = ReadTime::new(self.clock.at(now), self.time, self.idle_through);
         let word = Word { time: time.span.earliest, ..word };
-        let news = self.fences.news(read.fences_after, time.span.latest);
         if read.keys.is_empty() {
             let served = Served { pings: 1, ..Served::default() };
             return Attempt::Answered(
-                self.reply(id, ReplyBody::keyless(news, self.applied, word)),
+                self.reply(id, ReplyBody::keyless(self.applied, word)),
                 served,
             );
         }
@@ -281,7 +263,7 @@ impl Reader {
         };
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
         let ReadResults {
-            mut answers,
+            answers,
             framed,
             served,
             due,
@@ -290,7 +272,12 @@ impl Reader {
             lent_items,
             may_await,
             stamps,
-        } = lending::look_up(now, (&self.copies, recent), (read, self.vouched), own);
+        } = lending::look_up(
+            (now, time.span.latest),
+            (&self.copies, recent),
+            (read, if word.is_checked { self.vouched } else { self.witnessed }),
+            own,
+        );
         let is_overdue = dates.relied.is_some_and(|it| it < time.overdue_before(self.clock));
         if may_await
             || is_overdue
@@ -299,9 +286,8 @@ impl Reader {
         {
             return Attempt::ForCell;
         }
-        self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
-        let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
+        let (summary, value_bytes) = (read.summary.clone(), super::answers::served_bytes(&answers));
         let served = Served {
             summary,
             items: served,
@@ -313,7 +299,7 @@ impl Reader {
             value_bytes,
         };
         Attempt::Answered(
-            self.reply(id, ReplyBody::Read { answers, framed, news, dates, word, lent, stamps }),
+            self.reply(id, ReplyBody::Read { answers, framed, dates, word, lent, stamps }),
             served,
         )
     }
@@ -327,21 +313,6 @@ impl Reader {
         let &Self { term, leader, load, floor, .. } = self;
         Reply { id, term, leader, load, waited_millis: 0, cutoffs: None, floor, body }
     }
-
-    fn advise(&self, read: &Read, answers: &mut [Answer]) {
-        if !self.authority.leads || self.advised.is_empty() {
-            return;
-        }
-        for (key, answer) in read.keys.iter().zip(answers) {
-            if let Answer::Value { copy, .. }
-            | Answer::Framed { copy, .. }
-            | Answer::Told { exists: true, copy, .. } = answer
-                && self.advised.contains(&KeyHash::of(key))
-            {
-                *copy = CopyOffer::Advised;
-            }
-        }
-    }
 }
 
 impl Served {
@@ -351,24 +322,5 @@ impl Served {
         self.visits += other.visits;
         self.pings += other.pings;
         self.value_bytes += other.value_bytes;
-    }
-}
-
-impl Advised {
-    fn review(&mut self, leader: &Leader, served: &[KeyHash]) {
-        self.reads += 1;
-        if !self.reads.is_multiple_of(READS_PER_ADVICE) {
-            return;
-        }
-        for hash in served {
-            match (leader.ledger.is_shared(*hash), self.items.contains(hash)) {
-                (true, false) if self.items.len() >= ADVISED_ITEMS_MAX => {
-                    self.items = Arc::default()
-                }
-                (true, false) => _ = Arc::make_mut(&mut self.items).insert(*hash),
-                (false, true) => _ = Arc::make_mut(&mut self.items).remove(hash),
-                _ => {}
-            }
-        }
     }
 }

@@ -9,7 +9,7 @@ use huddle_state::{ItemKey, State};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::copies::Granted;
 use huddle_wire::data::{Answer, Read, ReadMode};
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Dates, Entry};
 
 use super::answers::ReadResults;
 use super::{PendingKeys, Reading};
@@ -39,21 +39,25 @@ impl Reading<'_> {
             }
             let found = match self.context.fetching.warm_up(self.context.replica.table(), &wish.key)
             {
-                _ if self.copies.is_victim(now, wish.item) => None,
-                Ok(()) => self.find_for_copy(now, &wish.key),
+                _ if self.copies.is_victim(now, wish.item) || self.hot.heat.is_hot(wish.item) => {
+                    None
+                }
+                Ok(()) => self.find_for_copy(now, &wish.key).map(|(stored, expires_at, dates)| {
+                    let (stored, age) = (Some(stored), dates.age);
+                    Granted { stored, age, expires_at, changes: Vec::new(), revision: 0 }
+                }),
                 Err(Some(fetch)) if self.copies.fetching.len() < FETCHING_MAX => {
                     self.copies.fetching.push((fetch, wish));
                     continue;
                 }
                 Err(_) => None,
             };
-            let (item, key, cell) = (wish.item, wish.key.clone(), self.context.state.id);
+            let (key, cell) = (wish.key.clone(), self.context.state.id);
             let latest = found.as_ref().map(|it| Entry { cell, index: it.age.changed });
             let stamps = &self.context.stamps;
             let changes_after =
                 |had| latest.map_or_else(Vec::new, |it| stamps.changes_for_copy(&key, it, had));
-            let count = grantor.grant(now, wish, found, changes_after);
-            self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
+            grantor.grant(now, wish, found, changes_after);
         }
         self.copies.grantor = Some(grantor);
     }
@@ -71,7 +75,11 @@ impl Reading<'_> {
 
     /// None if the item may not be copied. One that is still staged may not: the loss of its source would drop
     /// it without a revocation. Nor may one with pages: a write changes few of them, and a refill would send all.
-    fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<Granted> {
+    pub(super) fn find_for_copy(
+        &self,
+        now: Time,
+        key: &Bytes,
+    ) -> Option<(Bytes, UnixMillis, Dates)> {
         let (table, time) = (self.context.replica.table(), self.read_time(now));
         let header = State::header(table, ItemKey::new(key))?.owned()?;
         let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
@@ -101,7 +109,6 @@ impl Reading<'_> {
         let Answer::Told { told, .. } = answers.first()? else { return None };
         let Told::Record(seen) = told.first()? else { return None };
         // The table's own bytes would keep its old pages in use.
-        let stored = Some(Bytes::copy_from_slice(seen.stored.as_ref()?));
-        Some(Granted { stored, age: dates.age, expires_at, changes: Vec::new(), revision: 0 })
+        Some((Bytes::copy_from_slice(seen.stored.as_ref()?), expires_at, dates))
     }
 }

@@ -1,7 +1,8 @@
 //! How a leader gets its committed entries their stamps, before it applies them.
 //!
 //! It asks for all that are committed, with one request at a time, and makes readers of their keys wait from then on.
-//! A check then confirms that it still led after the stamps were issued, so nobody else had applied those entries.
+//! A check then confirms that it still led after the stamps were issued, so nobody else had applied those entries. The
+//! followers are sent the stamps with that check, since their own terms show them the same.
 //! If all that takes too long, or no counter answers, the entries go without. A counter that is stopping, or whose
 //! link has broken, is given up at once, and the next is asked.
 
@@ -21,6 +22,9 @@ const WAIT_MAX: Duration = Duration::from_millis(200);
 
 pub(super) enum Output {
     Ask(ServerId, AskStamps),
+    /// The followers have been told of these.
+    Confirmed(StampedEntries),
+    /// They have yet to be.
     Stamped(StampedEntries),
 }
 
@@ -69,16 +73,32 @@ impl Asking {
         self.request.as_ref().map_or(Time::NEVER, timeout)
     }
 
-    pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
-        let Some(first) = it.first else { return self.give_up(from) };
+    /// Gives what the followers are to be told.
+    pub fn handle_issued(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        it: Issued,
+        replica: &mut Replica,
+    ) -> Option<StampedEntries> {
+        let Some(first) = it.first else {
+            self.give_up(from);
+            return None;
+        };
         self.counters.note_answer(from);
         let is_awaited = |request: &&mut Request| {
             (request.number == it.number || planted::is_on(Bug::TakeLateStamp) && it.number != 0)
                 && request.issued.is_none()
         };
-        if let Some(request) = self.request.as_mut().filter(is_awaited) {
-            request.issued = Some((first, replica.request_read_check(now)));
-        }
+        let leads = replica.leads() && replica.term() == self.term;
+        let request = self.request.as_mut().filter(is_awaited).filter(|_| leads)?;
+        // A late answer will do, though the counter has been given up.
+        (request.counter, request.issued) = (Some(from), Some((first, replica.release(now))));
+        Some(StampedEntries {
+            first_index: self.cleared + 1,
+            last_index: request.last_index,
+            first,
+        })
     }
 
     pub fn give_up(&mut self, server: ServerId) {
@@ -95,7 +115,7 @@ impl Asking {
         replica: &mut Replica,
         needs_stamp: impl Fn(u64) -> bool,
     ) -> Vec<Output> {
-        let mut outputs = Vec::from_iter(self.end_request(now, replica).map(Output::Stamped));
+        let mut outputs = Vec::from_iter(self.end_request(now, replica).map(Output::Confirmed));
         let last_index = match planted::is_on(Bug::StampBeforeQuorum) {
             true => replica.last_index(),
             false => replica.committed(),
@@ -137,7 +157,10 @@ impl Asking {
                     issued: None,
                 });
                 replica.keep_readers_for(last_index);
-                outputs.push(Output::Ask(counter, AskStamps { number, count }));
+                if planted::is_on(Bug::ReleaseBeforeIssue) {
+                    replica.release(now);
+                }
+                outputs.push(Output::Ask(counter, AskStamps { number, count, leaders: 1 }));
             }
         }
         outputs

@@ -36,9 +36,22 @@ impl EntryStamps {
         self.kept.push_back(entries);
     }
 
+    pub fn latest(&self) -> impl Iterator<Item = StampedEntries> {
+        self.kept.iter().rev().copied()
+    }
+
+    /// Every read asks this twice, mostly of an old item and of the last entry. A search would miss the cache a dozen times.
+    fn count_while(&self, is_before: impl Fn(&StampedEntries) -> bool) -> usize {
+        match (self.kept.front(), self.kept.back()) {
+            (_, Some(last)) if is_before(last) => self.kept.len(),
+            (Some(first), _) if !is_before(first) => 0,
+            _ => self.kept.partition_point(is_before),
+        }
+    }
+
     /// The first entry from `index` on that has a stamp.
     fn first_from(&self, index: u64) -> Option<(u64, Stamp)> {
-        let entries = self.kept.get(self.kept.partition_point(|it| it.last_index < index))?;
+        let entries = self.kept.get(self.count_while(|it| it.last_index < index))?;
         let index = index.max(entries.first_index);
         Some((index, stamp_in(entries, index)))
     }
@@ -55,7 +68,7 @@ impl EntryStamps {
 
     /// The last among those up to `applied`.
     pub fn last_through(&self, applied: u64) -> Option<Stamp> {
-        let begun = self.kept.partition_point(|it| it.first_index <= applied);
+        let begun = self.count_while(|it| it.first_index <= applied);
         let entries = &self.kept[begun.checked_sub(1)?];
         Some(stamp_in(entries, applied.min(entries.last_index)))
     }

@@ -4,7 +4,6 @@
 //! need record what is missing: a restart, a move, a lost refill or the lack of memory just ends the chain.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
@@ -12,11 +11,9 @@ use huddle_base::{SeededMap, Time, UnixMillis};
 use huddle_commands::Stored;
 use huddle_state::ItemKey;
 use huddle_wire::snapshot::{CELLS_APART_MAX, Entry};
-use huddle_wire::stamps::{Change, Effect, Left, Past, Stamp};
+use huddle_wire::stamps::{CHANGES_KEPT_FOR, Change, Effect, Left, Past, Stamp};
 use huddle_wire::{CellId, KeyHash};
 
-/// Derived: a query's default deadline.
-const KEPT_FOR: Duration = Duration::from_secs(3);
 /// The memory for changes. Derived: that long of a group whose 2 KB items are written 10,000 times a second.
 pub const HISTORY_BYTES_DEFAULT: usize = 64 << 20;
 /// What a change takes beside its key and its value. Derived from the sizes of its entries.
@@ -82,12 +79,13 @@ impl History {
     }
 
     pub(super) fn has_old(&self, now: Time) -> bool {
-        self.in_order.front().is_some_and(|it| it.0 + KEPT_FOR <= now)
+        self.in_order.front().is_some_and(|it| it.0 + CHANGES_KEPT_FOR <= now)
     }
 
     pub(super) fn forget_old(&mut self, now: Time) {
-        while let Some((_, hash, index, bytes)) =
-            self.in_order.pop_front_if(|it| self.bytes > self.bytes_max || it.0 + KEPT_FOR <= now)
+        while let Some((_, hash, index, bytes)) = self
+            .in_order
+            .pop_front_if(|it| self.bytes > self.bytes_max || it.0 + CHANGES_KEPT_FOR <= now)
         {
             self.bytes -= bytes;
             let Some(item) = self.items.get_mut(&hash) else { continue };
@@ -222,7 +220,7 @@ mod tests {
         assert_eq!((date(&with_gap(), 15, 35), date(&with_gap(), 30, 35)), (None, Some(30)));
         assert_eq!(date(&history(&[(40, None)]), 35, 35), None);
         let mut old = whole();
-        old.forget_old(Time::ZERO + KEPT_FOR);
+        old.forget_old(Time::ZERO + CHANGES_KEPT_FOR);
         assert!(date(&old, 15, 35).is_none() && old.items.is_empty() && old.bytes == 0);
     }
 

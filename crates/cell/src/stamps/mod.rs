@@ -26,7 +26,7 @@ use huddle_copies::Lock;
 use huddle_replica::Replica;
 use huddle_state::{Applied, Command, CommitCommand};
 use huddle_wire::commit::shares::{CommitId, Outcome, Verdict};
-use huddle_wire::stamps::{AskStamps, Change, Effect, Issued, StampNews};
+use huddle_wire::stamps::{AskStamps, Change, Effect, Issued, StampNews, StampedEntries};
 use huddle_wire::{CellId, Map, ServerId};
 
 use self::asking::{Asking, Output};
@@ -104,11 +104,10 @@ impl Stamps {
         for output in asking.advance(now, map, replica, needs_stamp) {
             match output {
                 Output::Ask(counter, request) => requests.push((counter, request)),
+                Output::Confirmed(entries) => self.recent.write().entries.add(entries),
                 Output::Stamped(entries) => {
                     self.recent.write().entries.add(entries);
-                    self.untold
-                        .entries
-                        .extend((self.untold.entries.len() < UNTOLD_MAX).then_some(entries));
+                    self.tell_followers(entries);
                 }
             }
         }
@@ -116,7 +115,12 @@ impl Stamps {
     }
 
     pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
-        self.asking.iter_mut().for_each(|asking| asking.handle_issued(now, from, it, replica));
+        let issued = self.asking.as_mut().and_then(|own| own.handle_issued(now, from, it, replica));
+        issued.into_iter().for_each(|entries| self.tell_followers(entries));
+    }
+
+    fn tell_followers(&mut self, entries: StampedEntries) {
+        self.untold.entries.extend((self.untold.entries.len() < UNTOLD_MAX).then_some(entries));
     }
 
     /// What was sent to that server may have been lost.

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_state::ItemKey;
 use huddle_wire::CellId;
-use huddle_wire::copies::Granted;
 use huddle_wire::snapshot::Entry;
 use huddle_wire::stamps::{Change, Left};
 
@@ -31,16 +30,22 @@ impl Stamps {
         changes
     }
 
-    /// They are true of the owner's log, whether or not the copy is taken.
-    pub fn take_changes(&self, now: Time, (cell, key): (CellId, &[u8]), copy: &mut Granted) {
-        if copy.changes.is_empty() {
+    /// They are true of the owner's log, whether or not the copy is taken. That is `stored`, and dated `latest`.
+    pub fn take_changes(
+        &self,
+        now: Time,
+        (cell, key): (CellId, &[u8]),
+        (latest, stored): (u64, Option<&Bytes>),
+        changes: Vec<Change>,
+    ) {
+        if changes.is_empty() {
             return;
         }
         let (history, key) = (&mut self.recent.write().history, &Bytes::copy_from_slice(key));
-        for mut change in std::mem::take(&mut copy.changes) {
+        for mut change in changes {
             // A slice would keep the whole frame alive.
-            change.left = match (change.left, &copy.stored) {
-                (_, Some(stored)) if change.index == copy.age.changed => {
+            change.left = match (change.left, stored) {
+                (_, Some(stored)) if change.index == latest => {
                     Left::Stored(Bytes::copy_from_slice(stored))
                 }
                 (Left::Stored(stored), _) => Left::Stored(Bytes::copy_from_slice(&stored)),

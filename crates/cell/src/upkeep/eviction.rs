@@ -97,6 +97,11 @@ impl Reads {
             self.items.extend_from_slice(items);
         }
     }
+
+    /// Whether a follower should now pass them on.
+    pub fn is_report_due(&self, now: Time) -> bool {
+        !self.items.is_empty() && now >= self.report_at
+    }
 }
 
 impl Eviction {
@@ -133,7 +138,7 @@ impl Eviction {
             });
             return;
         }
-        if !reads.items.is_empty() && now >= reads.report_at {
+        if reads.is_report_due(now) {
             context.send_to_leader(CellMessage::Reads(std::mem::take(&mut reads.items)));
             reads.report_at = now + REPORT_INTERVAL;
         }

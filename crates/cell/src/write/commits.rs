@@ -325,7 +325,7 @@ impl Writing<'_> {
         let mut may_go_on = committing.gate.review(now, self.context, &mut committing.holders);
         let mut after = None;
         while may_go_on && let Some(committing) = self.committing.as_deref_mut() {
-            match committing.gate.take_next(&mut after, &committing.holders, self.context) {
+            match committing.gate.take_next(now, &mut after, &committing.holders, self.context) {
                 Some((requester, Wish::Lock(lock))) => self.lock(now, requester, lock),
                 Some((requester, Wish::Share(write))) => {
                     self.change_after_revoking(

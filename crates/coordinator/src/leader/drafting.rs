@@ -42,7 +42,8 @@ impl Leader {
             return None;
         }
         let (settings, by_tag) = (context.config.settings.clone(), context.config.places_by_tag);
-        complete.then(|| Layout::found(servers, founders, context.seats, settings, by_tag))
+        let formats = upgrading::founding_formats(&self.liveness);
+        complete.then(|| Layout::found(servers, founders, context.seats, settings, by_tag, formats))
     }
 
     pub(super) fn update_layout<'a>(
@@ -89,7 +90,8 @@ impl Leader {
 
         observations.advance_recovery(&mut draft);
         if let Some(span) = context.config.replace_after {
-            observations.replace_silent(&mut draft, span.max(SILENCE));
+            observations.replace_silent(&mut draft, span.max(SILENCE), &self.waves);
+            observations.replace_slow(&mut draft, &mut self.cures);
         }
         self.vacating = observations.advance_successions(&mut draft, &self.vacating);
         observations.spread_groups(&mut draft);
@@ -99,7 +101,7 @@ impl Leader {
         let wait = is_due.then(|| observations.move_leaving_host(&mut draft)).flatten();
         let since = self.drain_wait.take().map_or(now, |(since, _)| since);
         self.drain_wait = wait.map(|it| (since, it));
-        upgrading::raise_version(&mut draft, now, &self.liveness);
+        observations.advance_formats(&mut draft);
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();
         }

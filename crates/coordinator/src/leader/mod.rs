@@ -13,19 +13,24 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, OrderTicket, Overview, Report};
+use huddle_wire::coordination::{
+    Effect, Heartbeat, HeartbeatReply, Order, OrderTicket, Overview, Report,
+};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::rolling::{Run, Wave};
 use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerEntry, ServerId};
 
 use crate::bids::{self, Bids};
 use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
 use crate::pending_orders::PendingOrders;
+use crate::slow_servers::Cures;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::successions::Vacating;
 use crate::tickets::Tickets;
-use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, census, layout, upgrading};
+use crate::waves::Waves;
+use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, census, layout};
 
 /// The least time between cycles. Whatever arrives meanwhile shares one entry. Guessed.
 const CYCLE_GAP_MIN: Duration = Duration::from_millis(100);
@@ -69,7 +74,9 @@ pub(crate) struct Leader {
     tickets: Tickets,
     pending_orders: PendingOrders,
     vacating: Vacating,
+    cures: Cures,
     spread: Spread,
+    waves: Waves,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
     drain_wait: Option<(Time, String)>,
     /// The index of the cycle in flight.
@@ -107,7 +114,9 @@ impl Leader {
             tickets: Tickets::new(term),
             pending_orders: PendingOrders::default(),
             vacating: Vacating::new(),
+            cures: Cures::new(),
             spread: Spread::default(),
+            waves: Waves::default(),
             drain_wait: None,
             in_flight: None,
             last_cycle: now,
@@ -140,7 +149,13 @@ impl Leader {
         let silent = state.map().map(|map| self.liveness.silent(now, map, SILENCE));
         let [spent, paid] =
             [&state.permits, &state.for_copies].map(|it| it.moved_lately(self.clock(now)));
+        let heard =
+            self.liveness.heartbeats().filter_map(|it| self.liveness.alive(now, it.server.id));
+        let program = |it: &Heartbeat| {
+            (Run { server: it.server.id, incarnation: it.incarnation }, it.program.clone())
+        };
         Overview {
+            removed: self.bids.removed,
             moved_total: state.permits.moved_total().saturating_sub(state.for_copies.moved_total()),
             moved_last_minute: spent.saturating_sub(paid),
             paid_for_copies_last_minute: paid,
@@ -148,9 +163,8 @@ impl Leader {
             accounts: state.map().map(|map| self.bids.accounts(map)).unwrap_or_default(),
             reports: self.bids.reports().cloned().collect(),
             silent: silent.unwrap_or_default(),
-            upgrade_awaits: state
-                .map()
-                .map_or(Vec::new(), |map| upgrading::awaited(map, now, &self.liveness)),
+            programs: heard.map(program).collect(),
+            mismatch: self.waves.mismatch,
         }
     }
 
@@ -179,7 +193,13 @@ impl Leader {
             |map: &Arc<Map>| map.seating.cell_copied_by(heartbeat.server.id).is_some();
         let is_awaited =
             heartbeat.seeded.is_some() || context.state.map().is_some_and(is_successor);
+        let server = heartbeat.server.id;
         self.liveness.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
+        if let Some((map, heartbeat)) =
+            context.state.map().zip(self.liveness.alive(context.now, server))
+        {
+            self.waves.compare(context.now, heartbeat, map, &self.liveness);
+        }
         if is_awaited || self.liveness.has_unlisted() {
             self.schedule_cycle_soon();
         }
@@ -257,8 +277,24 @@ impl Leader {
             let notice = Notice::Ticket { id, ticket: self.issue_ticket(context.state) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
+        if let Order::Restart(wave) = order {
+            let notice = Notice::Ordered { id, result: self.ask_for_wave(context, wave) };
+            return context.outputs.push_back(Output::Notice(connection, notice));
+        }
         context.outputs.extend(self.pending_orders.add(context.now, connection, id, order));
         self.schedule_cycle_soon();
+    }
+
+    fn ask_for_wave(&mut self, context: &mut Context<'_>, wave: Wave) -> Result<Effect, String> {
+        let map = context.state.map().filter(|_| context.leased);
+        let map = map.ok_or("the coordinator is changing leaders")?;
+        let effect = self.waves.ask(context.now, wave.clone(), map, &self.liveness)?;
+        for run in wave.runs {
+            if let Some(heartbeat) = self.liveness.alive(context.now, run.server) {
+                self.reply(context, heartbeat);
+            }
+        }
+        Ok(effect)
     }
 
     /// Runs a cycle if one is due, and returns what is to be proposed.
@@ -361,8 +397,10 @@ impl Leader {
             vacate: self.pending_orders.vacating() == Some(heartbeat.server.id)
                 || self.vacating.contains_key(&heartbeat.server.id),
             discard,
+            stop: map.and_then(|map| self.waves.stop(context.now, heartbeat, map, &self.liveness)),
         };
-        if heartbeat.wants_reply || reply.vacate || !reply.discard.is_empty() {
+        let has_news = reply.vacate || reply.stop.is_some() || !reply.discard.is_empty();
+        if heartbeat.wants_reply || has_news {
             context.send(heartbeat.server.id, PeerMessage::HeartbeatReply(reply));
         }
     }

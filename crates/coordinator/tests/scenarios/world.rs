@@ -14,7 +14,8 @@ use huddle_wire::coordination::{
 };
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
-use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+use huddle_wire::rolling::{Mark, Program};
+use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
 use huddle_wire::{
     CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Settings,
     SlotRange,
@@ -64,6 +65,12 @@ pub struct World {
     pub silent: BTreeSet<u32>,
     /// Servers that support the next format too.
     pub upgraded: BTreeSet<u32>,
+    /// Servers whose folders don't follow the map's minimum.
+    pub unsynced: BTreeSet<u32>,
+    pub oldest_caller: Option<FormatVersion>,
+    pub restarts: BTreeMap<u32, u64>,
+    /// Those of their tables, unless zero.
+    pub hashes: BTreeMap<u32, u32>,
     /// Servers that say that they haven't caught up.
     pub lagging: BTreeSet<u32>,
     /// The disks that each server has had.
@@ -96,6 +103,10 @@ impl World {
             domains: "",
             addresses: BTreeMap::new(),
             upgraded: BTreeSet::new(),
+            unsynced: BTreeSet::new(),
+            oldest_caller: None,
+            restarts: BTreeMap::new(),
+            hashes: BTreeMap::new(),
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
@@ -225,11 +236,23 @@ impl World {
         }
     }
 
+    fn program(&self, server: u32) -> Program {
+        let newest = FormatVersion(WIRE_VERSION.0 + u16::from(self.upgraded.contains(&server)));
+        let minimum = self.map.as_ref().map(|map| map.formats.minimum);
+        let minimum = minimum.filter(|_| !self.unsynced.contains(&server)).or(Some(WIRE_VERSION));
+        Program {
+            release: newest.to_string(),
+            versions: Versions { supported: Supported { oldest: WIRE_VERSION, newest }, minimum },
+            oldest_caller: self.oldest_caller,
+            is_ready: !self.lagging.contains(&server),
+        }
+    }
+
     fn heartbeat(&mut self, server: u32) -> Option<(ServerId, PeerMessage)> {
         if self.silent.contains(&server) {
             return None;
         }
-        let id = ServerId(server);
+        let (id, program) = (ServerId(server), self.program(server));
         let groups = self.map.iter().flat_map(|map| {
             let groups = map.cell_of(id).map(Group::Cell).into_iter().chain([Group::Coordinator]);
             groups.filter_map(|group| Some((group, map.seats(group)?)))
@@ -259,13 +282,13 @@ impl World {
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
             shelf: None,
+            health: None,
             usage: None,
             disk: self.disk_uses.get(&server).copied(),
-            newest_version: FormatVersion(
-                WIRE_VERSION.0 + u16::from(self.upgraded.contains(&server)),
-            ),
+            program,
+            marks: vec![Mark { index: 1, hash: self.hashes.get(&server).copied().unwrap_or(0) }],
             server: ServerEntry { id, address, peer_address, domain },
-            incarnation: 1,
+            incarnation: 1 + self.restarts.get(&server).unwrap_or(&0),
             wants_reply: false,
             map_version: self.map.as_ref().map_or(0, |map| map.version),
             ready,
@@ -299,6 +322,7 @@ impl World {
                 cell,
                 applied: fake_cell.applied,
                 founded: entry.stage != CellStage::New,
+                format: map.formats.active,
                 bytes: fake_cell.bytes,
                 peak_bytes: fake_cell.bytes,
                 capacity_serial: map.capacity_serial,
@@ -312,6 +336,8 @@ impl World {
                 paid_for_copies: 0,
                 returned_total: 0,
                 permits_needed: fake_cell.wants,
+                is_paused: false,
+                removed: Default::default(),
                 demand: Demand::default(),
                 slots: fake_cell.slots.clone(),
                 recovery: None,

@@ -1,32 +1,41 @@
 //! A server as a holder: its *bundles* are the copies that cells' ledgers have bought for it.
 //!
-//! Leaders push those copies, and placement's [`Shelf`] says which stay, and which are sent the new value after a
-//! write. All else is a router's code (`holder`), so to a leader it is one more holder. The server's cell answers
-//! reads from [`Bundles::held`], once one of its `peers` has vouched for them.
+//! Leaders push those copies, and placement's shelf says which stay, and which are sent the new value after a
+//! write. `holder` has the sessions. The server's cell answers
+//! reads from [`Bundles::held`], once one of its `peers` has vouched for them. A peer keeps them while the
+//! server restarts (`giving`, `taking`).
 //!
 //! Invariant: the copies take no more than the room that they were last given.
 
+mod giving;
 mod leaders;
 mod peers;
+mod taking;
+#[cfg(test)]
+mod tests;
+mod wishing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, Time, probe};
-use huddle_placement::Shelf;
-use huddle_wire::bundles::BundleCounts;
+use huddle_wire::bundles::{BundleCounts, GiftMessage};
 use huddle_wire::copies::{Fence, GrantorSays, HolderSays, ToGrantor, ToHolder};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
-use huddle_wire::policy::{ShelfReport, Summary, Terms};
+use huddle_wire::policy::{ShelfReport, Summary};
 use huddle_wire::replica::Voucher;
 use huddle_wire::signs::Sign;
 use huddle_wire::vouching::{FenceMessage, Finding, Process};
-use huddle_wire::{CellId, KeyHash, Map, ServerId};
+use huddle_wire::word::Vouchers;
+use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 
+use self::giving::Giving;
 use self::leaders::Leaders;
 use self::peers::Peers;
-use crate::holder::{Copies, Held, Keeper, LIST_PAGE_COPIES_DEFAULT};
+use self::taking::Taking;
+use self::wishing::Wishing;
+use crate::holder::{Copies, Held, LIST_PAGE_COPIES_DEFAULT};
 use crate::sharing::Lock;
 
 /// The memory that a copy takes beyond what it counts toward the capacity. Derived from the sizes of its entries.
@@ -91,7 +100,7 @@ impl Default for BundleConfig {
 /// One server's copies. Hand it inputs, call [`Bundles::advance`], and drain [`Bundles::poll_message`],
 /// [`Bundles::poll_fence_message`] and [`Bundles::take_signs`].
 pub struct Bundles {
-    copies: Copies<Shelved>,
+    copies: Copies,
     held: Arc<Lock<Held>>,
     leaders: Leaders,
     peers: Peers,
@@ -100,56 +109,37 @@ pub struct Bundles {
     counts: BundleCounts,
     /// An answer goes to whoever asked, and the rest to the leader.
     outbox: VecDeque<(Option<ServerId>, ToGrantor)>,
-}
-
-#[derive(Default)]
-struct Shelved {
-    shelf: Shelf,
-    /// Those that keep their place on it until their new value has come, each with the reads that have missed it.
-    awaited: SeededMap<KeyHash, u8>,
-}
-
-impl Keeper for Shelved {
-    fn keep(&mut self, now: Time, item: KeyHash, bytes: u64, terms: Option<Terms>) -> Vec<KeyHash> {
-        self.awaited.remove(&item);
-        let terms = terms.or(self.shelf.has(item).then(Terms::default));
-        let bytes = bytes + RECORD_OVERHEAD_BYTES;
-        let is_kept = terms.is_some_and(|terms| self.shelf.admit(now, item, bytes, terms));
-        let mut unwanted = self.shelf.take_dropped();
-        if !is_kept {
-            probe::hit("bundles: a copy was turned down");
-            unwanted.push(item);
-        }
-        unwanted
-    }
-
-    fn wants_refill(&mut self, item: KeyHash, _: usize) -> bool {
-        let has_credit = self.shelf.written(item);
-        self.awaited.extend(has_credit.then_some((item, 0)));
-        has_credit
-    }
-
-    fn miss_refill(&mut self, item: KeyHash) {
-        // Another cell may have become its owner, and pushed it meanwhile.
-        if self.awaited.remove(&item).is_some() {
-            self.shelf.remove(item);
-        }
-    }
-
-    fn lose(&mut self, item: KeyHash) {
-        self.awaited.remove(&item);
-        self.shelf.remove(item);
-    }
+    giving: Giving,
+    taking: Option<Taking>,
+    wishing: Wishing,
+    /// Since when it could have answered reads from further copies.
+    fit_since: Option<Time>,
+    gift_messages: VecDeque<(ServerId, GiftMessage)>,
 }
 
 impl Bundles {
     /// The id of `me` must be new each time. It has no room until it is given some.
     pub fn new(me: Process, config: BundleConfig) -> Self {
-        let mut copies = Copies::kept_by(me.id, Shelved::default());
+        let mut copies = Copies::new(me.id);
         copies.list_page_copies = config.list_page_copies;
         let held = copies.held();
         let (leaders, map_version, counts, outbox) = Default::default();
-        Self { copies, held, leaders, peers: Peers::new(me), config, map_version, counts, outbox }
+        let (giving, taking, fit_since, gift_messages) = Default::default();
+        Self {
+            copies,
+            held,
+            leaders,
+            peers: Peers::new(me),
+            config,
+            map_version,
+            counts,
+            outbox,
+            giving,
+            taking,
+            wishing: Wishing::default(),
+            fit_since,
+            gift_messages,
+        }
     }
 
     /// What reads are answered from, on any thread.
@@ -157,8 +147,12 @@ impl Bundles {
         &self.held
     }
 
-    /// Says how much of the server's capacity its own items leave.
-    pub fn set_room(&mut self, now: Time, free_bytes: u64, capacity_bytes: u64) {
+    /// Says how much of the server's capacity its own items leave, and whether the copies may grow into that.
+    pub fn set_room(&mut self, now: Time, free_bytes: u64, capacity_bytes: u64, may_grow: bool) {
+        self.copies.keeper.may_grow = may_grow;
+        // That includes the places of revoked copies, so their new values still fit.
+        let taken_bytes = self.copies.keeper.shelf.bytes();
+        let free_bytes = if may_grow { free_bytes } else { free_bytes.min(taken_bytes) };
         let memory_bytes = self.config.memory.bytes(capacity_bytes);
         let overhead_bytes = self.copies.len() as u64 * MEMORY_OVERHEAD_BYTES;
         let shelf = &mut self.copies.keeper.shelf;
@@ -198,7 +192,7 @@ impl Bundles {
 
     /// Counts a read of the item, and says whether that should wait for its new value.
     pub fn should_await(&mut self, item: KeyHash) -> bool {
-        let Shelved { shelf, awaited } = &mut self.copies.keeper;
+        let (shelf, awaited) = (&self.copies.keeper.shelf, &mut self.copies.keeper.awaited);
         awaited.get_mut(&item).is_some_and(|misses| {
             *misses = misses.saturating_add(1);
             *misses > self.config.misses_max || *misses > SHARED_MISSES_MAX && shelf.is_shared(item)
@@ -212,6 +206,11 @@ impl Bundles {
         }
     }
 
+    /// Its server's cutoff holds reads back.
+    pub fn note_full(&mut self, now: Time) {
+        self.copies.note_full(now);
+    }
+
     /// The process that it belongs to.
     pub fn process(&self) -> Process {
         self.peers.me()
@@ -223,9 +222,24 @@ impl Bundles {
         self.peers.hear(server);
     }
 
+    /// Has the next advance begin the round of greetings that is due by `horizon`.
+    pub fn hasten_round(&mut self, horizon: Time) {
+        self.peers.hasten_round(horizon);
+    }
+
     /// What to add to the answer to that peer's check.
     pub fn voucher(&self, peer: ServerId) -> Voucher {
         Voucher { process: self.peers.me().id, fenced: self.peers.fenced(peer) }
+    }
+
+    /// The same for a router that takes this server for a witness.
+    pub fn vouchers(&self) -> Option<Vouchers> {
+        self.peers.vouchers()
+    }
+
+    /// The processes whose word it takes, each with the revision since which it has been named.
+    pub fn named_peers(&self) -> [Option<(RouterId, u32)>; 2] {
+        self.peers.named_processes()
     }
 
     /// Ends the sessions that a peer has fenced. Returns the revision since which that has been named, if it is.
@@ -255,8 +269,11 @@ impl Bundles {
                 self.outbox.extend(misdirected.map(|message| (None, message)));
                 let was_fenced = self.peers.fenced(holder) >= through;
                 // A new fence is reported to all owners.
-                if self.peers.handle_ask(now, holder, through, is_sure) && was_fenced {
-                    let finding = Finding::Fenced { by: me.id, through };
+                let finding = match self.peers.handle_ask(now, holder, through, is_sure) {
+                    true => was_fenced.then_some(Finding::Fenced { by: me.id, through }),
+                    false => Some(Finding::Watched),
+                };
+                if let Some(finding) = finding {
                     let report = FenceMessage::Report { owner, holder, finding };
                     self.peers.messages.push_back((from, report));
                 }
@@ -304,8 +321,10 @@ impl Bundles {
         if is_round || revision != self.copies.revision() {
             self.outbox.extend(self.copies.rename(revision).into_iter().map(|it| (None, it)));
         }
+        let seat = seats.iter().position(|&it| it == self.peers.me().server).unwrap_or(0);
+        self.advance_giving(now, seats);
+        self.advance_taking(now, cell, seat);
         for (holder, finding) in std::mem::take(&mut self.peers.findings) {
-            let seat = seats.iter().position(|&it| it == self.peers.me().server).unwrap_or(0);
             for (owner, _) in map.live_cells().filter(|it| it.0 != cell) {
                 let report = FenceMessage::Report { owner, holder, finding };
                 let to = self.leaders.guess(map, owner, seat);
@@ -318,18 +337,17 @@ impl Bundles {
         if self.copies.due() <= now {
             self.outbox.extend(self.copies.take_messages(now).into_iter().map(|it| (None, it)));
         }
-        self.send_wishes();
+        self.send_wishes(now);
     }
 
     /// Asks the owners for the copies that its bundles' twins lack.
-    fn send_wishes(&mut self) {
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+    fn send_wishes(&mut self, now: Time) {
         for wish in self.copies.keeper.shelf.take_wishes() {
             if let Some(owner) = self.held.read().owner_of(wish.hash) {
-                by_owner.entry(owner).or_default().push(wish);
+                self.wishing.add(owner, wish);
             }
         }
-        for (cell, wishes) in by_owner {
+        for (cell, wishes) in self.wishing.take(now) {
             probe::hit("bundles: a holder wished for a twin");
             let (session, body) = (self.copies.session(), HolderSays::Wish(wishes));
             self.outbox.push_back((None, ToGrantor::new(cell, session, body)));
@@ -351,6 +369,16 @@ impl Bundles {
         self.peers.messages.pop_front()
     }
 
+    /// The same, for bundles that change hands.
+    pub fn poll_gift(&mut self) -> Option<(ServerId, GiftMessage)> {
+        self.gift_messages.pop_front()
+    }
+
+    /// Whether there are signs or wishes for the next advance.
+    pub fn have_reads_left_news(&self) -> bool {
+        self.copies.keeper.shelf.has_news()
+    }
+
     /// What routers are to hear.
     pub fn take_signs(&mut self) -> Vec<Sign> {
         self.copies.keeper.shelf.take_news()
@@ -363,8 +391,14 @@ impl Bundles {
 
     /// When [`Self::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
-        if self.outbox.is_empty() {
-            self.copies.due().min(self.peers.poll_timeout())
+        if self.outbox.is_empty() && self.gift_messages.is_empty() {
+            let taking = self.taking.as_ref().map_or(Time::NEVER, Taking::poll_timeout);
+            self.copies
+                .due()
+                .min(self.peers.poll_timeout())
+                .min(self.giving.poll_timeout())
+                .min(self.wishing.poll_timeout())
+                .min(taking)
         } else {
             Time::ZERO
         }

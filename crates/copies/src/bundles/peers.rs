@@ -13,12 +13,13 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::vouching::{FenceMessage, Finding, Naming, Process};
+use huddle_wire::word::Vouchers;
 use huddle_wire::{RouterId, ServerId};
 
-/// It greets its peers this often. Guessed: a small part of an idle server's messages.
-const ROUND: Duration = Duration::from_millis(333);
+/// It greets its peers in every second round. Derived: a little over a quiet leader's pings, which take the rounds along.
+const ROUND: Duration = Duration::from_millis(215);
 /// A peer is no longer named after so many silent rounds. Guessed: no pause that a busy machine has.
-const SILENT_ROUNDS_MAX: u32 = 3;
+const SILENT_ROUNDS_MAX: u32 = 5;
 /// A peer that an owner doubts is greeted once in a tick, and fenced after so many. Derived: with the owner's wait, a
 /// write takes about 0.25 s.
 const TICK: Duration = Duration::from_millis(50);
@@ -32,6 +33,8 @@ pub(super) struct Peers {
     /// For each server, the highest number of a session that is fenced. It covers all of that server's processes.
     fenced: BTreeMap<ServerId, u32>,
     round_at: Time,
+    /// Whether the last round had greetings.
+    has_greeted: bool,
     tick_at: Time,
     pub messages: VecDeque<(ServerId, FenceMessage)>,
     /// What all owners are to hear, of which holder.
@@ -54,7 +57,8 @@ struct Peer {
 impl Peers {
     pub fn new(me: Process) -> Self {
         let (peers, revision, fenced, round_at, messages, findings) = Default::default();
-        Self { me, peers, revision, fenced, round_at, tick_at: Time::NEVER, messages, findings }
+        let (has_greeted, tick_at) = (false, Time::NEVER);
+        Self { me, peers, revision, fenced, round_at, has_greeted, tick_at, messages, findings }
     }
 
     pub fn me(&self) -> Process {
@@ -71,6 +75,22 @@ impl Peers {
         let mut named = self.peers.iter().filter_map(|it| it.named);
         let since = named.find(|it| it.0.id == process).map(|it| it.1);
         since.or(planted::is_on(Bug::CountUnnamedPeer).then_some(0))
+    }
+
+    /// The peers that it hears.
+    pub fn named(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.iter().filter(|it| it.named.is_some()).map(|it| it.server)
+    }
+
+    /// The processes that it names, each with the revision since which it has.
+    pub fn named_processes(&self) -> [Option<(RouterId, u32)>; 2] {
+        [0, 1].map(|at| self.peers.get(at)?.named.map(|(process, since)| (process.id, since)))
+    }
+
+    pub fn vouchers(&self) -> Option<Vouchers> {
+        let [first, second] = &self.peers[..] else { return None };
+        let fenced = [first, second].map(|it| (it.server, self.fenced(it.server)));
+        Some(Vouchers { process: self.me.id, fenced })
     }
 
     pub fn fenced(&self, server: ServerId) -> u32 {
@@ -150,7 +170,13 @@ impl Peers {
         self.peers.iter_mut().for_each(|it| _ = it.greeting.get_or_insert(false));
     }
 
-    /// Says whether a round has begun. This server may have copies if it `holds`.
+    pub fn hasten_round(&mut self, horizon: Time) {
+        if self.round_at <= horizon {
+            self.round_at = Time::ZERO;
+        }
+    }
+
+    /// Says whether a round with greetings has begun. This server may have copies if it `holds`.
     pub fn advance(&mut self, now: Time, holds: bool) -> bool {
         let is_round = now >= self.round_at;
         if is_round {
@@ -167,11 +193,11 @@ impl Peers {
                 self.messages.push_back((peer.server, present));
             }
         }
-        is_round
+        is_round && self.has_greeted
     }
 
     fn begin_round(&mut self, now: Time) {
-        self.round_at = now + ROUND;
+        (self.round_at, self.has_greeted) = (now + ROUND, !self.has_greeted);
         for peer in &mut self.peers {
             if peer.silent_rounds >= SILENT_ROUNDS_MAX && peer.named.take().is_some() {
                 probe::hit("bundles: a silent peer was no longer named");
@@ -179,7 +205,7 @@ impl Peers {
                 self.findings.extend(peer.holds.then_some((peer.server, Finding::Missing)));
             }
             peer.silent_rounds = peer.silent_rounds.saturating_add(1);
-            peer.greeting.get_or_insert(false);
+            peer.greeting = peer.greeting.or(self.has_greeted.then_some(false));
         }
     }
 

@@ -4,17 +4,8 @@ use std::collections::VecDeque;
 
 use huddle_wire::copies::{Fence, GrantorSays, Place, Session, ToHolder};
 use huddle_wire::vouching::{FenceMessage, Naming};
-use huddle_wire::{CellId, ConnectionId, ServerId};
+use huddle_wire::{CellId, ServerId};
 use serde::{Deserialize, Serialize};
-
-/// Where a holder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Address {
-    /// A router, which must call each new leader.
-    Router(ConnectionId),
-    /// A server, which any leader can call.
-    Server(ServerId),
-}
 
 /// A session on a roster. This is a disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +13,7 @@ pub struct Member {
     /// The session.
     #[serde(with = "stored")]
     pub session: Session,
-    /// None for a router.
+    /// None for a router, which only formats up to 9 let hold copies.
     pub server: Option<ServerId>,
     /// That of the map under which it joined. No cell of a later one answers its readers.
     pub history: u32,
@@ -31,7 +22,7 @@ pub struct Member {
 /// A log entry. This is a disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RosterChange {
-    /// Takes the place of any other session of that holder. Only logs of formats 8 and 9 have a server's.
+    /// Takes the place of any other session of that holder. Only logs of formats up to 9 hold this.
     Join(Member),
     /// The session holds nothing.
     Leave(#[serde(with = "stored")] Session),
@@ -73,7 +64,7 @@ impl RosterChange {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// To a holder.
-    Tell(Address, ToHolder),
+    Tell(ServerId, ToHolder),
     /// To a holder's server, or to one of its peers.
     Ask(ServerId, FenceMessage),
     /// Other cells are to hear that this one has given up on a session, of which no peer will tell them.
@@ -94,7 +85,13 @@ impl Outbox {
         self.last
     }
 
-    pub fn tell(&mut self, to: Option<Address>, session: Session, place: Place, body: GrantorSays) {
+    pub fn tell(
+        &mut self,
+        to: Option<ServerId>,
+        session: Session,
+        place: Place,
+        body: GrantorSays,
+    ) {
         let message = ToHolder { cell: self.cell, session, place, body };
         self.actions.extend(to.map(|to| Action::Tell(to, message)));
     }

@@ -1,7 +1,6 @@
 //! Giving up on a silent holder.
 //!
-//! A router's session is ended by this cell's log alone, since a router asks the owners of its own copies. A server's is
-//! ended only once it can lend to nobody:
+//! Its session is ended only once it can lend to nobody:
 //!
 //! - each peer that it has named has fenced it, or has ended; or
 //! - its own process has ended; or
@@ -21,14 +20,16 @@ use super::actions::{Action, Outbox};
 use super::link::{Link, Question, Stage};
 use super::patience::Silence;
 use super::{Grantor, TICK};
-use crate::Fences;
 
-/// A question is repeated ever more seldom, and in the end once in this many ticks. Guessed.
+/// A question is repeated after the first of these, then ever more seldom, and in the end once in the second. Guessed.
+const FIRST_REPEAT_TICKS: u32 = 3;
 const REPEAT_TICKS_MAX: u32 = 40;
 /// While a holder is late, its peers are asked about it once in this many ticks. Derived: longer than they take.
 const DOUBT_REPEAT_TICKS: u32 = 8;
 /// A session is banned if some peer hasn't fenced it after this many. Derived: the write must take under 0.5 s.
 const BAN_TICKS: u32 = 4;
+/// More holders than this, whose peers are silent too, aren't taken for dead together. Guessed: twenty cells.
+const DEAD_AT_ONCE_MAX: usize = 60;
 /// Each session is asked for its list this often, which also finds the dead. Guessed.
 const LIST_INTERVAL: Duration = Duration::from_secs(120);
 /// A long list is asked for less often, by this much for each copy. Derived: a leader with 400 such holders then
@@ -46,6 +47,8 @@ pub(super) struct Fencing {
     sure_ticks: Option<u32>,
     /// Those of the named peers that no longer speak for it.
     fenced_by: Vec<RouterId>,
+    /// Whether a peer has answered since it was first late.
+    is_watched: bool,
     /// Whether other cells have heard that it is being ended.
     is_known: bool,
 }
@@ -79,12 +82,19 @@ impl Fencing {
 }
 
 fn is_repeat_due(ticks: u32) -> bool {
-    matches!(ticks, 3 | 5 | 10 | 20) || ticks.is_multiple_of(REPEAT_TICKS_MAX)
+    matches!(ticks, FIRST_REPEAT_TICKS | 5 | 10 | 20) || ticks.is_multiple_of(REPEAT_TICKS_MAX)
+}
+
+impl Link {
+    /// Whether the holder is late, and no peer has answered for it either.
+    fn has_silent_cell(&self) -> bool {
+        !self.fencing.is_watched && self.silence() >= Some(Silence::Short)
+    }
 }
 
 impl Grantor {
-    /// Repeats what is unanswered, and gives up on silent sessions. `fences` are those that the cell has applied.
-    pub fn advance(&mut self, now: Time, fences: &Fences) {
+    /// Repeats what is unanswered, and gives up on silent sessions. This leader may hear its followers late.
+    pub fn advance(&mut self, now: Time, hears_promptly: bool) {
         if now < self.tick_at {
             return;
         }
@@ -93,19 +103,22 @@ impl Grantor {
             self.busy.extend(self.links.keys());
         }
         self.lateness.review(now, self.links.len());
+        // A leader behind a queue would take every holder's cell for dead.
+        let doubted = self.busy.iter().map(|it| &self.links[it]);
+        let unwatched = doubted.filter(|it| !it.fencing.is_watched && it.silence().is_some());
+        let is_in_queue = !hears_promptly || self.patience.has_late_answers(now);
+        let trusts_silence = unwatched.count() <= DEAD_AT_ONCE_MAX
+            && (!is_in_queue || planted::is_on(Bug::TrustSilenceBehindQueue));
         for holder in std::mem::take(&mut self.busy) {
-            self.tick_link(now, holder, fences);
+            self.tick_link(now, holder, trusts_silence);
         }
-        self.breadth.tick(now);
         self.repeat_invitations();
         if self.records.needs_sweep() {
             self.records.sweep_some();
         }
         self.has_changes = !self.busy.is_empty();
-        let has_work = self.has_changes
-            || self.breadth.is_busy()
-            || !self.invitations.is_empty()
-            || self.records.needs_sweep();
+        let has_work =
+            self.has_changes || !self.invitations.is_empty() || self.records.needs_sweep();
         self.tick_at = match (has_work, self.links.len()) {
             (true, _) => now + TICK,
             (false, 0) => Time::NEVER,
@@ -113,26 +126,25 @@ impl Grantor {
         };
     }
 
-    fn tick_link(&mut self, now: Time, holder: RouterId, fences: &Fences) {
+    fn tick_link(&mut self, now: Time, holder: RouterId, trusts_silence: bool) {
         let link = self.links.get_mut(&holder).expect("only links are busy");
-        link.repeat(&mut self.outbox, |question: &mut Question| {
+        link.repeat(&mut self.outbox, |question: &mut Question, is_inner| {
             question.ticks += 1;
-            is_repeat_due(question.ticks)
+            // A holder that is only slow has them all, and would be slower for repeats. An answer to the last shows a loss.
+            let is_lost =
+                question.ticks >= FIRST_REPEAT_TICKS && std::mem::take(&mut question.is_overtaken);
+            is_lost || is_repeat_due(question.ticks) && !is_inner
         });
         if is_list_due(now, link) {
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
         }
         let is_barred = self.lateness.is_barred(now, holder);
-        let silence = link.silence().max(is_barred.then_some(Silence::Short));
-        match link.naming {
-            _ if link.stage != Stage::Member => {}
-            None if fences.covering(link.session.fence()).is_some() => link.enter(Stage::Ending),
-            None if silence.is_some_and(|it| self.patience.routers.admit(now, holder, it)) => {
-                link.enter(Stage::Ending);
-                self.outbox.actions.push_back(Action::TellAllCells(link.session));
-            }
-            None => {}
-            Some(naming) => self.pursue_fence(now, (holder, naming), silence),
+        let is_gone = trusts_silence && link.has_silent_cell();
+        let silence = (link.silence().max(is_barred.then_some(Silence::Short)))
+            .max(is_gone.then_some(Silence::Long));
+        link.fencing.is_watched &= silence.is_some();
+        if let (Stage::Member, Some(naming)) = (&link.stage, link.naming) {
+            self.pursue_fence(now, (holder, naming), silence);
         }
         let link = &self.links[&holder];
         let is_pursued = silence.is_some() || link.fencing.sure_ticks.is_some();
@@ -150,7 +162,7 @@ impl Grantor {
         fencing.sure_ticks = match fencing.sure_ticks {
             Some(ticks) => Some(ticks.saturating_add(1)),
             None => silence
-                .filter(|&it| self.patience.servers.admit_in_turn(now, naming.holder.server, it))
+                .filter(|&it| self.patience.admit_in_turn(now, naming.holder.server, it))
                 .map(|_| 0),
         };
         let is_due = match fencing.sure_ticks {
@@ -170,15 +182,10 @@ impl Grantor {
         }
     }
 
-    pub(super) fn review_soon(&mut self, now: Time) {
-        self.review_at = now;
-        self.tick_soon(now);
-    }
-
     /// Takes what a server has said of the holders at `server`.
     pub fn handle_finding(&mut self, now: Time, server: ServerId, finding: Finding) {
-        if finding != Finding::Missing {
-            self.patience.servers.count(now, server);
+        if matches!(finding, Finding::Fenced { .. }) {
+            self.patience.count(now, server);
         }
         for (&holder, link) in &mut self.links {
             let Some(naming) = link.naming.filter(|it| it.holder.server == server) else {
@@ -186,6 +193,7 @@ impl Grantor {
             };
             let is_named = |id| id == holder || naming.peers.iter().flatten().any(|it| it.id == id);
             match finding {
+                Finding::Watched => link.fencing.is_watched = true,
                 Finding::Missing => link.ask_for_list(now, &mut self.records, &mut self.outbox),
                 Finding::Fenced { by, through }
                     if link.session.number <= through && is_named(by) =>
@@ -214,10 +222,7 @@ impl Grantor {
     pub fn handle_given_up(&mut self, now: Time, session: Session) {
         let is_it = |link: &&mut Link| link.session == session && link.stage == Stage::Member;
         if let Some(link) = self.links.get_mut(&session.holder).filter(is_it) {
-            match link.naming {
-                Some(_) => link.fencing.follow_others(),
-                None => link.enter(Stage::Ending),
-            }
+            link.fencing.follow_others();
             self.busy.insert(session.holder);
             self.has_changes = true;
             self.tick_soon(now);

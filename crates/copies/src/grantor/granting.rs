@@ -32,25 +32,16 @@ impl Grantor {
         askers.into_iter().for_each(|asker| self.wishes.add(item, &key, asker));
     }
 
-    /// How many more servers may hold the item.
-    fn places_for_servers(&self, item: KeyHash) -> usize {
-        self.breadth.holders_max(item).map_or(usize::MAX, |most| {
-            let holders = self.records.holders(item);
-            most.saturating_sub(holders.filter_map(|holder| self.links[&holder].server()).count())
-        })
-    }
-
-    /// Answers a wish with the copy, if there can be one. Says how many routers got a copy.
-    /// A server also gets the `changes_after` the version that it had.
+    /// Answers a wish with the copy, if there can be one. The holder also gets
+    /// the `changes_after` the version that it had.
     pub fn grant(
         &mut self,
         now: Time,
         wish: Wish,
         found: Option<Granted>,
         changes_after: impl Fn(Option<u64>) -> Vec<Change>,
-    ) -> usize {
-        let (Wish { item, key, askers }, mut routers) = (wish, 0);
-        let mut places = self.places_for_servers(item);
+    ) {
+        let Wish { item, key, askers } = wish;
         for (session, occasion) in askers {
             let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
             else {
@@ -63,7 +54,6 @@ impl Grantor {
                 }
                 Stage::Joining | Stage::Member => {
                     self.records.count(link.tag) < COPIES_PER_SESSION_MAX
-                        && (places > 0 || link.server().is_none())
                 }
                 Stage::Leaving | Stage::Ending => false,
             };
@@ -80,12 +70,10 @@ impl Grantor {
                     Occasion::Asked { version, revoked } => (version, revoked.or(version)),
                     Occasion::Bought(_) => (None, None),
                 };
-                let changes = link.server().map(|_| changes_after(had)).unwrap_or_default();
+                let changes = changes_after(had);
                 let stored = copy.stored.filter(|_| version != Some(copy.age.changed));
                 Granted { stored, changes, revision: link.revision(), ..copy }
             });
-            routers += usize::from(copy.is_some() && link.server().is_none());
-            places -= usize::from(copy.is_some() && link.server().is_some());
             let body = match (occasion, copy) {
                 (Occasion::Asked { .. }, copy) => GrantorSays::Grant(key.clone(), copy),
                 (Occasion::Bought(terms), Some(copy)) => {
@@ -94,13 +82,12 @@ impl Grantor {
                 (Occasion::Bought(_), None) => continue,
             };
             let place = self.outbox.next_place();
-            self.outbox.tell(link.address, session, place, body);
+            self.outbox.tell(link.server, session, place, body);
             if link.has_outgrown_list(&self.records) {
                 link.ask_for_list(now, &mut self.records, &mut self.outbox);
                 self.busy.insert(session.holder);
                 self.tick_soon(now);
             }
         }
-        routers
     }
 }

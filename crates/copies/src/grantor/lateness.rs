@@ -10,7 +10,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_wire::RouterId;
 
-/// A confirmation is late after this long. Guessed: far more than a busy gateway needs.
+/// A confirmation is late after this long. Guessed: far more than a busy server needs.
 const LATE_AFTER: Duration = Duration::from_millis(150);
 /// Late confirmations belong to one pause if they end this close together. Derived: longer than a fence takes.
 const ONE_PAUSE: Duration = Duration::from_millis(600);
@@ -36,11 +36,11 @@ struct Pauses {
 
 impl Lateness {
     /// A revocation has ended after `waited`.
-    pub fn note(&mut self, now: Time, router: RouterId, waited: Duration) {
+    pub fn note(&mut self, now: Time, holder: RouterId, waited: Duration) {
         if waited < LATE_AFTER {
             return;
         }
-        let pauses = self.pauses.entry(router).or_insert(Pauses { count: 1, last_at: now });
+        let pauses = self.pauses.entry(holder).or_insert(Pauses { count: 1, last_at: now });
         if now - pauses.last_at >= MEMORY {
             *pauses = Pauses { count: 1, last_at: now };
         } else if now - pauses.last_at >= ONE_PAUSE {
@@ -55,9 +55,9 @@ impl Lateness {
         self.are_most_late = often_late.count() > FEW_HOLDERS.max(holders / 2);
     }
 
-    pub fn is_barred(&self, now: Time, router: RouterId) -> bool {
+    pub fn is_barred(&self, now: Time, holder: RouterId) -> bool {
         let is_often_late = |it: &Pauses| it.count >= PAUSES_MAX && now - it.last_at < MEMORY;
-        !self.are_most_late && self.pauses.get(&router).is_some_and(is_often_late)
+        !self.are_most_late && self.pauses.get(&holder).is_some_and(is_often_late)
     }
 }
 
@@ -65,11 +65,11 @@ impl Lateness {
 mod tests {
     use super::*;
 
-    fn is_barred_beside(late_routers: u64) -> bool {
+    fn is_barred_beside(late_holders: u64) -> bool {
         let mut lateness = Lateness::default();
         let at = |pause| Time::ZERO + ONE_PAUSE * pause;
         for pause in 1..=PAUSES_MAX {
-            (0..late_routers).for_each(|id| lateness.note(at(pause), RouterId(id), LATE_AFTER));
+            (0..late_holders).for_each(|id| lateness.note(at(pause), RouterId(id), LATE_AFTER));
         }
         lateness.review(at(PAUSES_MAX), 20);
         lateness.is_barred(at(PAUSES_MAX), RouterId(0))

@@ -10,7 +10,7 @@ use huddle_wire::copies::{GrantorSays, ListPage, Place, Session};
 use huddle_wire::vouching::Naming;
 use huddle_wire::{KeyHash, ServerId};
 
-use super::actions::{Address, Outbox};
+use super::actions::Outbox;
 use super::counts::Counts;
 use super::fencing::Fencing;
 use super::records::{Records, Tag};
@@ -33,11 +33,11 @@ pub(super) enum Stage {
 #[derive(Debug)]
 pub(super) struct Link {
     pub session: Session,
-    /// None until a router has called, and once its connection has closed.
-    pub address: Option<Address>,
+    /// None for a router on the roster of an earlier release, and for a session that has closed.
+    pub server: Option<ServerId>,
     /// Whether its process has seemed to end since it last spoke. That may be wrong, so it only hastens a fence.
     pub seems_dead: bool,
-    /// The latest that has been heard, unless it is a router's. The log has it whenever the session is a member.
+    /// The latest that has been heard. The log has it whenever the session is a member.
     pub naming: Option<Naming>,
     pub fencing: Fencing,
     pub stage: Stage,
@@ -67,21 +67,23 @@ pub(super) struct Question {
     pub asked_at: Time,
     /// Ticks are counted, and not time, so that a leader that was paused blames nobody.
     pub ticks: u32,
+    /// Whether a later revocation has been answered since it was last sent.
+    pub is_overtaken: bool,
 }
 
 impl Question {
     fn new(now: Time, outbox: &mut Outbox) -> Self {
-        Self { place: outbox.next_place(), asked_at: now, ticks: 0 }
+        Self { place: outbox.next_place(), asked_at: now, ticks: 0, is_overtaken: false }
     }
 }
 
 impl Link {
     /// For a session that holds nothing.
     pub fn new(now: Time, session: Session, stage: Stage, tag: Tag) -> Self {
-        let (address, seems_dead, is_proposed, listing, revocations) = Default::default();
+        let (server, seems_dead, is_proposed, listing, revocations) = Default::default();
         Self {
             session,
-            address,
+            server,
             seems_dead,
             naming: None,
             fencing: Fencing::default(),
@@ -117,20 +119,13 @@ impl Link {
 
     /// Tells a server which naming the log has.
     pub fn confirm_naming(&self, outbox: &mut Outbox) {
-        if self.stage == Stage::Member && self.naming.is_some() {
+        if self.stage == Stage::Member {
             outbox.tell(
-                self.address,
+                self.server,
                 self.session,
                 outbox.last,
                 GrantorSays::Named(self.revision()),
             );
-        }
-    }
-
-    pub fn server(&self) -> Option<ServerId> {
-        match self.address? {
-            Address::Server(server) => Some(server),
-            Address::Router(_) => None,
         }
     }
 
@@ -151,7 +146,7 @@ impl Link {
         outbox: &mut Outbox,
     ) {
         let question = Question::new(now, outbox);
-        outbox.tell(self.address, self.session, question.place, GrantorSays::Revoke(items.clone()));
+        outbox.tell(self.server, self.session, question.place, GrantorSays::Revoke(items.clone()));
         if !planted::is_on(Bug::SkipRevocation) {
             revoking.add(&items);
             self.revocations.push_back((question, items));
@@ -173,7 +168,7 @@ impl Link {
     fn ask_for_page(&mut self, now: Time, (from, earlier): (KeyHash, Tag), outbox: &mut Outbox) {
         let question = Question::new(now, outbox);
         self.listing = Some(Listing { question, from, earlier });
-        outbox.tell(self.address, self.session, question.place, GrantorSays::List(from));
+        outbox.tell(self.server, self.session, question.place, GrantorSays::List(from));
     }
 
     /// The holder ignores any earlier grant that isn't in its list, but a later one may be on its way.
@@ -206,18 +201,19 @@ impl Link {
         true
     }
 
-    /// Sends the questions again that `is_due` picks.
-    pub fn repeat(&mut self, outbox: &mut Outbox, is_due: impl Fn(&mut Question) -> bool) {
-        for (question, items) in &mut self.revocations {
-            if is_due(question) {
+    /// Sends the questions again that `is_due` picks. That is told whether one stands between two other revocations.
+    pub fn repeat(&mut self, outbox: &mut Outbox, is_due: impl Fn(&mut Question, bool) -> bool) {
+        let inner = 1..self.revocations.len().saturating_sub(1);
+        for (at, (question, items)) in self.revocations.iter_mut().enumerate() {
+            if is_due(question, inner.contains(&at)) {
                 let body = GrantorSays::Revoke(items.clone());
-                outbox.tell(self.address, self.session, question.place, body);
+                outbox.tell(self.server, self.session, question.place, body);
             }
         }
         if let Some(Listing { question, from, .. }) = &mut self.listing
-            && is_due(question)
+            && is_due(question, false)
         {
-            outbox.tell(self.address, self.session, question.place, GrantorSays::List(*from));
+            outbox.tell(self.server, self.session, question.place, GrantorSays::List(*from));
         }
     }
 }

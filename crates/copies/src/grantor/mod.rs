@@ -2,13 +2,12 @@
 //!
 //! The roster and the fences are in the cell's log. All else is here, and lasts for one term. `link` has
 //! one session, `roster` its way onto the roster and off it, and `fencing` the end of a silent one. `records` has
-//! who holds what, `pushes` the copies that servers get unasked, and `breadth` the limit on an item's holders.
+//! who holds what, and `pushes` the copies that servers get unasked.
 //!
 //! The cell must keep two rules. It logs a change only once it has called [`Grantor::revoke`], and the items
 //! aren't [being revoked](Grantor::is_revoking). From that call until the change is applied, it grants none of them.
 
 mod actions;
-mod breadth;
 mod counts;
 mod fencing;
 mod granting;
@@ -28,13 +27,12 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock, probe};
 use huddle_wire::copies::{GrantorSays, HolderSays, Place, ToGrantor};
-use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
+use huddle_wire::limits::COPY_BYTES_MAX;
 use huddle_wire::vouching::Naming;
-use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
+use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
 
 use self::actions::Outbox;
-pub use self::actions::{Action, Address, Member, RosterChange};
-pub use self::breadth::Breadth;
+pub use self::actions::{Action, Member, RosterChange};
 pub use self::counts::Counts;
 use self::lateness::Lateness;
 use self::link::Link;
@@ -42,7 +40,7 @@ use self::patience::Patience;
 use self::pushes::Invitation;
 use self::records::Records;
 pub use self::wishes::Wish;
-use self::wishes::{Occasion, Wishes};
+use self::wishes::Wishes;
 use crate::Fences;
 use crate::holder::USE_REPORT_INTERVAL;
 
@@ -75,13 +73,16 @@ pub struct Grantor {
     records: Records,
     /// The items that holders have reported as read, until the cell takes them.
     used: Vec<KeyHash>,
+    /// The items that have been revoked, each with its known holders, likewise.
+    revoked: Vec<(KeyHash, u32)>,
     /// How many unanswered revocations name each item.
     revoking: Counts,
     wishes: Wishes,
     /// The holders whose sessions are being banned.
     banning: BTreeSet<RouterId>,
     patience: Patience,
-    breadth: Breadth,
+    /// Those that it has sent to known holders, until the cell takes the count.
+    revocations_sent: u32,
     lateness: Lateness,
     /// Whether there may be something to propose.
     has_changes: bool,
@@ -100,7 +101,7 @@ impl Grantor {
     ) -> Self {
         let (links, busy, unlisted, servers, invitations, records) = Default::default();
         let (revoking, wishes, banning, lateness, actions) = Default::default();
-        let (patience, breadth) = Default::default();
+        let patience = Patience::default();
         let mut grantor = Self {
             history,
             links,
@@ -110,11 +111,12 @@ impl Grantor {
             invitations,
             records,
             used: Vec::new(),
+            revoked: Vec::new(),
             revoking,
             wishes,
             banning,
             patience,
-            breadth,
+            revocations_sent: 0,
             lateness,
             has_changes: true,
             tick_at: now + TICK,
@@ -129,14 +131,14 @@ impl Grantor {
     pub fn handle_message(
         &mut self,
         now: Time,
-        from: Address,
+        from: ServerId,
         message: ToGrantor,
         fences: &Fences,
     ) {
-        let ToGrantor { session, naming, body, .. } = message;
-        if let (Address::Server(server), HolderSays::Hello) = (from, &body) {
+        let ToGrantor { session, naming: Some(naming), body, .. } = message else { return };
+        if body == HolderSays::Hello {
             // That holds for all its processes but the speaker, which is acquitted below.
-            self.handle_ended_process(server);
+            self.handle_ended_process(from);
         }
         if let Some(fence) = fences.covering(session.fence()) {
             self.outbox.tell(Some(from), session, self.outbox.last, GrantorSays::Ended(fence));
@@ -148,27 +150,22 @@ impl Grantor {
             return;
         };
         link.seems_dead = false;
-        self.has_changes |= naming.is_some_and(|it| link.rename(it));
-        if link.address.replace(from) != Some(from) {
-            link.repeat(&mut self.outbox, |_| true);
+        self.has_changes |= link.rename(naming);
+        if link.server.replace(from) != Some(from) {
+            link.repeat(&mut self.outbox, |_, _| true);
         }
         self.busy.insert(session.holder);
         match body {
             HolderSays::Hello => link.ask_for_list(now, &mut self.records, &mut self.outbox),
-            HolderSays::Fill(wanted) => {
-                let wanted = wanted.iter().take(REFILL_KEYS_MAX);
-                for it in wanted.filter(|it| keyspace::is_within_limit(&it.key)) {
-                    self.wishes.add(
-                        KeyHash::of(&it.key),
-                        &it.key,
-                        (session, Occasion::Asked { version: it.version, revoked: it.revoked }),
-                    );
-                }
-            }
-            HolderSays::Dropped(place) => {
+            HolderSays::Fill(wanted) => self.wishes.add_wanted(session, &wanted),
+            HolderSays::Dropped(place, wanted) => {
+                self.wishes.add_wanted(session, &wanted);
                 let at = link.revocations.iter().position(|it| it.0.place == place);
+                let earlier = link.revocations.range_mut(..at.unwrap_or(0));
+                earlier.for_each(|it| it.0.is_overtaken = true);
                 if let Some((question, items)) = at.and_then(|at| link.revocations.remove(at)) {
                     self.revoking.remove(&items);
+                    self.patience.note_answer(now, question.ticks);
                     self.lateness.note(now, session.holder, now - question.asked_at);
                 }
             }
@@ -178,9 +175,7 @@ impl Grantor {
                     self.dismiss_if_idle(session);
                 }
             }
-            HolderSays::Accept => {
-                link.server().into_iter().for_each(|server| self.accept(now, server, session))
-            }
+            HolderSays::Accept => self.accept(now, from, session),
             HolderSays::Rename => link.confirm_naming(&mut self.outbox),
             HolderSays::Closed => self.close(now, session),
             // It is for the ledger.
@@ -193,25 +188,14 @@ impl Grantor {
         self.tick_soon(now);
     }
 
-    /// A router's connection has closed. It is fenced unless it calls again.
-    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        let address = Some(Address::Router(connection));
-        for link in self.links.values_mut().filter(|link| link.address == address) {
-            (link.address, link.seems_dead) = (None, true);
-            link.ask_for_list(now, &mut self.records, &mut self.outbox);
-            self.busy.insert(link.session.holder);
-            self.tick_at = self.tick_at.min(now + TICK);
-        }
-    }
-
     /// The processes that have held that server's bundles seem to have ended.
     pub fn handle_ended_process(&mut self, server: ServerId) {
-        let links = self.links.values_mut().filter(|link| link.server() == Some(server));
+        let links = self.links.values_mut().filter(|link| link.server == Some(server));
         links.for_each(|link| link.seems_dead = true);
     }
 
-    /// Revokes every copy of the items, and tells `count` of each session that may have had any.
-    pub fn revoke(&mut self, now: Time, items: &[KeyHash], mut count: impl FnMut(Option<Address>)) {
+    /// Revokes every copy of the items, and says how many sessions may have had any.
+    pub fn revoke(&mut self, now: Time, items: &[KeyHash]) -> usize {
         let mut held = BTreeMap::<_, Vec<_>>::new();
         for &item in items {
             // An open revocation has gone to all of those. To ask them anew would keep a busy item's writes waiting.
@@ -219,25 +203,36 @@ impl Grantor {
             for holder in self.records.holders(item).chain(unlisted.copied()) {
                 held.entry(holder).or_default().push(item);
             }
-            self.records.remove(item);
+            let known = self.records.remove(item);
+            self.revoked.extend((known > 0).then_some((item, known)));
         }
-        let mut servers = 0;
+        let (sessions, mut servers) = (held.len(), 0);
         for (holder, mut items) in held {
             probe::hit("cell: a copy was revoked");
             items.dedup();
             let link = self.links.get_mut(&holder).expect("a link's records end with it");
             link.revoke(now, items, &mut self.revoking, &mut self.outbox);
-            count(link.address);
-            servers += usize::from(link.server().is_some() && link.listed.is_some());
+            servers += usize::from(link.listed.is_some());
             self.busy.insert(holder);
             self.tick_soon(now);
         }
-        self.breadth.count(now, items, servers);
+        self.revocations_sent = self.revocations_sent.saturating_add(servers as u32);
+        sessions
     }
 
     /// The revocations that it has sent to servers since the last call.
     pub fn take_revocations_sent(&mut self) -> u32 {
-        self.breadth.take_count()
+        std::mem::take(&mut self.revocations_sent)
+    }
+
+    /// The items whose known copies it has revoked since the last call, and how many of each. Call it in each turn.
+    pub fn take_revoked(&mut self) -> Vec<(KeyHash, u32)> {
+        std::mem::take(&mut self.revoked)
+    }
+
+    /// How many sessions have yet to send their lists, and so are sent every revocation.
+    pub fn unlisted(&self) -> usize {
+        self.unlisted.len()
     }
 
     /// Whether a revocation of any of the items is unanswered.
@@ -250,10 +245,10 @@ impl Grantor {
         std::mem::take(&mut self.revoking.has_shrunk)
     }
 
-    /// Those that may hold the item, and haven't been told to drop it. Some may have no address yet.
-    pub fn holders(&self, item: KeyHash) -> impl Iterator<Item = Option<Address>> {
+    /// The servers that may hold the item, and haven't been told to drop it.
+    pub fn holders(&self, item: KeyHash) -> BTreeSet<ServerId> {
         let holders = self.records.holders(item).chain(self.unlisted.iter().copied());
-        BTreeSet::from_iter(holders).into_iter().map(|holder| self.links[&holder].address)
+        holders.filter_map(|holder| self.links[&holder].server).collect()
     }
 
     /// Whether there are any.
@@ -285,7 +280,7 @@ impl Grantor {
         let limit = wall_time.plus(EXPIRES_SOON_MILLIS + EXPIRY_BATCH_MILLIS);
         let expiring = self.records.expiring().take_while(|&(expires_at, _)| expires_at < limit);
         let items = Vec::from_iter(expiring.take(EXPIRY_BATCH_ITEMS_MAX).map(|(_, item)| item));
-        self.revoke(now, &items, drop);
+        self.revoke(now, &items);
     }
 
     fn first_expiry(&self) -> UnixMillis {

@@ -2,20 +2,19 @@
 //!
 //! A fence costs every owner two log entries, and a server all its copies. That work makes other servers late, so
 //! fences for short silences would breed more. So a server that is late is first left to its peers, which fence it only
-//! if they hear nothing from it either. That tells the dead from the busy, however many there are.
+//! if they hear nothing from it either. That tells the dead from the busy, however many there are. If no peer
+//! answers the owner at all, the whole cell is taken for dead, unless the owner hears others late too.
 //!
 //! But the holder may be cut off from the owner alone. So the owner insists on a few fences soon, and on any after a
 //! second. It counts the fences that peers report to all cells, so the few are the whole cluster's.
-//!
-//! A router has no peers, and few copies. All that may have any are fenced soon.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::limits::COPYING_ROUTERS_MAX;
-use huddle_wire::{RouterId, ServerId};
+use huddle_wire::ServerId;
 
+use super::TICK;
 use super::link::Link;
 
 /// Derived: with the peers' own wait, a write takes about 0.25 s.
@@ -24,8 +23,7 @@ const DOUBT_TICKS: u32 = 4;
 const SHORT_TICKS: u32 = 8;
 /// Derived: with an election before it, a cut must stop writes for under 2 s.
 const LONG_TICKS: u32 = 36;
-/// The same for a list, for which nobody waits. Guessed: a new leader has read all lists by the first, and a router has
-/// found it by the second.
+/// The same for a list, for which nobody waits. Guessed: a new leader has read all lists by the first.
 const LIST_DOUBT_TICKS: u32 = 12;
 const LIST_LONG_TICKS: u32 = 120;
 /// A short silence is enough until there have been so many fences lately. Guessed: the processes of one machine.
@@ -44,30 +42,21 @@ pub(super) enum Silence {
     Long,
 }
 
-/// The latest fences that a leader has asked for or heard of.
 #[derive(Debug, Default)]
 pub(super) struct Patience {
-    pub servers: Fenced<ServerId, HASTY_FENCES_MAX>,
-    pub routers: Fenced<RouterId, { COPYING_ROUTERS_MAX as usize }>,
+    /// The holders of the latest fences that a leader has asked for or heard of, oldest first.
+    fences: VecDeque<(Time, ServerId)>,
+    /// Until then, more late answers may be on their way.
+    hears_late_until: Time,
 }
 
-/// Up to `MAX` holders, oldest first.
-#[derive(Debug)]
-pub(super) struct Fenced<Holder, const MAX: usize>(VecDeque<(Time, Holder)>);
-
-impl<Holder, const MAX: usize> Default for Fenced<Holder, MAX> {
-    fn default() -> Self {
-        Self(VecDeque::new())
-    }
-}
-
-impl<Holder: PartialEq, const MAX: usize> Fenced<Holder, MAX> {
+impl Patience {
     /// Whether the silence is enough to insist on a fence, which is then counted.
-    pub fn admit(&mut self, now: Time, holder: Holder, silence: Silence) -> bool {
-        while self.0.pop_front_if(|(at, _)| now - *at >= MEMORY).is_some() {}
+    fn admit(&mut self, now: Time, holder: ServerId, silence: Silence) -> bool {
+        while self.fences.pop_front_if(|(at, _)| now - *at >= MEMORY).is_some() {}
         match silence {
             Silence::Doubtful => return false,
-            Silence::Short if self.0.len() >= MAX => {
+            Silence::Short if self.fences.len() >= HASTY_FENCES_MAX => {
                 probe::hit("cell: a holder was given longer, after many fences");
                 return false;
             }
@@ -77,17 +66,28 @@ impl<Holder: PartialEq, const MAX: usize> Fenced<Holder, MAX> {
     }
 
     /// The same, but only one in a tick is hasty, so that other owners' fences are heard of in between.
-    pub fn admit_in_turn(&mut self, now: Time, holder: Holder, silence: Silence) -> bool {
-        let has_had_turn = self.0.back().is_some_and(|it| it.0 == now);
+    pub fn admit_in_turn(&mut self, now: Time, holder: ServerId, silence: Silence) -> bool {
+        let has_had_turn = self.fences.back().is_some_and(|it| it.0 == now);
         (silence == Silence::Long || !has_had_turn) && self.admit(now, holder, silence)
     }
 
-    pub fn count(&mut self, now: Time, holder: Holder) {
-        if !self.0.iter().any(|it| it.1 == holder) {
-            self.0.push_back((now, holder));
+    /// A holder has confirmed a revocation after so many ticks.
+    pub fn note_answer(&mut self, now: Time, ticks: u32) {
+        if ticks >= DOUBT_TICKS {
+            self.hears_late_until = now + TICK * SHORT_TICKS;
         }
-        if self.0.len() > MAX {
-            self.0.pop_front();
+    }
+
+    pub fn has_late_answers(&self, now: Time) -> bool {
+        now < self.hears_late_until
+    }
+
+    pub fn count(&mut self, now: Time, holder: ServerId) {
+        if !self.fences.iter().any(|it| it.1 == holder) {
+            self.fences.push_back((now, holder));
+        }
+        if self.fences.len() > HASTY_FENCES_MAX {
+            self.fences.pop_front();
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Copies that the ledger has bought for servers, which haven't asked for them.
 //!
 //! A push takes one message and no log entry. Only the first to a server waits: that server is *invited*, names its
-//! session, and joins the roster. A push that is lost only wastes its price.
+//! session, and joins the roster. A push that is lost only wastes its price. So does one
+//! for a holder that is late, which needs its time for revocations.
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
@@ -10,7 +11,7 @@ use huddle_wire::policy::Terms;
 use huddle_wire::{KeyHash, ServerId};
 
 use super::Grantor;
-use super::actions::{Address, Outbox};
+use super::actions::Outbox;
 use super::link::Stage;
 use super::wishes::{Occasion, Wish};
 
@@ -28,18 +29,16 @@ pub(super) struct Invitation {
 }
 
 fn invite(server: ServerId, outbox: &mut Outbox) {
-    outbox.tell(
-        Some(Address::Server(server)),
-        Session::default(),
-        outbox.last,
-        GrantorSays::Invite,
-    );
+    outbox.tell(Some(server), Session::default(), outbox.last, GrantorSays::Invite);
 }
 
 impl Grantor {
     /// Has a copy of the item sent to `server`, as soon as it can be granted.
     pub fn push(&mut self, now: Time, server: ServerId, key: &[u8], terms: Terms) {
         let link = self.servers.get(&server).map(|holder| &self.links[holder]);
+        if link.is_some_and(|it| it.silence().is_some()) && terms != Terms::ORDERED {
+            return probe::hit("cell: a holder that is late got no new copy");
+        }
         match link.map(|it| (it.session, &it.stage)) {
             Some((session, Stage::Joining | Stage::Member)) => {
                 self.wishes.add(KeyHash::of(key), key, (session, Occasion::Bought(terms)))

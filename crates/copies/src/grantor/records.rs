@@ -153,11 +153,15 @@ impl Records {
         self.all.range(records_of(item)).any(|(_, used_at)| used_at.age(now) <= span)
     }
 
-    pub fn remove(&mut self, item: KeyHash) {
+    /// Says how many copies it had.
+    pub fn remove(&mut self, item: KeyHash) -> u32 {
+        let mut copies = 0;
         for (record, _) in self.all.extract_if(records_of(item), |_, _| true) {
+            copies += u32::from(self.tags.holder(record.tag).is_some());
             self.tags.count_removal(record.tag);
         }
         self.forget_expiry(item);
+        copies
     }
 
     fn forget_expiry(&mut self, item: KeyHash) {

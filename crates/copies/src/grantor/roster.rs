@@ -10,7 +10,7 @@ use huddle_wire::copies::{GrantorSays, Session};
 use huddle_wire::vouching::Naming;
 
 use super::Grantor;
-use super::actions::{Address, Member, RosterChange};
+use super::actions::{Member, RosterChange};
 use super::link::{Link, Stage};
 
 /// The most sessions on a roster. Guessed: more than any cluster has holders.
@@ -21,14 +21,14 @@ impl Grantor {
     pub(super) fn inherit(&mut self, now: Time, (member, naming): (Member, Option<Naming>)) {
         let Member { session, server, history } = member;
         let is_former = history != self.history;
-        let stage = match (server, naming) {
+        let stage = match naming {
             _ if is_former => Stage::Leaving,
-            // It ran an earlier release, and all of those processes have been stopped.
-            (Some(_), None) => Stage::Ending,
-            _ => Stage::Member,
+            // It ran an earlier release, as a server or a router, and all of those processes have been stopped.
+            None => Stage::Ending,
+            Some(_) => Stage::Member,
         };
         let mut link = self.empty_link(now, session, stage);
-        (link.address, link.naming) = (server.map(Address::Server), naming);
+        (link.server, link.naming) = (server, naming);
         if !is_former && !planted::is_on(Bug::ForgetHolders) {
             link.listed = None;
             link.ask_for_list(now, &mut self.records, &mut self.outbox);
@@ -103,12 +103,12 @@ impl Grantor {
             let Some(link) = self.links.get_mut(holder).filter(|link| !link.is_proposed) else {
                 continue;
             };
-            let (session, server) = (link.session, link.server());
+            let (session, server) = (link.session, link.server);
             link.is_proposed = propose(match &link.stage {
                 Stage::Joining => {
                     let member = Member { session, server, history: self.history };
-                    link.naming
-                        .map_or(RosterChange::Join(member), |it| RosterChange::Name(member, it))
+                    let Some(naming) = link.naming else { continue };
+                    RosterChange::Name(member, naming)
                 }
                 Stage::Leaving => RosterChange::Leave(session),
                 Stage::Ending if planted::is_on(Bug::DismissWithoutFence) => {
@@ -123,10 +123,6 @@ impl Grantor {
 
     /// The cell has applied an entry.
     pub fn handle_applied(&mut self, now: Time, change: RosterChange) {
-        // It may end other sessions too.
-        if change.fence().is_some() {
-            self.review_soon(now);
-        }
         let session = match change {
             RosterChange::Fence(_) => return,
             RosterChange::Join(Member { session, .. })
@@ -139,9 +135,6 @@ impl Grantor {
             return;
         };
         match (change, &link.stage) {
-            (RosterChange::Join(_), Stage::Joining) if link.naming.is_none() => {
-                link.enter(Stage::Member)
-            }
             (RosterChange::Name(_, naming), Stage::Joining) if link.naming == Some(naming) => {
                 link.enter(Stage::Member);
                 link.confirm_naming(&mut self.outbox);
@@ -150,7 +143,7 @@ impl Grantor {
             (RosterChange::Expel(_), _) => {
                 probe::hit("cell: a session was fenced");
                 let body = GrantorSays::Ended(session.fence());
-                self.outbox.tell(link.address, session, self.outbox.last, body);
+                self.outbox.tell(link.server, session, self.outbox.last, body);
                 self.remove(now, session.holder);
             }
             _ => {}

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
-use huddle_wire::KeyHash;
-use huddle_wire::copies::Session;
+use huddle_wire::copies::{Session, Wanted};
+use huddle_wire::limits::REFILL_KEYS_MAX;
 use huddle_wire::policy::Terms;
+use huddle_wire::{KeyHash, keyspace};
 
 /// Further requests are dropped while this many wait. Derived: a batch of writes to a whole set of
 /// 250 items, which 64 routers hold.
@@ -53,6 +54,15 @@ impl Wishes {
 
     pub fn has_any_of(&self, session: Session) -> bool {
         self.all.iter().flat_map(|wish| &wish.askers).any(|asker| asker.0 == session)
+    }
+
+    pub fn add_wanted(&mut self, session: Session, wanted: &[Wanted]) {
+        for Wanted { key, version, revoked } in wanted.iter().take(REFILL_KEYS_MAX) {
+            let occasion = Occasion::Asked { version: *version, revoked: *revoked };
+            if keyspace::is_within_limit(key) {
+                self.add(KeyHash::of(key), key, (session, occasion));
+            }
+        }
     }
 
     pub fn add(&mut self, item: KeyHash, key: &[u8], asker: (Session, Occasion)) {

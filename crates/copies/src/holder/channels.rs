@@ -15,12 +15,16 @@ use huddle_wire::copies::{
 use huddle_wire::limits::REFILL_KEYS_MAX;
 use huddle_wire::{CellId, CellStage, KeyHash, Map};
 
-use super::{Copies, Copy, Keeper};
+use super::{Copies, Copy};
 
 /// A new session asks each cell for a page of its earlier copies this often. Guessed.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
 /// It then asks all cells together for this many at most. Derived: a fifth of a core.
 const RENEWED_AT_ONCE_MAX: usize = 1024;
+/// A server that is full asks for so many, this often. It may have been fenced for being slow, and would be again.
+/// Guessed: a twentieth of the time of a server at a tenth of its speed.
+const RENEWED_WHILE_FULL_MAX: usize = 32;
+const FULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Refills that have timed out are looked for no more often than this. Guessed.
 const TIMEOUTS_INTERVAL: Duration = Duration::from_millis(100);
 /// The copies in one page of a list. Derived: a page from each of 400 holders takes a new leader 0.1 s.
@@ -32,8 +36,6 @@ pub(super) struct Channel {
     answered: Place,
     /// The latest term in which it was granted anything.
     term: u64,
-    /// When a copy was last used or wanted. None once the cell has been told that it is idle.
-    pub useful_at: Option<Time>,
     pub items: BTreeSet<KeyHash>,
     /// Those of them that an earlier session had, and that are yet to be asked for again.
     to_renew: Vec<KeyHash>,
@@ -46,11 +48,11 @@ pub(super) struct Channel {
 #[derive(Clone, Copy)]
 pub(super) struct Refill {
     pub until: Time,
-    /// Whether it replaces a copy that a write has revoked. Otherwise it is the item's first.
+    /// Whether it replaces a copy that a write has revoked. Otherwise it renews one of an earlier session.
     pub follows_write: bool,
 }
 
-impl<K: Keeper> Copies<K> {
+impl Copies {
     /// Takes a cell's message, and returns the answers to its sender.
     pub fn handle_message(&mut self, now: Time, message: ToHolder) -> Vec<ToGrantor> {
         let ToHolder { cell, session, place, body } = message;
@@ -81,8 +83,7 @@ impl<K: Keeper> Copies<K> {
             }
             GrantorSays::Revoke(items) => {
                 self.note_answered(cell, place);
-                let refill = self.revoke(now, cell, &items);
-                [HolderSays::Dropped(place)].into_iter().chain(refill).collect()
+                vec![HolderSays::Dropped(place, self.revoke(now, cell, &items))]
             }
             GrantorSays::List(from) => {
                 self.note_answered(cell, place);
@@ -186,12 +187,6 @@ impl<K: Keeper> Copies<K> {
         ListPage { copies, next: items.next() }
     }
 
-    /// What to say to a new leader of `cell`, or on a new connection, if it may be on that cell's roster.
-    pub fn hello(&self, cell: CellId) -> Option<ToGrantor> {
-        let hello = ToGrantor::new(cell, self.session, HolderSays::Hello);
-        (self.channels.contains_key(&cell) && !self.is_closed).then_some(hello)
-    }
-
     /// Stops using copies for good, so that no write need wait for a fence. Returns what to tell cells' leaders.
     pub fn close(&mut self, now: Time) -> Vec<ToGrantor> {
         if std::mem::replace(&mut self.is_closed, true) {
@@ -201,7 +196,6 @@ impl<K: Keeper> Copies<K> {
         if !planted::is_on(Bug::UseCopyAfterClosing) {
             self.open_session(now, Session { number: session.number.saturating_add(1), ..session });
         }
-        self.enabled = false;
         let closed = |&cell| ToGrantor::new(cell, session, HolderSays::Closed);
         self.channels.keys().map(closed).collect()
     }
@@ -240,12 +234,22 @@ impl<K: Keeper> Copies<K> {
             channel.to_fill.clear();
             self.due = now;
         }
-        self.wake_waiting_routers();
+    }
+
+    /// Its server's cutoff holds reads back, so renewals give way for a while.
+    pub fn note_full(&mut self, now: Time) {
+        self.full_until = now + FULL_INTERVAL;
     }
 
     /// What is to be sent to cells' leaders now. Call it when it is [due](Self::due).
     pub fn take_messages(&mut self, now: Time) -> Vec<ToGrantor> {
         let (mut messages, mut due, mut renewals) = (Vec::new(), Time::NEVER, RENEWED_AT_ONCE_MAX);
+        if now < self.full_until {
+            renewals = 0;
+            if now >= self.renewed_at + FULL_INTERVAL {
+                (renewals, self.renewed_at) = (RENEWED_WHILE_FULL_MAX, now);
+            }
+        }
         for cell in Vec::from_iter(self.channels.keys().copied().filter(|_| !self.is_closed)) {
             self.end_late_refills(now, cell);
             self.renew_some(now, cell, &mut renewals);
@@ -255,19 +259,10 @@ impl<K: Keeper> Copies<K> {
             } else if !channel.refilling.is_empty() {
                 due = due.min(now + TIMEOUTS_INTERVAL);
             }
-            let idle_at = |at: Time| K::IDLE_MAX.map_or(Time::NEVER, |span| at + span);
-            let is_idle = channel.useful_at.take_if(|at| now >= idle_at(*at)).is_some();
-            due = due.min(channel.useful_at.map_or(Time::NEVER, idle_at));
-            let body = match std::mem::take(&mut channel.to_fill) {
-                // The leader will ask for the list, and find it empty.
-                _ if is_idle => {
-                    self.flush(cell);
-                    HolderSays::Hello
-                }
-                wanted if wanted.is_empty() => continue,
-                wanted => HolderSays::Fill(wanted),
-            };
-            messages.push(ToGrantor::new(cell, self.session, body));
+            let wanted = std::mem::take(&mut channel.to_fill);
+            if !wanted.is_empty() {
+                messages.push(ToGrantor::new(cell, self.session, HolderSays::Fill(wanted)));
+            }
         }
         messages.extend(self.take_use_reports(now));
         self.due = due.min(self.uses.due());

@@ -1,7 +1,7 @@
 //! The copies themselves: all that a query needs to be answered from them.
 //!
-//! They have a readers-writer lock of their own, so that a gateway's threads read them side by side.
-//! Only [`Copies`](super::Copies) changes them, one item or one session at a time, and they are right
+//! They have a readers-writer lock of their own, so that a server's threads read them side by side.
+//! Only `Copies` changes them, one item or one session at a time, and they are right
 //! after each such step.
 
 use std::sync::atomic::AtomicU64;
@@ -16,6 +16,7 @@ use huddle_wire::commit::{Seen, Version};
 use huddle_wire::copies::Session;
 use huddle_wire::data::Answer;
 use huddle_wire::snapshot::Origin;
+use huddle_wire::stamps::{CHANGES_KEPT_FOR, Stamp};
 use huddle_wire::{CellId, KeyHash};
 
 /// A table that grows is moved whole, so there are several. Derived: with four million copies, one takes 5 ms.
@@ -23,7 +24,7 @@ const SHARDS: usize = 64;
 
 /// One copy.
 pub struct Copy {
-    pub(super) key: Bytes,
+    pub(crate) key: Bytes,
     /// The number of the session that it was granted to.
     pub(super) session: u32,
     /// How many the holder had taken before it. It wraps.
@@ -34,9 +35,31 @@ pub struct Copy {
     pub origin: Origin,
     /// When it expires.
     pub expires_at: UnixMillis,
+    /// When it took effect, if its grant said so, and when that came. Looking it up would cost each read a wait for memory.
+    pub(super) stamp: Option<(Stamp, Time)>,
 }
 
 impl Copy {
+    /// What a look has found, which belongs to no session and is never kept.
+    pub fn for_one_read(key: &[u8], version: &huddle_wire::looks::Version) -> Self {
+        let (key, stored) = (Bytes::copy_from_slice(key), version.stored.clone());
+        Self {
+            key,
+            session: 0,
+            place: 0,
+            stored,
+            origin: version.origin,
+            expires_at: version.expires_at,
+            stamp: None,
+        }
+    }
+
+    /// Its stamp, unless it is so old that queries have no use for that.
+    #[inline]
+    pub fn recent_stamp(&self, now: Time) -> Option<Stamp> {
+        self.stamp.filter(|it| now < it.1 + CHANGES_KEPT_FOR).map(|it| it.0)
+    }
+
     /// Whether it can stand in for its owner. Only the owner's leader knows the time by which the item expires.
     #[inline]
     pub fn can_answer(&self, asks: &[Ask]) -> bool {
@@ -105,12 +128,6 @@ impl Default for Awaited {
     }
 }
 
-impl Default for Held {
-    fn default() -> Self {
-        Self::new(Session::default())
-    }
-}
-
 impl Held {
     pub(super) fn new(session: Session) -> Self {
         let empty = SeededMap::<KeyHash, Copy>::default();
@@ -151,11 +168,11 @@ impl Held {
     }
 
     #[inline]
-    pub(super) fn of_any_session(&self, hash: KeyHash) -> Option<&Copy> {
+    pub(crate) fn of_any_session(&self, hash: KeyHash) -> Option<&Copy> {
         self.copies[hash.0 as usize % SHARDS].get(&hash)
     }
 
-    /// Whether the item's value seems to be on its way. Only then need a query ask [`Copies`](super::Copies).
+    /// Whether the item's value seems to be on its way. Only then may a read have to wait for it.
     #[inline]
     pub fn may_be_refilling(&self, now: Time, hash: KeyHash) -> bool {
         now.micros < self.awaited.slot(hash).load(Relaxed)

@@ -1,12 +1,11 @@
-//! What sibling threads rely on. One router's use of copies is tested in `tests/scenarios`.
+//! What a server's reading threads rely on, and messages that come out of order.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_placement::Workload;
-use huddle_wire::copies::{Granted, GrantorSays, HolderSays, Place, ToHolder, Wanted};
+use huddle_wire::copies::{Granted, GrantorSays, HolderSays, Place, ToGrantor, ToHolder, Wanted};
 use huddle_wire::snapshot::Age;
 
 use super::*;
@@ -33,13 +32,13 @@ fn grant(copies: &mut Copies, version: u64, has_value: bool) {
     };
     copies.fill(NOW, CELL, KeyHash::of(&KEY), &KEY);
     copies.take_messages(NOW);
-    tell(copies, 2 * version + 1, GrantorSays::Grant(KEY, Some(copy)));
+    tell(copies, 2 * version + 1, GrantorSays::Push(KEY, copy, Terms::default()));
 }
 
 /// It holds a copy of `KEY` at version 0.
 fn with_a_copy() -> Copies {
-    let mut copies = Copies::new(RouterId(1), 10);
-    copies.advised(CELL, KeyHash::of(&KEY));
+    let mut copies = Copies::new(RouterId(1));
+    copies.keeper.shelf.set_room(NOW, 1 << 20);
     grant(&mut copies, 0, true);
     copies
 }
@@ -74,6 +73,26 @@ fn no_thread_reads_a_copy_once_its_revocation_could_be_confirmed() {
 }
 
 #[test]
+fn a_grant_that_a_revocation_has_overtaken_is_ignored() {
+    let mut copies = with_a_copy();
+    tell(&mut copies, 2, GrantorSays::Revoke(vec![KeyHash::of(&KEY)]));
+    tell(&mut copies, 4, GrantorSays::Revoke(vec![KeyHash::of(b"other")]));
+    grant(&mut copies, 1, true);
+    assert_eq!(version(&copies.held()), None);
+    grant(&mut copies, 2, true);
+    assert_eq!(version(&copies.held()), Some(2));
+}
+
+#[test]
+fn a_revocation_drops_only_its_item_however_late_it_comes() {
+    let mut copies = with_a_copy();
+    tell(&mut copies, 5, GrantorSays::Revoke(vec![KeyHash::of(b"other")]));
+    assert_eq!(copies.len(), 1);
+    tell(&mut copies, 3, GrantorSays::Revoke(vec![KeyHash::of(&KEY)]));
+    assert_eq!(copies.len(), 0);
+}
+
+#[test]
 fn a_new_session_keeps_the_bytes_but_uses_them_only_once_their_version_is_granted_again() {
     for (granted, usable) in [(0, Some(0)), (1, None)] {
         let mut copies = with_a_copy();
@@ -90,17 +109,28 @@ fn a_new_session_keeps_the_bytes_but_uses_them_only_once_their_version_is_grante
 }
 
 #[test]
-fn reads_that_are_counted_late_still_pay_for_a_refill() {
-    let refills_after = |queries| {
-        let (mut copies, hash) = (with_a_copy(), KeyHash::of(&KEY));
-        let mut uncounted = Uncounted::default();
-        for _ in 0..queries {
-            uncounted.add_hit(hash, CELL);
-            uncounted.add_query([hash].into_iter());
+fn a_server_that_is_full_asks_for_a_fenced_sessions_copies_slowly() {
+    let [usual, full] = [false, true].map(|is_full| {
+        let mut copies = with_a_copy();
+        for number in 0..200 {
+            let (age, expires_at) = (Age::default(), UnixMillis::NEVER);
+            let copy =
+                Granted { stored: Some(KEY), age, expires_at, changes: Vec::new(), revision: 0 };
+            tell(
+                &mut copies,
+                2,
+                GrantorSays::Push(format!("{number}").into(), copy, Terms::default()),
+            );
         }
-        // The second time there is nothing left to count.
-        (0..2).for_each(|_| uncounted.count(NOW, Workload::default(), &mut copies));
-        tell(&mut copies, 2, GrantorSays::Revoke(vec![hash])).len() - 1
-    };
-    assert_eq!((refills_after(1), refills_after(2)), (0, 1));
+        let start = Time { micros: 1_000_000 };
+        copies.handle_fence(start, copies.session.fence());
+        if is_full {
+            copies.note_full(start);
+        }
+        let turns = (0..15).map(|turn| start + std::time::Duration::from_millis(10 * turn));
+        let wanted =
+            |it: ToGrantor| if let HolderSays::Fill(all) = it.body { all.len() } else { 0 };
+        turns.flat_map(|now| copies.take_messages(now)).map(wanted).sum::<usize>()
+    });
+    assert!(usual > 100 && (1..=32).contains(&full), "{usual}, {full}");
 }

@@ -12,7 +12,7 @@ use huddle_wire::copies::{HolderSays, ToGrantor};
 use huddle_wire::service::Victim;
 use huddle_wire::{KeyHash, Map};
 
-use super::{Copies, Keeper};
+use super::Copies;
 
 /// The time between a holder's reports. Derived: with 400 holders, they take under 1% of a leader's core.
 pub(crate) const USE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ impl Uses {
     }
 }
 
-impl<K: Keeper> Copies<K> {
+impl Copies {
     /// These copies have answered a read.
     #[inline]
     pub(crate) fn note_used(&mut self, now: Time, items: &[KeyHash]) {

@@ -7,9 +7,9 @@
 use futures_util::FutureExt;
 use huddle_client::{Error, Flush};
 use huddle_commands::Reply;
-use huddle_redis::Task;
 use huddle_redis::table::TaskKind;
 use huddle_redis::tasks::check_flush;
+use huddle_redis::{Right, Task};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
@@ -32,6 +32,40 @@ pub async fn run(
     if let Err(error) = check_flush(&task.words) {
         return Reply::Error(error).into();
     }
+    // It is logged before it can delete anything, since its gateway or its connection may not see its end.
+    log(task, setting, "a flush begins", None);
+    let done = flush(task, setting, socket, other_bytes).await;
+    match &done.reply {
+        Reply::Error(error) => log(task, setting, "a flush failed", Some(error)),
+        _ => log(task, setting, "a flush ended", None),
+    }
+    done
+}
+
+fn log(task: &Task, setting: &Setting<'_>, event: &str, error: Option<&huddle_commands::Error>) {
+    let settings = &task.settings;
+    let database = match task.kind {
+        TaskKind::FlushAll => "all".into(),
+        _ => task.database().number().to_string(),
+    };
+    let has_operator_password = settings.login.is_none() && settings.right == Right::Operator;
+    tracing::warn!(
+        %database,
+        user = settings.user(),
+        has_operator_password,
+        by = %setting.record.remote,
+        client_name = settings.name.as_ref().map(|it| display(it.escape_ascii())),
+        error = error.map(display),
+        "{event}"
+    );
+}
+
+async fn flush(
+    task: &Task,
+    setting: &Setting<'_>,
+    socket: &mut Socket<'_, impl AsyncRead + AsyncWrite + Unpin>,
+    other_bytes: usize,
+) -> Done {
     socket.set_probing(Probing::Quick);
     socket.watches_for_end = true;
     let prepared = prepare(task, setting, socket, other_bytes).await;

@@ -11,6 +11,7 @@ use std::task::Poll;
 
 use bytes::{Buf, Bytes};
 use huddle_base::Time;
+use huddle_client::Load;
 use huddle_commands::words::is;
 use huddle_net::clock;
 use huddle_redis::resp::{Command, Words};
@@ -37,6 +38,9 @@ const STRANGER_QUEUE_BYTES: usize = 1 << 10;
 const TURN_KEYS_ALL: usize = 8192;
 /// Each may still go on until it has this many. Guessed: usually one query.
 const TURN_KEYS_MIN: usize = 64;
+/// So many batches keep a full thread at work without reading ahead, which would only risk answers that come out of
+/// order, and take reads that could still be refused. Guessed.
+const FILLING_BATCHES_MIN: usize = 4;
 /// What one more read of a snapshot takes, parsed and running, beside its words. Derived: those of a `GET`.
 const RUN_KEY_BYTES: usize = 768;
 /// Derived: `GET` of a short key.
@@ -119,10 +123,18 @@ impl<S> Shell<'_, S> {
         }
         let gateway = &self.worker.gateway;
         let held_bytes = gateway.part_for_one_batch(QUEUE_BYTES_ALL).max(QUEUE_BYTES_USUAL);
-        let turn_keys = gateway.part_for_one_batch(TURN_KEYS_ALL).max(TURN_KEYS_MIN);
+        let read_keys = match gateway.part_for_one_batch(TURN_KEYS_ALL) {
+            _ if !self.connection.is_backlog() => usize::MAX,
+            keys if keys <= TURN_KEYS_ALL / FILLING_BATCHES_MIN
+                && self.worker.load(false) != Load::Light =>
+            {
+                TURN_KEYS_MIN
+            }
+            keys => keys.max(TURN_KEYS_MIN),
+        };
         Room {
             held_bytes: held_bytes.min(gateway.budget.read_ahead_bytes().max(QUEUE_BYTES_MIN)),
-            read_keys: if self.connection.is_backlog() { turn_keys } else { usize::MAX },
+            read_keys,
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Buf;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use huddle_base::Time;
-use huddle_client::{Client, CommitError, Contacts, Error, Rejected};
+use huddle_client::{Client, CommitError, Contact, Contacts, Error, Rejected};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::table::TaskKind;
@@ -94,17 +94,25 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             self.record.set_spared(self.connection.has_side_effects());
             let (_running, commands) = (gateway.begin_batch(), batch.commands);
             let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
-            let mut cost = Cost::default();
-            outcome = Some(self.carry_out(batch, &mut cost).await);
+            let (mut cost, mut contacts) = (Cost::default(), Vec::new());
+            outcome = Some(self.carry_out(batch, &mut cost, &mut contacts).await);
             let (took, is_link_full) = (began.elapsed(), self.socket.was_link_full());
-            self.socket.input.backlog.note_batch(|| self.worker.is_full(is_link_full));
+            self.socket.input.backlog.note_batch(took, || self.worker.load(is_link_full));
             if is_logged {
                 let words = self.connection.oldest_command();
                 let (client_address, settings) =
                     (self.record.remote, self.connection.session().settings());
-                gateway
-                    .slow_log
-                    .observe(Finished { took, commands, cost, client_address, settings }, words);
+                gateway.slow_log.observe(
+                    Finished {
+                        took,
+                        commands,
+                        cost,
+                        contacts: &contacts,
+                        client_address,
+                        settings,
+                    },
+                    words,
+                );
             }
         } else if !self.is_stranger {
             let other_bytes = self.command_bytes();
@@ -139,7 +147,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             .for_each(|it| self.worker.gateway.scripts.remember(it));
     }
 
-    async fn carry_out(&mut self, batch: Batch, cost: &mut Cost) -> Outcome {
+    async fn carry_out(
+        &mut self,
+        batch: Batch,
+        cost: &mut Cost,
+        asked: &mut Vec<Contact>,
+    ) -> Outcome {
         if !matches!(batch.work, Work::OwedJoin(_))
             && let Some(refusal) = self.refuse_unjudged(&batch.work)
         {
@@ -192,7 +205,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                     let contacts = Contacts::default();
                     let writing = write(worker, work, terms, &contacts);
                     let ended = socket.attend(writing, holding, other_bytes).await;
-                    self.connection.note_contacts(&contacts.take());
+                    *asked = contacts.take();
+                    self.connection.note_contacts(asked);
                     ended
                 }
             }

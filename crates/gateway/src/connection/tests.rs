@@ -45,6 +45,25 @@ async fn a_backlog_of_reads_is_parsed_a_turn_at_a_time_unless_they_must_be_one_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_full_thread_reads_ahead_only_for_a_few_connections() {
+    for (is_full, others, parsed) in [(true, 8, 1), (true, 1, 5), (false, 8, 5)] {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let others = others * worker.gateway.clients.len();
+        let _others = Vec::from_iter((0..others).map(|_| worker.gateway.begin_batch()));
+        let later = huddle_net::clock::now() + Duration::from_secs(600);
+        worker.gateway.fullness[0].is_full(later, Duration::ZERO, is_full);
+        let ((near, mut far), record) = (tokio::io::duplex(1 << 20), Record::without_socket());
+        let mut shell = Shell::new(near, &record, Login::from_now(), &worker);
+        let fetches = format!("HUDDLE.FETCH{}\r\n", " k".repeat(100)).repeat(5);
+        far.write_all(fetches.as_bytes()).await.unwrap();
+        shell.transfer().await.unwrap();
+        shell.connection.note_backlog();
+        shell.parse_ahead(shell.room());
+        assert_eq!(shell.connection.queued().commands, parsed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backlog_that_was_parsed_whole_is_still_refused_once_it_is_old() {
     for (age_s, is_refused) in [(0, false), (5, true)] {
         let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };

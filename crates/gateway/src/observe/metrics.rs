@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 26] = [
+const ROUTER_COUNTERS: [RouterMetric; 24] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -36,8 +36,6 @@ const ROUTER_COUNTERS: [RouterMetric; 26] = [
     ("queries_repeated", "Queries that asked again, to be a snapshot", |all| all.queries_repeated),
     ("queries_held", "Queries that made writes wait, to be a snapshot", |all| all.queries_held),
     ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
-    ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
-    ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
     ("bundle_visits", "Reads that a holder of bundles answered", |all| all.bundle_visits),
     ("bundle_hits", "Keys of which those holders had copies", |all| all.bundle_hits),
     ("bundle_misses", "Keys that those holders lacked", |all| all.bundle_misses),
@@ -45,8 +43,7 @@ const ROUTER_COUNTERS: [RouterMetric; 26] = [
     ("feed_signs", "Signs heard of, or withdrawn, through feeds", |all| all.feed_signs),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 8] = [
-    ("copies", "Cached copies held", |all| all.copies),
+const ROUTER_GAUGES: [RouterMetric; 7] = [
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("signs", "Signs held", |all| all.signs),
@@ -172,6 +169,11 @@ pub fn register_health(registry: &mut Registry, status: &Status) {
             "cells_at_risk",
             "Cells that lack a server, or have two in one domain",
             cells(Verdict::AtRisk),
+        ),
+        (
+            "cells_nearly_full",
+            "Cells beyond 80% of their capacity, or 95% if they evict",
+            status.cells.iter().filter(|cell| cell.nearly_full).count(),
         ),
         ("servers_down", "Servers that don't answer", servers(|it| !it.up)),
         (

@@ -9,6 +9,7 @@ use huddle_client::{CellId, ServerId};
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::rolling::{Mismatch, Program, Run};
 use huddle_wire::seating::Succession;
 use huddle_wire::usage::{MeasuredCosts, Visits};
 use huddle_wire::waits::Need;
@@ -57,7 +58,14 @@ pub struct Status {
     #[serde(default)]
     pub evidence_bytes: u64,
     pub map_version: u64,
+    /// The active one.
     pub format_version: u16,
+    /// What every program must speak. It is higher only while an upgrade is being finalized.
+    pub minimum_format_version: u16,
+    /// The servers to which a gateway or a tool is connected that lacks the servers' newest format.
+    pub old_callers_at: Vec<ServerId>,
+    /// The last time that the coordinator's leader saw a cell's replicas differ.
+    pub mismatch: Option<Mismatch>,
     /// During an upgrade, the servers that are down or still on the older release.
     pub upgrade_awaits: Vec<ServerId>,
     pub coordinator: Coordinator,
@@ -140,6 +148,8 @@ pub struct Server {
     pub address: String,
     pub peer_address: String,
     pub domain: String,
+    /// None unless the coordinator hears it.
+    pub program: Option<ServerProgram>,
     pub ready: bool,
     pub leads: bool,
     pub term: u64,
@@ -166,6 +176,23 @@ pub struct Server {
     pub waits: Vec<String>,
 }
 
+/// What a server runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerProgram {
+    pub release: String,
+    /// The newest that it speaks.
+    pub format_version: u16,
+    /// Differs after every start.
+    pub incarnation: String,
+    /// Whether it does all that it did before it was restarted.
+    pub ready: bool,
+}
+
+fn program_of(id: ServerId, cluster: &ClusterStatus) -> Option<&(Run, Program)> {
+    let programs = &cluster.overview.as_ref()?.programs;
+    programs.get(programs.binary_search_by_key(&id, |(run, _)| run.server).ok()?)
+}
+
 impl Status {
     pub fn new(cluster: ClusterStatus, counters: &huddle_client::Counters) -> Self {
         let ClusterStatus { map, moves, servers, overview, .. } = &cluster;
@@ -186,6 +213,17 @@ impl Status {
         let best = if map.losses.is_writing_off() { Verdict::Down } else { best };
         let holding =
             cells.iter().filter(|it| !map.cell(it.id).is_some_and(CellEntry::is_being_added));
+        let programs = overview.iter().flat_map(|it| &it.programs);
+        let next =
+            programs.clone().map(|it| it.1.newest()).max().filter(|&it| it > map.formats.active);
+        let has_old_caller =
+            programs.filter(|it| it.1.oldest_caller.is_some_and(|it| Some(it) < next));
+        let is_awaited = |&id: &ServerId| {
+            next.is_some_and(|next| match program_of(id, &cluster) {
+                Some((_, program)) => program.newest() < next,
+                None => map.seated().any(|it| it == id),
+            })
+        };
         Self {
             verdict: holding.map(Cell::verdict).fold(best, Verdict::max),
             moves: *moves,
@@ -210,8 +248,11 @@ impl Status {
             read_limit_setting: settings.read_limit.to_string(),
             evidence_bytes: settings.evidence_bytes,
             map_version: map.version,
-            format_version: map.format_version.0,
-            upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),
+            format_version: map.formats.active.0,
+            minimum_format_version: map.formats.minimum.0,
+            old_callers_at: has_old_caller.map(|(run, _)| run.server).collect(),
+            mismatch: overview.as_ref().and_then(|it| it.mismatch),
+            upgrade_awaits: map.servers.iter().map(|it| it.id).filter(is_awaited).collect(),
             coordinator,
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
@@ -286,6 +327,12 @@ impl Server {
             address: entry.address.clone(),
             peer_address: entry.peer_address.clone(),
             domain: entry.domain.clone(),
+            program: program_of(state.id, cluster).map(|(run, program)| ServerProgram {
+                release: program.release.clone(),
+                format_version: program.newest().0,
+                incarnation: format!("{:016x}", run.incarnation),
+                ready: program.is_ready,
+            }),
             ready: replica.ready,
             leads: replica.leads,
             term: replica.term,

@@ -6,7 +6,7 @@
 //!
 //! Only names and keys are kept: never a value or a password. The log's memory is bounded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use huddle_client::{LongestWait, Waits};
+use huddle_client::{Contact, LongestWait, Waits};
 use huddle_commands::{Error, Reply};
 use huddle_redis::Settings;
 use huddle_redis::tasks::{SlowLogRequest, SlowLogSetting};
@@ -53,6 +53,8 @@ pub struct Finished<'a> {
     pub took: Duration,
     pub commands: usize,
     pub cost: Cost,
+    /// The requests of a write.
+    pub contacts: &'a [Contact],
     pub client_address: SocketAddr,
     pub settings: &'a Settings,
 }
@@ -222,6 +224,14 @@ fn details(batch: &Finished) -> String {
         batch.cost;
     let name = String::from_utf8_lossy(batch.settings.name.as_deref().unwrap_or_default());
     let space = if name.is_empty() { "" } else { " " };
+    if !batch.contacts.is_empty() {
+        let servers = BTreeSet::from_iter(batch.contacts.iter().map(|it| it.server));
+        let (fanout, requests) = (servers.len(), batch.contacts.len());
+        let servers = Vec::from_iter(servers.iter().map(|it| it.0.to_string())).join(",");
+        return format!(
+            "{name}{space}commands={commands} fanout={fanout} requests={requests} server={servers}"
+        );
+    }
     let mut details = format!(
         "{name}{space}commands={commands} fanout={fanout} rounds={rounds} requests={requests} \
          servers_waited_for={servers_waited_for}"

@@ -11,8 +11,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join;
-use huddle_client::KeyCount;
+use futures_util::future::{OptionFuture, join};
+use huddle_client::{DATABASES, KeyCount};
 use huddle_commands::Reply;
 use huddle_commands::words::is;
 use huddle_redis::table::specs;
@@ -21,11 +21,17 @@ use huddle_script::REDIS_VERSION;
 use huddle_wire::channels::TopicKind;
 use tokio::time::{Instant, timeout};
 
-use crate::gateway::{ClusterStats, Gateway, Worker};
+use crate::gateway::{Gateway, LastAnswer, Totals, Worker};
 use crate::records::CommandCounts;
 
 /// How long the cluster has to answer. Guessed: well within clients' usual timeouts for connecting.
 const CLUSTER_STATS_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Each is none if it wasn't asked for, or if the cluster didn't say it in time.
+struct ClusterStats {
+    key_counts: Option<[KeyCount; DATABASES]>,
+    totals: Option<Totals>,
+}
 
 /// The fields of one section.
 type Fields = Vec<(String, String)>;
@@ -42,12 +48,14 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
     let wants_usual = asked.is_empty() || names("default");
     let wants =
         |section: &str| wants_all || names(section) || wants_usual && section != "Commandstats";
-    let needs_cluster_stats = ["memory", "keyspace", "huddle"].into_iter().any(wants);
-    let cluster_stats = if needs_cluster_stats {
-        fetch_cluster_stats(worker).await
-    } else {
-        ClusterStats::default()
-    };
+    let needs_key_counts = ["keyspace", "huddle"].into_iter().any(wants);
+    let needs_totals = ["memory", "stats", "huddle"].into_iter().any(wants);
+    let (key_counts, totals) = join(
+        OptionFuture::from(needs_key_counts.then(|| fetch_key_counts(worker))),
+        OptionFuture::from(needs_totals.then(|| fetch_totals(worker))),
+    )
+    .await;
+    let cluster_stats = ClusterStats { key_counts: key_counts.flatten(), totals: totals.flatten() };
     let gateway = &worker.gateway;
     let sections = [
         ("Server", server(gateway)),
@@ -57,7 +65,7 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
             "Persistence",
             fields![loading: 0, async_loading: 0, rdb_bgsave_in_progress: 0, aof_rewrite_in_progress: 0],
         ),
-        ("Stats", stats(gateway)),
+        ("Stats", stats(gateway, &cluster_stats)),
         ("Replication", fields![role: "master", connected_slaves: 0]),
         ("Commandstats", if wants("Commandstats") { commands(gateway) } else { Vec::new() }),
         ("Errorstats", errors(gateway)),
@@ -75,32 +83,41 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
     resp::text(text)
 }
 
-async fn fetch_cluster_stats(worker: &Worker) -> ClusterStats {
-    let asked_at = Instant::now();
-    let Some(client) = worker.gateway.clients[worker.index].get() else {
-        return ClusterStats::default();
+/// Needs every cell.
+async fn fetch_key_counts(worker: &Worker) -> Option<[KeyCount; DATABASES]> {
+    let client = worker.gateway.clients[worker.index].get()?;
+    share(&worker.gateway.last_key_counts, async { client.key_counts().await.ok() }).await
+}
+
+/// Needs only the coordinator.
+async fn fetch_totals(worker: &Worker) -> Option<Totals> {
+    let client = worker.gateway.clients[worker.index].get()?;
+    let asking = async {
+        let (overview, map) = (huddle_admin::overview(client).await?, client.map());
+        let cells = map.live_cells().count() as u64;
+        Some(Totals {
+            held_bytes: overview.reports.iter().map(|it| it.bytes).sum(),
+            capacity_bytes: map.promised.capacity_bytes.saturating_mul(cells),
+            moves: overview.moved_total,
+            removed: overview.removed,
+        })
     };
-    let mut last = worker.gateway.last_cluster_stats.lock().await;
-    if let Some((_, cluster_stats)) = last.filter(|&(began_at, _)| began_at > asked_at) {
-        return cluster_stats;
+    share(&worker.gateway.last_totals, asking).await
+}
+
+/// Asks in its turn, unless another request has begun to ask since this one came.
+async fn share<T: Copy>(
+    last: &LastAnswer<T>,
+    asking: impl Future<Output = Option<T>>,
+) -> Option<T> {
+    let came_at = Instant::now();
+    let mut last = last.lock().await;
+    if let Some((_, answer)) = last.filter(|&(began_at, _)| began_at > came_at) {
+        return answer;
     }
     let began_at = Instant::now();
-    let (key_counts, overview) = join(
-        timeout(CLUSTER_STATS_TIMEOUT, client.key_counts()),
-        timeout(CLUSTER_STATS_TIMEOUT, huddle_admin::overview(client)),
-    )
-    .await;
-    let (overview, map) = (overview.ok().flatten(), client.map());
-    let capacity_bytes =
-        map.promised.capacity_bytes.saturating_mul(map.live_cells().count() as u64);
-    let cluster_stats = ClusterStats {
-        key_counts: key_counts.ok().and_then(Result::ok),
-        room: overview
-            .as_ref()
-            .map(|all| (all.reports.iter().map(|it| it.bytes).sum(), capacity_bytes)),
-        moves: overview.map(|overview| overview.moved_total),
-    };
-    last.insert((began_at, cluster_stats)).1
+    let answer = timeout(CLUSTER_STATS_TIMEOUT, asking).await.ok().flatten();
+    last.insert((began_at, answer)).1
 }
 
 fn server(gateway: &Gateway) -> Fields {
@@ -128,7 +145,8 @@ fn clients(gateway: &Gateway) -> Fields {
 
 fn memory(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
     let service = gateway.passwords.known.service().unwrap_or_default();
-    let mut fields = cluster_stats.room.map_or_else(Vec::new, |(used_bytes, capacity_bytes)| {
+    let mut fields = cluster_stats.totals.map_or_else(Vec::new, |totals| {
+        let Totals { held_bytes: used_bytes, capacity_bytes, .. } = totals;
         let limit_bytes =
             if service.memory_bytes > 0 { service.memory_bytes } else { capacity_bytes };
         fields![
@@ -146,8 +164,8 @@ fn memory(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
     fields
 }
 
-fn stats(gateway: &Gateway) -> Fields {
-    fields![
+fn stats(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
+    let mut fields = fields![
         total_connections_received: gateway.metrics.connections_accepted.get(),
         total_commands_processed: gateway.total(|counters| &counters.commands),
         total_net_input_bytes: gateway.total(|counters| &counters.input_bytes),
@@ -158,7 +176,11 @@ fn stats(gateway: &Gateway) -> Fields {
         pubsub_channels: gateway.channels.count(TopicKind::Channel),
         pubsub_patterns: gateway.channels.count(TopicKind::Pattern),
         total_error_replies: gateway.total(|counters| &counters.errors),
-    ]
+    ];
+    let removed = cluster_stats.totals.iter().map(|it| it.removed);
+    fields
+        .extend(removed.flat_map(|it| fields![expired_keys: it.expired, evicted_keys: it.evicted]));
+    fields
 }
 
 /// A command's time is from its arrival to its reply, shared with those that were sent with it.
@@ -195,7 +217,7 @@ fn huddle(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
         huddle_hashed_fanout: routers.sum(|all| all.hashed_fanout),
         huddle_keyspace_known: u8::from(cluster_stats.key_counts.is_some()),
     ];
-    fields.extend(cluster_stats.moves.into_iter().flat_map(|moves| fields![huddle_moves: moves]));
+    fields.extend(cluster_stats.totals.iter().flat_map(|it| fields![huddle_moves: it.moves]));
     fields
 }
 

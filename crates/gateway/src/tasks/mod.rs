@@ -31,7 +31,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use crate::budget::Holding;
-use crate::gateway::{Gateway, Worker};
+use crate::gateway::Worker;
 use crate::observe::Status;
 use crate::records::Record;
 
@@ -190,7 +190,7 @@ async fn ask_cluster(task: &Task, setting: &Setting<'_>, client: &Client) -> Rep
             json(json!(Status::new(cluster, &gateway.background_counters())))
         }
         TaskKind::Cluster if !words.is_empty() => backup::standing(words, client).await,
-        TaskKind::Cluster => json(cluster(&setting.worker.gateway, client)),
+        TaskKind::Cluster => json(cluster(client)),
         TaskKind::Explain => {
             check_keys(words)?;
             let explained = huddle_admin::explain(client, words[0].clone())
@@ -217,7 +217,7 @@ fn time() -> Reply {
 }
 
 /// What a program needs to reach the cluster as this gateway does, with the client library.
-fn cluster(gateway: &Gateway, client: &Client) -> Value {
+fn cluster(client: &Client) -> Value {
     let map = client.map();
     let seeds = map.servers.iter().take(SEEDS_MAX).map(|server| &server.peer_address);
     json!({
@@ -226,7 +226,6 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
         "generation": map.generation().to_string(),
         "cells": map.live_cells().count(),
         "seeds": seeds.collect::<Vec<_>>(),
-        "copies": gateway.args.copies,
     })
 }
 
@@ -243,8 +242,7 @@ fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
         "expected_gain": expected_gain,
         "price": price,
         "move_price": move_price,
-        "routers_with_copies": holders.routers,
-        "holders": holders.servers,
+        "holders": holders,
     })
 }
 

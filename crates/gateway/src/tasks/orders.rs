@@ -6,6 +6,7 @@ use huddle_client::{CellId, Client, Error, ServerId};
 use huddle_commands::Reply;
 use huddle_commands::words::{is, number};
 use huddle_redis::failure::Failure;
+use huddle_wire::rolling::{Run, Wave};
 
 use super::{Replied, Setting, check_keys, describe};
 
@@ -62,6 +63,25 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         }
         [verb] if is(verb, "accept-clocks") => Order::AcceptClocks,
         [verb] if is(verb, "confirm-off") => return confirm_off(client).await,
+        [verb] if is(verb, "finalize") => Order::Finalize,
+        [verb, how, roll, runs @ ..]
+            if is(verb, "wave") && (is(how, "stop") || is(how, "admit")) =>
+        {
+            let (runs @ [_, ..], []) = runs.as_chunks() else {
+                return Err("ERR a wave takes pairs of a server and its incarnation".into());
+            };
+            let mut wave =
+                Wave { runs: Vec::new(), stops_them: is(how, "stop"), roll: number(roll)? };
+            for [server, incarnation] in runs {
+                let incarnation = str::from_utf8(incarnation).ok();
+                let incarnation = incarnation.and_then(|it| u64::from_str_radix(it, 16).ok());
+                wave.runs.push(Run {
+                    server: ServerId(number(server)?),
+                    incarnation: incarnation.ok_or("ERR an incarnation is as in HUDDLE.STATUS")?,
+                });
+            }
+            Order::Restart(wave)
+        }
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -85,13 +105,17 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 EVIDENCE-BYTES bytes, \
                 READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
-                CANCEL-DRAIN cell, ACCEPT-CLOCKS, CONFIRM-OFF or REPLACE server [NOW]"
+                CANCEL-DRAIN cell, ACCEPT-CLOCKS, CONFIRM-OFF, FINALIZE, WAVE STOP|ADMIT roll server incarnation... or \
+                REPLACE server [NOW]"
                     .into(),
             );
         }
     };
     let result = huddle_admin::order(client, order.clone()).await;
-    tracing::info!(?order, ?result, "passed on an operator's order");
+    // A wave is asked for again and again, until it is back.
+    if !matches!(order, Order::Restart(_)) || matches!(result, Ok(Effect::Done)) {
+        tracing::info!(?order, ?result, "passed on an operator's order");
+    }
     let effect = result.map_err(|it| describe(&it))?;
     Ok(if effect == Effect::Pending { Reply::status("PENDING") } else { Reply::OK })
 }

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::{CellClock, Time, UnixMillis, WallClock, probe};
+use huddle_replica::CHORE_GRACE;
 use huddle_wire::ServerId;
 use huddle_wire::peer::{Tally, TimeOfDay};
 
@@ -202,11 +203,16 @@ impl AgreedTime {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let interval = if self.is_urgent() { URGENT_INTERVAL } else { ASK_INTERVAL };
+        let interval = if self.is_urgent() { URGENT_INTERVAL } else { ASK_INTERVAL + CHORE_GRACE };
         self.asked_at.map_or(Time::ZERO, |(_, last)| last + interval)
     }
 
-    /// Whom to ask now, which must be at [`Self::poll_timeout`].
+    /// A regular round may begin early, if it is due by `horizon`.
+    pub fn is_round_due(&self, now: Time, horizon: Time) -> bool {
+        self.poll_timeout() <= if self.is_urgent() { now } else { horizon }
+    }
+
+    /// Whom to ask now, when a round is due.
     pub fn begin_round(
         &mut self,
         now: Time,

@@ -18,6 +18,9 @@ use huddle_wire::data::Stamp;
 
 /// The cutoffs move this often. Guessed: less than a round trip under load.
 const INTERVAL: Duration = Duration::from_millis(10);
+/// Reads that are a smaller share of the requests answer for less of the wait, in proportion. So beside commits at their
+/// aim, they keep a fifth. Guessed.
+const READS_SHARE_FULL: f32 = 0.5;
 /// The waits that they aim at. So reads give way before commits do. Measured (`journal/cutoffs.md`), as are the next four.
 const READS_AIM: Duration = Duration::from_millis(20);
 const COMMITS_AIM: Duration = Duration::from_millis(50);
@@ -48,7 +51,10 @@ pub struct CutoffControl {
     began_at: Time,
     requests: u32,
     waits: Duration,
+    /// Those of the requests that the cutoff for reads can hold back.
+    ranked: u32,
     requests_per_second: f32,
+    ranked_per_second: f32,
     /// The connections that have had the latest requests, and how much longer than usual those were on their way.
     delays: VecDeque<(ConnectionId, Duration)>,
 }
@@ -93,9 +99,17 @@ impl Default for CutoffControl {
             late_for: Duration::ZERO,
             calm_for: Duration::ZERO,
         };
-        let (began_at, requests, waits, requests_per_second, delays) = Default::default();
-        let (reads, commits) = (open(READS_AIM), open(COMMITS_AIM));
-        Self { reads, commits, began_at, requests, waits, requests_per_second, delays }
+        Self {
+            reads: open(READS_AIM),
+            commits: open(COMMITS_AIM),
+            began_at: Time::ZERO,
+            requests: 0,
+            waits: Duration::ZERO,
+            ranked: 0,
+            requests_per_second: 0.0,
+            ranked_per_second: 0.0,
+            delays: VecDeque::new(),
+        }
     }
 }
 
@@ -123,6 +137,7 @@ impl CutoffControl {
             self.end_interval(now, waited);
         }
         (self.requests, self.waits) = (self.requests + 1, self.waits + waited);
+        self.ranked += u32::from(rank != Rank::FIRST);
         rank <= self.reads.rank() || waited <= 2 * READS_AIM
     }
 
@@ -143,14 +158,20 @@ impl CutoffControl {
         let requests = std::mem::take(&mut self.requests);
         let mean_wait = std::mem::take(&mut self.waits) / requests.max(1);
         let (seconds, kept) = (span.as_secs_f32(), decay(span.as_secs_f32(), RATE_SECONDS));
-        self.requests_per_second =
-            self.requests_per_second * kept + requests as f32 / seconds * (1.0 - kept);
+        let average = |rate: f32, count: u32| rate * kept + count as f32 / seconds * (1.0 - kept);
+        self.requests_per_second = average(self.requests_per_second, requests);
+        self.ranked_per_second = average(self.ranked_per_second, std::mem::take(&mut self.ranked));
+        let reads_share = self.ranked_per_second / self.requests_per_second.max(f32::MIN_POSITIVE);
+        let reads_part = match planted::is_on(Bug::ReadsPayForCommits) {
+            true => 1.0,
+            false => (reads_share / READS_SHARE_FULL).min(1.0),
+        };
         let queued = self.requests_per_second * mean_wait.as_secs_f32();
         let idle = span.saturating_sub(INTERVAL + waited);
-        for cutoff in [&mut self.reads, &mut self.commits] {
+        for (cutoff, part) in [(&mut self.reads, reads_part), (&mut self.commits, 1.0)] {
             let least_queued = QUEUED_REQUESTS_MIN * cutoff.aim.div_duration_f32(READS_AIM);
             let pressure = mean_wait.div_duration_f32(cutoff.aim).min(queued / least_queued);
-            cutoff.follow(pressure, span - idle);
+            cutoff.follow(pressure * part, span - idle);
             cutoff.follow(0.0, idle);
         }
     }
@@ -176,7 +197,7 @@ impl Cutoff {
             self.depth =
                 fall(speed.min(speed_max)).max(fall(speed * WIDE_SPEEDUP).min(wide)).min(deepest);
             (self.late_for, self.calm_for) = (self.late_for + span, Duration::ZERO);
-        } else {
+        } else if !planted::is_on(Bug::NeverRaiseCutoff) {
             (self.late_for, self.calm_for) = (Duration::ZERO, (self.calm_for + span).min(deepest));
             let speed = (1.0 - pressure) * (1.0 + self.calm_for.div_duration_f32(CALM_SPAN));
             self.depth =

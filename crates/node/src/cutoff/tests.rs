@@ -99,7 +99,6 @@ fn reads_give_way_before_commits_and_only_a_long_wait_is_refused() {
 
 /// Bug 521.
 #[test]
-#[should_panic(expected = "1 in ten")]
 fn a_queue_of_commits_holds_reads_back_only_if_they_are_much_of_it() {
     for (reads_in_ten, are_cut) in [(1, false), (3, true)] {
         let mut control = CutoffControl::default();

@@ -23,7 +23,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender, Stranger};
 use huddle_wire::generation::Generation;
-use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
+use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{ServerEntry, ServerId};
 
 use crate::{Config, Storage};
@@ -77,8 +77,11 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn new(config: &Config, storage: &mut dyn Storage, now: Time) -> Self {
-        if storage.format_version().is_some_and(|stored| stored < WIRE_VERSION) {
-            storage.save_format_version(WIRE_VERSION);
+        let Supported { oldest, newest } = Supported::by_this_build();
+        // Only a folder of a release that this one can't run beside is raised.
+        let least = if planted::is_on(Bug::RaiseFolderAtStart) { newest } else { oldest };
+        if storage.format_version().is_some_and(|stored| stored < least) {
+            storage.save_format_version(least);
         }
         Self {
             me: config.server.id,
@@ -88,7 +91,7 @@ impl Identity {
             affiliation: storage.affiliation(),
             versions: Versions {
                 supported: Supported::by_this_build(),
-                active: storage.format_version(),
+                minimum: storage.format_version(),
             },
             generation: storage.generation(),
             started_with_disks: !storage.groups().is_empty(),
@@ -116,9 +119,9 @@ impl Identity {
 
     /// Raises the folder's format version, unless it is as high already.
     pub fn raise_version(&mut self, version: FormatVersion, storage: &mut dyn Storage) {
-        if Some(version) > self.versions.active && self.versions.supported.contains(version) {
+        if Some(version) > self.versions.minimum && self.versions.supported.contains(version) {
             storage.save_format_version(version);
-            self.versions.active = Some(version);
+            self.versions.minimum = Some(version);
         }
     }
 
@@ -164,7 +167,7 @@ impl Identity {
         storage: &mut dyn Storage,
     ) -> Relation {
         // Handshakes check this too, but a connection may be older than this server's version.
-        if !self.versions.suit_server(sender.versions) {
+        if !self.versions.suit(sender.versions) {
             probe::hit("node: ignored a server of another format version");
             return Relation::Foreign;
         }
@@ -175,10 +178,10 @@ impl Identity {
         let Some(theirs) = sender.cluster_id else { return Relation::SenderIsEmpty };
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
+            sender.versions.minimum.into_iter().for_each(|it| self.raise_version(it, storage));
             if sender.generation != self.generation {
                 return Relation::OtherGeneration;
             }
-            sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
             // Only hosts have the id before the cluster is founded.
             if !is_host {
                 self.note_founded(storage);

@@ -1,10 +1,10 @@
 //! Keeps a server that has been off from serving, until it knows that no recovery has given it up.
 //!
-//! A recovery may go on from any one cell, and the servers that it takes along never answer their old
+//! A recovery goes on from more than a tenth of the cells, and the servers that it takes along never answer their old
 //! generation again. So a server needs a *pass*, and gets one in one of three ways:
 //!
 //! - Another server has one, and shares what is left of it. So it is after any restart in a running cluster.
-//! - Of every cell, two servers answer with their disks, or all three. So it is after a power cut.
+//! - Of all cells but a tenth, two servers answer with their disks, or all three. So it is after a power cut.
 //! - It and a peer in its cell have both run on since they had one. So it is after the network has been down.
 //!
 //! A pass stays valid for as long as the server's cell keeps working. Sharing never makes one last longer, so
@@ -14,7 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
+use huddle_cell::counter_candidates;
 use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellEntry, CellId, CellStage, Map, ServerId};
 
@@ -49,7 +51,7 @@ pub(crate) struct RollCall {
     runs_on_until: Time,
     /// Each server's latest answer.
     answered: BTreeMap<ServerId, Answer>,
-    /// Whether this server's log of its cell has any entry.
+    /// Whether this server's log of its cell has any entry, and it has ever caught up in a seat that it took over.
     pub has_own_disk: bool,
     /// When it next asks; none while its pass has long enough to run.
     ask_at: Option<Time>,
@@ -92,7 +94,7 @@ impl RollCall {
         *answered = answer.max(*answered);
     }
 
-    /// The first cell whose silent servers may have been recovered. An empty server may have been among those
+    /// One of more cells than it does without, whose silent servers may have been recovered. An empty server may have been among those
     /// before it lost its folder. This server's own cell counts too, since others may take its pass.
     /// One that surely has never started doesn't.
     pub fn unheard_cell(&self, now: Time, membership: &Membership, map: &Map) -> Option<CellId> {
@@ -107,8 +109,11 @@ impl RollCall {
                 answers.into_iter().flatten().filter(|&it| it || entry.stage == CellStage::New);
             answers.contains(&None) && counted.count() < 2
         };
+        let spared =
+            if planted::is_on(Bug::AwaitEveryCell) { 0 } else { map.cells_spared_by_roll_call() };
         map.live_cells()
-            .find(|&(cell, entry)| is_unheard(entry) && !membership.is_surely_new(cell))
+            .filter(|&(cell, entry)| is_unheard(entry) && !membership.is_surely_new(cell))
+            .nth(spared)
             .map(|(cell, _)| cell)
     }
 
@@ -127,7 +132,7 @@ impl RollCall {
         if has_lease && now < self.pass_until {
             self.pass_until = now + SPAN;
         } else if self.pass(now) <= SPAN / 2 && self.unheard_cell(now, membership, map).is_none() {
-            probe::hit("node: every cell answered its roll call");
+            probe::hit("node: enough cells answered its roll call");
             self.pass_until = now + SPAN;
         }
         self.has_recalled |=
@@ -148,6 +153,10 @@ impl RollCall {
         let mut asked = BTreeSet::from_iter(peers.into_iter().flatten());
         asked.extend(map.coordinator.servers);
         asked.extend(map.cell_of(me).into_iter().flat_map(|cell| keepers(map, cell)));
+        // They have heard of the last writes before the keepers.
+        if map.cell_of(me).is_some() && !planted::is_on(Bug::RollCallOmitsCounter) {
+            asked.extend(counter_candidates(map));
+        }
         // Only the three hosts call everybody, or a large cluster would start with a link between any two.
         if is_host() && self.rounds > 1 {
             let is_heard = |&it: &_| self.answer(now, it, SPAN / 2).is_some_and(|it| it.has_disk);

@@ -1,7 +1,7 @@
 //! Notices that all of a cell's disks have gone back in time, as they do if its machines are restored from snapshots.
 //!
-//! A leader tells a few servers outside its cell, its *keepers*, how far its log has been applied: one of them
-//! whenever it has applied more, and the rest within two heartbeats. No write waits for them. They save that, and tell it
+//! A leader tells a few servers outside its cell, its *keepers*, how far its log has got, within two heartbeats. Before each
+//! reply it tells one of them, unless the counter has had that word with a request for stamps. They save it, and tell it
 //! back in their answers to a [roll call](crate::joining::roll_call), which a cell awaits if all its servers have restarted.
 //! The cell's log then judges it.
 
@@ -62,17 +62,35 @@ impl Reached {
 /// A leader's part.
 #[derive(Default)]
 pub(crate) struct Told {
-    /// The last entry of which a keeper was told.
+    /// The last entry of which a keeper was told, or which the counter has heard of.
     pub index: u64,
+    /// The last request for stamps, and the entry of which the counter was told with it.
+    question: Option<(u64, u64)>,
     at: Time,
     turn: usize,
     /// How many turns there have been since the last heartbeat.
     recent_turns: usize,
-    /// The last entry of which all were told at once.
-    known_to_all: Position,
+    /// The entry that the last heartbeat told, and how many keepers have yet to hear of it.
+    news: (Position, usize),
 }
 
 impl Told {
+    /// It doesn't lead, and may next lead another log.
+    pub fn forget(&mut self) {
+        (self.index, self.question) = (0, None);
+    }
+
+    pub fn note_question(&mut self, number: u64, index: u64) {
+        self.question = Some((number, index));
+    }
+
+    /// The counter has answered the request of that `number`.
+    pub fn note_answer(&mut self, number: u64) {
+        if let Some((_, index)) = self.question.take_if(|it| it.0 == number) {
+            self.index = self.index.max(index);
+        }
+    }
+
     /// Those of `keepers` who are to hear of the new entry `index`.
     pub fn choose(&mut self, now: Time, index: u64, keepers: &[ServerId]) -> Vec<ServerId> {
         let follows_lull = now - self.at >= LULL;
@@ -84,15 +102,15 @@ impl Told {
         chosen
     }
 
-    /// Those who are to hear of `entry` with a heartbeat. If it is no news, one still does, in case its word was lost.
+    /// Those who are to hear of `entry` with a heartbeat: half of them. If it is no news, one still does, in case its word was lost.
     pub fn choose_for_heartbeat(&mut self, entry: Position, keepers: &[ServerId]) -> Vec<ServerId> {
         if std::mem::take(&mut self.recent_turns) >= keepers.len() {
-            Vec::new()
-        } else if std::mem::replace(&mut self.known_to_all, entry) != entry {
-            keepers.to_vec()
-        } else {
-            Vec::from_iter(self.next_in_turn(keepers))
+            return Vec::new();
         }
+        let unaware = if self.news.0 == entry { self.news.1 } else { keepers.len() };
+        let count = unaware.clamp(1, KEEPERS_MAX / 2);
+        self.news = (entry, unaware.saturating_sub(count));
+        (0..count).filter_map(|_| self.next_in_turn(keepers)).collect()
     }
 
     fn next_in_turn(&mut self, keepers: &[ServerId]) -> Option<ServerId> {

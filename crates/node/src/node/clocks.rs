@@ -20,7 +20,8 @@ impl Node {
         }
         let orders = self.map().map_or(0, |map| map.ordered.clocks_accepted);
         self.time_of_day.note_orders(now, orders);
-        let Some(cell) = self.cell().filter(|_| now >= self.time_of_day.poll_timeout()) else {
+        let is_due = self.time_of_day.is_round_due(now, self.chores_horizon(now));
+        let Some(cell) = self.cell().filter(|_| is_due) else {
             return;
         };
         let outsiders = self.map().map(|map| outsiders(map, cell.id())).unwrap_or_default();

@@ -1,6 +1,8 @@
 //! Confirms the seats of replicas whose disks are empty, and that no recovery has given the server up.
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_replica::Replica;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::replica::Position;
@@ -69,7 +71,11 @@ impl Node {
     pub(super) fn call_roll(&mut self, now: Time) {
         let Some(map) = self.membership.map() else { return };
         let has_lease = self.cell().is_some_and(|cell| cell.replica().may_read(now));
-        self.roll_call.has_own_disk = self.cell().is_some_and(|it| it.replica().last_index() > 0);
+        // Its cell's earlier holders may all be unaware of a new one, and a recovery counts on their silence.
+        let is_new =
+            |it: &Replica| it.is_new_holder() && !planted::is_on(Bug::AnswerRollCallAsNewHolder);
+        let replica = self.cell().map(|it| it.replica());
+        self.roll_call.has_own_disk = replica.is_some_and(|it| it.last_index() > 0 && !is_new(it));
         let servers = self.roll_call.advance(now, &self.membership, map, has_lease);
         self.ask_for_later_maps(now, Vec::from_iter(servers));
     }
@@ -86,18 +92,34 @@ impl Node {
         }
     }
 
+    /// If it leads, and its keepers may be told: its cell, and the last entry that is in effect there.
+    fn reached_entry(&self) -> Option<(CellId, Position)> {
+        let (map, seat) = self.membership.map().zip(self.replicas.seat.as_ref())?;
+        let replica = seat.cell.replica();
+        // A new cell may yet start again from empty disks.
+        let has_started = || map.cell(seat.id).is_some_and(|it| it.stage != CellStage::New);
+        (replica.leads() && self.may_serve() && has_started())
+            .then(|| (seat.id, Position { term: replica.term(), index: replica.in_effect() }))
+    }
+
+    /// The word shares a packet with the request of that `number`.
+    pub(super) fn tell_counter(&mut self, counter: ServerId, number: u64) {
+        let is_outside = |cell| self.map().is_some_and(|map| map.cell_of(counter) != Some(cell));
+        if let Some((id, entry)) = self.reached_entry().filter(|it| is_outside(it.0)) {
+            self.told.note_question(number, entry.index);
+            self.send(counter, PeerMessage::Reached(id, entry));
+            self.cell_mut().into_iter().for_each(|cell| cell.note_told(entry));
+        }
+    }
+
     /// The word leaves before the replies to the writes that it covers, since this process may die after those.
     pub(super) fn tell_keepers(&mut self, now: Time, is_heartbeat: bool) {
-        let Some((map, seat)) = self.membership.map().zip(self.replicas.seat.as_ref()) else {
-            return;
-        };
-        let (id, replica) = (seat.id, seat.cell.replica());
-        let entry = Position { term: replica.term(), index: replica.applied() };
-        // A new cell may yet start again from empty disks.
-        if replica.leads()
-            && (is_heartbeat || entry.index != self.told.index)
-            && self.may_serve()
-            && map.cell(id).is_some_and(|it| it.stage != CellStage::New)
+        let Some(replica) = self.cell().map(|it| it.replica()) else { return };
+        if !replica.leads() {
+            return self.told.forget();
+        }
+        if (is_heartbeat || replica.applied() > self.told.index)
+            && let Some(((id, entry), map)) = self.reached_entry().zip(self.membership.map())
         {
             let all = keepers(map, id);
             let chosen = match is_heartbeat {

@@ -161,6 +161,8 @@ impl Node {
         }
         let keeps = charter.map.cell_of(me).zip(charter.members[&me]);
         self.replicas.halted.take_if(|(cell, _)| keeps != Some((*cell, Source::Current)));
+        let minimum = charter.map.formats.minimum;
+        self.membership.identity.raise_version(minimum, &mut *self.replicas.storage);
         self.replicas.storage.sync_enrolment(&Enrolment::Entering(charter));
         self.start_again(now);
     }
@@ -173,7 +175,7 @@ impl Node {
         let old = std::mem::replace(self, Self::with_replica(config, storage, halted, now));
         self.set_wall_clock(old.time_of_day.own());
         self.generations.askers = old.generations.askers;
-        self.stopping = old.stopping;
+        (self.stopping, self.rolling) = (old.stopping, old.rolling);
     }
 
     /// Takes a message from a server of another generation, or any message while it is stopped.
@@ -216,6 +218,9 @@ impl Node {
         charter: Option<Arc<Charter>>,
     ) {
         let (me, own) = (self.id(), self.generation());
+        if !map.formats.minimum.is_readable() {
+            return self.replicas.close_as_outdated(map.formats.minimum);
+        }
         if !map.ancestry.descends_from(own) {
             let is_known = |held: &Arc<Map>| held.ancestry.descends_from(map.generation());
             if map.generation() != own && !self.map().is_some_and(is_known) {
@@ -241,6 +246,7 @@ impl Node {
         }
         self.replicas.close();
         let storage = &mut *self.replicas.storage;
+        self.membership.identity.raise_version(map.formats.minimum, storage);
         storage.sync_enrolment(&Enrolment::Joined);
         change_generation(storage, &map, None);
         storage.sync_map(&map);
@@ -249,7 +255,7 @@ impl Node {
 
     /// A locked server looks for one that has the charter: among its former peers, and in turn among all.
     pub(super) fn search_for_charter(&mut self, now: Time) {
-        let is_due = self.membership.take_heartbeat(now) && self.lock_held().is_some();
+        let is_due = self.membership.take_heartbeat(now, now) && self.lock_held().is_some();
         let Some(map) = self.map().filter(|_| is_due).cloned() else { return };
         let (me, turn) = (self.id(), self.generations.searches);
         self.generations.searches += 1;

@@ -1,8 +1,8 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `relaying` connects the relay, and `status` and `waits` only look. `sparing` says which messages need no turn.
-//! `generations` has the server's part in a recovery, and `forwarding` a way round a broken link.
+//! `relaying` connects the relay and `stamping` the counter. `status` and `waits` only look. `sparing` shortens turns.
+//! `generations` has the server's part in a recovery, `rolling` that in a roll, and `forwarding` a way round a broken link.
 //! A message that the server addresses to itself never leaves it.
 
 mod clocks;
@@ -13,7 +13,9 @@ mod peers;
 mod publishing;
 mod relaying;
 mod requests;
+mod rolling;
 mod sparing;
+mod stamping;
 mod status;
 mod waits;
 
@@ -34,9 +36,9 @@ use rand::{Rng, SeedableRng};
 
 use self::forwarding::Forwarding;
 use self::generations::Generations;
+pub use self::sparing::Turn;
 use crate::agreed_time::{AgreedTime, Census};
 use crate::callers::Callers;
-use crate::counter::Counter;
 use crate::gateways::Gateways;
 use crate::joining::admission::Admission;
 use crate::joining::duplicates::Duplicates;
@@ -48,6 +50,9 @@ use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
+use crate::stamps::collector::Collector;
+use crate::stamps::counter::Counter;
+use crate::stamps::route::Route;
 use crate::stopping::Stopping;
 use crate::{Config, Storage};
 
@@ -80,10 +85,13 @@ pub struct Node {
     /// What the last heartbeat said.
     heartbeat_state: HeartbeatState,
     stopping: Option<Stopping>,
+    rolling: rolling::Rolling,
     advanced_at: Time,
     time_of_day: AgreedTime,
     census: Census,
     counter: Counter,
+    collector: Collector,
+    route: Route,
     to_self: VecDeque<PeerMessage>,
     outputs: VecDeque<Output>,
 }
@@ -108,7 +116,8 @@ impl Node {
         map.iter().for_each(|map| storage.sync_map(&Arc::new(map.clone())));
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
-        let counter = Counter::new(config.seed);
+        let counter = Counter::new(config.seed, config.crowding);
+        let collector = Collector::new(random.random());
         let duplicates = Duplicates::default();
         let time_of_day = AgreedTime::new(config.server.id, storage.load_disputed_lead());
         let mut replicas = Replicas::new(config, storage);
@@ -135,10 +144,13 @@ impl Node {
             supplier: Supplier::default(),
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
+            rolling: Default::default(),
             advanced_at: now,
             time_of_day,
             census: Census::default(),
             counter,
+            collector,
+            route: Route::default(),
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         };
@@ -209,6 +221,7 @@ impl Node {
             self.send_hubs_outputs();
             self.call_roll(now);
             self.advance_cell(now);
+            self.advance_stamping(now);
             self.tell_keepers(now, false);
             self.advance_relaying(now);
             self.send_heartbeat(now);
@@ -249,6 +262,8 @@ impl Node {
             self.roll_call.poll_timeout(),
             self.reached.poll_timeout().map(|at| at.max(self.advanced_at)),
             self.relay.poll_timeout(),
+            self.route.poll_timeout().map(|at| at.max(self.advanced_at)),
+            self.map().and(self.collector.poll_timeout()).map(|at| at.max(self.advanced_at)),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
@@ -264,7 +279,7 @@ impl Node {
         self.resign_unless_needed(now);
     }
 
-    /// Whether it has put off its stop until a follower of its cell has caught up.
+    /// Whether it has put off its stop until a peer has taken its bundles, or a follower of its cell has caught up.
     pub fn waits_for_relief(&self) -> bool {
         self.stopping.as_ref().is_some_and(Stopping::is_waiting)
     }
@@ -272,7 +287,11 @@ impl Node {
     fn resign_unless_needed(&mut self, now: Time) {
         let Some(stopping) = &mut self.stopping else { return };
         let seat = self.replicas.seat.as_mut();
-        let is_needed = || seat.is_some_and(|it| it.cell.replica_mut().wait_for_relief(now));
+        let is_needed = || {
+            seat.is_some_and(|it| {
+                it.cell.give_bundles_away(now) | it.cell.replica_mut().wait_for_relief(now)
+            })
+        };
         if stopping.end_wait_unless(now, is_needed) {
             self.replicas.resign(now);
         }
@@ -302,6 +321,10 @@ impl Node {
         self.membership.me().id
     }
 
+    fn chores_horizon(&self, now: Time) -> Time {
+        self.cell().map_or(now, |cell| cell.replica().chores_horizon(now))
+    }
+
     /// A running server advances at every heartbeat.
     fn note_any_pause(&mut self, now: Time) {
         if now - self.advanced_at >= 2 * HEARTBEAT_INTERVAL {
@@ -310,8 +333,8 @@ impl Node {
     }
 
     fn adopt(&mut self, now: Time, map: &Arc<Map>) {
-        if map.format_version > self.membership.identity.versions().supported.newest {
-            return self.replicas.close_as_outdated(map.format_version);
+        if map.formats.minimum > self.membership.identity.versions().supported.newest {
+            return self.replicas.close_as_outdated(map.formats.minimum);
         }
         let is_later = map.version > self.membership.map_version();
         if map.generation() != self.generation() || !is_later {
@@ -330,7 +353,7 @@ impl Node {
             self.expect_mapped_addresses(now);
         }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
-        self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
+        self.membership.identity.raise_version(map.formats.minimum, &mut *self.replicas.storage);
         match sync {
             MapSync::First => {
                 self.replicas.storage.sync_map(map);
@@ -358,6 +381,8 @@ impl Node {
     fn advance_coordinator(&mut self, now: Time) {
         let Some(coordinator) = &mut self.replicas.coordinator else { return };
         let led_before = coordinator.leads();
+        // There is only one, so quiet pings would save nothing.
+        coordinator.replica_mut().note_use(now);
         coordinator.advance(now);
         let has_begun_to_lead = coordinator.leads() && !led_before;
         let later = coordinator.map().filter(|map| map.version > self.membership.map_version());
@@ -406,6 +431,9 @@ impl Node {
                         ..
                     },
                 ) if self.is_left_behind() => {}
+                Output::Peer(to, PeerMessage::AskStamps(request)) => {
+                    self.ask_for_stamps(to, request)
+                }
                 Output::Peer(to, message) => self.send(to, message),
                 output => self.outputs.push_back(output),
             }
@@ -433,12 +461,12 @@ impl Node {
         if heartbeat_state != self.heartbeat_state {
             self.membership.schedule_heartbeat_soon();
         }
-        if !self.membership.take_heartbeat(now) {
+        if !self.membership.take_heartbeat(now, self.chores_horizon(now)) {
             return;
         }
         self.heartbeat_state = heartbeat_state;
-        let heartbeat = self.replicas.heartbeat(now, &self.membership);
-        self.send_to_coordinator(PeerMessage::Heartbeat(heartbeat));
+        let heartbeat = self.replicas.heartbeat(now, &self.membership, self.program(now));
+        self.send_to_coordinator(self.heartbeat_message(heartbeat));
         self.tell_keepers(now, true);
         // A former holder may have been emptied, and then answers nothing until it is invited.
         let mut peers = self.replicas.peers();

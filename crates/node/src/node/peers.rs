@@ -50,9 +50,9 @@ impl Node {
             return;
         }
         let (own, theirs) = (own.versions, sender.versions);
-        if let Some(version) = theirs.active.filter(|&it| it > own.supported.newest) {
+        if let Some(version) = theirs.minimum.filter(|&it| it > own.supported.newest) {
             self.replicas.close_as_outdated(version);
-        } else if own.active > Some(theirs.supported.newest) {
+        } else if own.minimum > Some(theirs.supported.newest) {
             self.send(sender.server, self.membership.greeting());
         }
     }
@@ -221,6 +221,11 @@ impl Node {
                     cell.handle_grantor(now, from, message);
                 }
             }
+            PeerMessage::Look(message) => {
+                if let Some(seat) = self.serving_seat() {
+                    seat.cell.handle_look(now, from, message);
+                }
+            }
             PeerMessage::ToGrantor(message) => {
                 if let Some(seat) = self.serving_seat() {
                     seat.cell.handle_holder(now, from, message);
@@ -239,12 +244,14 @@ impl Node {
                 .cell_mut()
                 .into_iter()
                 .for_each(|it| it.handle_fence_message(now, from, message)),
-            PeerMessage::AskStamps(request) => {
-                let issued = self.counter.issue(request, self.stopping.is_some());
-                self.send(from, PeerMessage::Issued(issued));
+            PeerMessage::AskStamps(request) => self.issue_stamps(now, from, request),
+            PeerMessage::Issued(issued) => self.handle_issued(now, from, issued),
+            PeerMessage::CollectStamps(counter, request) => {
+                self.collector.add(from, counter, request)
             }
-            PeerMessage::Issued(issued) => {
-                self.cell_mut().into_iter().for_each(|it| it.handle_issued(now, from, issued))
+            PeerMessage::Collected(counter, issued) => self.take_stamps(now, counter, issued),
+            PeerMessage::MadeUp(heartbeat) => {
+                self.handle_member(now, sender, PeerMessage::Heartbeat(*heartbeat.0))
             }
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
@@ -264,7 +271,8 @@ impl Node {
         message: ReplicaMessage,
     ) {
         if let Some(replica) = self.replicas.former_replica(group) {
-            return replica.handle_message(now, from, message);
+            replica.handle_message(now, from, message);
+            return;
         }
         let ReplicaMessage::Hello { seats, .. } = message else { return };
         let mapped = self.map().and_then(|map| map.seats(group));
@@ -305,9 +313,14 @@ impl Node {
             message => message,
         };
         if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
+            let is_check = message.is_check();
             seat.cell.handle_message(now, from, message);
             if seat.cell.replica().was_welcomed() {
                 self.membership.identity.note_answer(from);
+            }
+            if is_check {
+                self.advanced_at = now;
+                self.collect_outputs();
             }
         } else if let CellMessage::Replica(message) = message {
             self.handle_without_seat(now, from, Group::Cell(cell), message);
@@ -337,6 +350,7 @@ impl Node {
             if reply.vacate {
                 self.replicas.vacate(now);
             }
+            reply.stop.into_iter().for_each(|stop| self.obey_stop(stop));
         }
     }
 }

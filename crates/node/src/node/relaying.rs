@@ -10,10 +10,10 @@ use super::Node;
 impl Node {
     pub(super) fn handle_feed_message(&mut self, now: Time, from: ServerId, message: FeedMessage) {
         match message {
-            FeedMessage::Ask { cell, after } => {
+            FeedMessage::Ask { cell, after, is_full } => {
                 if let Some(seat) = self.replicas.seat.as_ref().filter(|seat| seat.id == cell)
                     && let Some(answer) =
-                        self.supplier.handle_ask(now, (from, after), (cell, &seat.cell))
+                        self.supplier.handle_ask(now, (from, after, is_full), (cell, &seat.cell))
                 {
                     self.send(from, PeerMessage::Feed(answer));
                 }

@@ -79,6 +79,7 @@ impl Node {
     /// The server's cutoff holds reads back, so work that no client waits for gives way for a while.
     pub fn note_full(&mut self, now: Time) {
         self.serving_seat().into_iter().for_each(|seat| seat.cell.note_full(now));
+        self.relay.note_full(now);
     }
 
     /// Begins a check for the reads that reading threads have received, up to the `last`.
@@ -136,6 +137,7 @@ impl Node {
 
     /// What was on its way to that server may have been lost with a connection.
     pub fn handle_broken_link(&mut self, server: ServerId) {
+        self.route.handle_broken_link(server);
         if let Some(cell) = self.cell_mut() {
             cell.handle_broken_link(server);
         }
@@ -230,12 +232,6 @@ impl Node {
             }
             Control::Channels(request) => return self.ask_hub(now, connection, request),
             Control::Recover(request) => return self.handle_recover(now, connection, request),
-            // A holder that has only missed an added cell must still be able to answer revocations.
-            Control::Copies { history, .. }
-                if !self.map().is_some_and(|it| it.has_losses_of(history)) =>
-            {
-                Some(Notice::NotLeader { id: None, leader: None })
-            }
             Control::Enrolment(message) => return self.handle_enrolment(now, connection, message),
             control => match self.serving_seat() {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
@@ -265,7 +261,7 @@ impl Node {
         self.publishing.handle_closed(connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
-            seat.cell.handle_closed(self.advanced_at, connection);
+            seat.cell.handle_closed(connection);
         }
     }
 

@@ -30,6 +30,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// With more subscribers, a relay waits this long for each. Derived: 800 notices a second, at 15 µs
 /// each, are about 1% of a core.
 const INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(1250);
+/// At a server that is full, news comes and goes only this often. Derived: a tenth of the usual messages.
+const FULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Without news, an empty notice is sent this often as a heartbeat. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often each cell is asked to go on, and how long a replica has to answer. Guessed.
@@ -49,6 +51,7 @@ pub(crate) struct Relay {
     batch_items: usize,
     sent_at: Time,
     ask_at: Time,
+    full_until: Time,
 }
 
 /// Where one cell's news comes from.
@@ -77,6 +80,16 @@ impl Relay {
         if self.subscribers.remove(&connection).is_some() && self.subscribers.is_empty() {
             *self = Self::default();
         }
+    }
+
+    /// Its server's cutoff holds reads back, so news gives way, until the next question.
+    pub fn note_full(&mut self, now: Time) {
+        if self.full_until <= now {
+            self.ask_at = now;
+            // They have had no time to answer the last question.
+            self.sources.values_mut().for_each(|it| it.is_fit = true);
+        }
+        self.full_until = now + ASKING_INTERVAL;
     }
 
     /// Takes a [`FeedMessage::Tell`].
@@ -115,7 +128,11 @@ impl Relay {
             }
             Some((
                 source.server(cell, map)?,
-                FeedMessage::Ask { cell, after: source.heard_through },
+                FeedMessage::Ask {
+                    cell,
+                    after: source.heard_through,
+                    is_full: now < self.full_until,
+                },
             ))
         };
         map.live_cells().filter_map(question).collect()
@@ -143,7 +160,11 @@ impl Relay {
         match self.subscribers.len() as u32 {
             0 => Time::NEVER,
             _ if self.batch.is_empty() => self.sent_at + IDLE_INTERVAL,
-            count => self.sent_at + BATCH_INTERVAL.max(INTERVAL_PER_SUBSCRIBER * count),
+            count => {
+                let least =
+                    if self.sent_at < self.full_until { FULL_INTERVAL } else { BATCH_INTERVAL };
+                self.sent_at + least.max(INTERVAL_PER_SUBSCRIBER * count)
+            }
         }
     }
 }

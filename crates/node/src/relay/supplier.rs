@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_cell::{Cell, Told};
+use huddle_cell::{Cell, LARGE_CELLS_MIN, Told};
 use huddle_wire::feed::FeedMessage;
 use huddle_wire::{CellId, ServerId};
 
-use super::{ASKING_INTERVAL, BATCH_INTERVAL};
+use super::{ASKING_INTERVAL, BATCH_INTERVAL, FULL_INTERVAL};
 
-/// In a larger cluster, news waits this long for each cell. Derived: a relay then takes at most
-/// 2,000 messages a second.
-const INTERVAL_PER_CELL: Duration = Duration::from_micros(500);
+/// In a large cluster, news waits this long for each cell. Derived: a relay then takes at most
+/// 670 messages a second, which is 6% of a slow machine's network.
+const INTERVAL_PER_CELL: Duration = Duration::from_micros(1500);
 /// Derived: twice as many as routers use. Any more hear nothing, and ask another replica.
-const RELAYS_MAX: usize = 32;
+const RELAYS_MAX: usize = 128;
 
 #[derive(Debug, Default)]
 pub(crate) struct Supplier {
@@ -28,6 +28,9 @@ struct Listener {
     cell: CellId,
     told: Told,
     asked_at: Time,
+    is_full: bool,
+    /// If so, it is told nothing until then.
+    spared_until: Time,
 }
 
 impl Supplier {
@@ -35,17 +38,23 @@ impl Supplier {
     pub fn handle_ask(
         &mut self,
         now: Time,
-        (from, after): (ServerId, Option<u64>),
+        (from, after, is_full): (ServerId, Option<u64>, bool),
         (id, cell): (CellId, &Cell),
     ) -> Option<FeedMessage> {
         self.forget_silent(now, id);
         if self.relays.len() >= RELAYS_MAX && !self.relays.contains_key(&from) {
             return None;
         }
-        let first = Listener { cell: id, told: Told::nothing(after), asked_at: now };
+        let first = Listener {
+            cell: id,
+            told: Told::nothing(after),
+            asked_at: now,
+            is_full,
+            spared_until: now,
+        };
         let listener = self.relays.entry(from).or_insert(first);
-        listener.asked_at = now;
-        Some(listener.tell(cell))
+        (listener.asked_at, listener.is_full) = (now, is_full);
+        Some(listener.tell(now, cell))
     }
 
     /// The messages that are due, in a cluster of so many `cells`.
@@ -58,15 +67,20 @@ impl Supplier {
         if self.poll_timeout(cell).is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.next_at = now + BATCH_INTERVAL.max(INTERVAL_PER_CELL * cells as u32);
+        let is_large = cells >= LARGE_CELLS_MIN;
+        self.next_at =
+            now + if is_large { INTERVAL_PER_CELL * cells as u32 } else { BATCH_INTERVAL };
         self.forget_silent(now, id);
-        let behind = self.relays.iter_mut().filter(|(_, it)| cell.has_news(it.told));
-        behind.map(|(&relay, listener)| (relay, listener.tell(cell))).collect()
+        let behind = self
+            .relays
+            .iter_mut()
+            .filter(|(_, it)| it.spared_until <= now && cell.has_news(it.told));
+        behind.map(|(&relay, listener)| (relay, listener.tell(now, cell))).collect()
     }
 
     pub fn poll_timeout(&self, cell: &Cell) -> Option<Time> {
-        let is_behind = |listener: &Listener| cell.has_news(listener.told);
-        self.relays.values().any(is_behind).then_some(self.next_at)
+        let behind = self.relays.values().filter(|it| cell.has_news(it.told));
+        behind.map(|it| it.spared_until.max(self.next_at)).min()
     }
 
     /// One lost question is forgiven.
@@ -76,7 +90,8 @@ impl Supplier {
 }
 
 impl Listener {
-    fn tell(&mut self, cell: &Cell) -> FeedMessage {
+    fn tell(&mut self, now: Time, cell: &Cell) -> FeedMessage {
+        self.spared_until = if self.is_full { now + FULL_INTERVAL } else { now };
         let news = cell.tell_news(&mut self.told);
         FeedMessage::Tell { news, leads: cell.replica().leads() }
     }

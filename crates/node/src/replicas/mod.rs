@@ -25,6 +25,7 @@ use huddle_wire::coordination::Heartbeat;
 use huddle_wire::enrolment::Named;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::rolling::Program;
 use huddle_wire::seeding::Seed;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::vouching::Process;
@@ -69,8 +70,10 @@ pub(crate) struct Replicas {
     /// Its copy of the cell in which it is about to get a seat.
     pub understudy: Option<(CellId, Understudy)>,
     pub storage: Box<dyn Storage>,
-    /// Set once the cluster uses a format that this build lacks. No replica runs after that.
+    /// Set once the cluster uses a format that this build lacks.
     pub unsupported_version: Option<FormatVersion>,
+    /// Whether the process is about to exit, and opens no replica again.
+    is_closed_for_good: bool,
     pub enrolment: Enrolment,
     /// Its cell's replica, from when a recovery has stopped the server.
     pub halted: Option<(CellId, Replica)>,
@@ -78,7 +81,7 @@ pub(crate) struct Replicas {
     surveyed: BTreeMap<(CellId, Source), Option<CellDisk>>,
     /// The rosters of those that are current.
     surveyed_rosters: BTreeMap<CellId, Named>,
-    config: Config,
+    pub config: Config,
     /// None until it has been needed.
     folder_id: Option<u64>,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
@@ -114,6 +117,7 @@ impl Replicas {
             surveyed_rosters: BTreeMap::new(),
             storage,
             unsupported_version: None,
+            is_closed_for_good: false,
             config,
             folder_id: None,
             had_map: false,
@@ -130,7 +134,7 @@ impl Replicas {
     pub fn follow_map(&mut self, now: Time, membership: &Membership) {
         // A server that belongs to no cluster stores nothing.
         if membership.identity.affiliation().cluster_id().is_none()
-            || self.unsupported_version.is_some()
+            || self.is_closed_for_good
             || self.are_stopped()
         {
             return;
@@ -177,7 +181,7 @@ impl Replicas {
         } else {
             let replica = self.open_seat(now, id, map.cells[usize::from(id.0)].seats);
             let (seed, folder) = (self.random.random(), self.folder_mark());
-            let (me, Config { revocation_interval, bundles, .. }) =
+            let (me, Config { revocation_interval, bundles, heat, .. }) =
                 (self.config.server.id, &self.config);
             let config = CellConfig {
                 id,
@@ -185,6 +189,7 @@ impl Replicas {
                 seed,
                 folder,
                 revocation_interval: *revocation_interval,
+                heat: *heat,
                 bundles: *bundles,
                 history_bytes: self.config.history_bytes,
             };
@@ -225,8 +230,13 @@ impl Replicas {
     /// Closes its replicas for good, before any can write in a format that it doesn't know.
     pub fn close_as_outdated(&mut self, version: FormatVersion) {
         probe::hit("node: its build is too old for the map");
-        self.close();
+        self.close_for_good();
         self.unsupported_version = Some(version);
+    }
+
+    pub fn close_for_good(&mut self) {
+        self.close();
+        self.is_closed_for_good = true;
     }
 
     pub fn close(&mut self) {
@@ -335,7 +345,7 @@ impl Replicas {
     pub fn vacate(&mut self, now: Time) {
         if let Some(seat) = self.seat.as_mut().filter(|seat| seat.vacating_since.is_none()) {
             seat.vacating_since = Some(now);
-            seat.cell.replica_mut().resign(now);
+            seat.cell.resign(now);
         }
     }
 
@@ -355,8 +365,7 @@ impl Replicas {
 
     pub fn resign(&mut self, now: Time) {
         if let Some(seat) = &mut self.seat {
-            seat.cell.close_bundles(now);
-            seat.cell.replica_mut().resign(now);
+            seat.cell.stop(now);
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.replica_mut().resign(now);
@@ -365,7 +374,7 @@ impl Replicas {
 
     /// Whether every replica that was told to resign has done so, and owes no answer.
     pub fn have_resigned(&self) -> bool {
-        self.seat.as_ref().is_none_or(Seat::has_resigned)
+        self.seat.as_ref().is_none_or(|it| it.has_resigned() && !it.cell.is_sending_ledger())
             && self.coordinator.as_ref().is_none_or(|it| it.replica().has_resigned())
     }
 
@@ -386,6 +395,11 @@ impl Replicas {
         self.former_seat.take_if(|(_, replica)| is_seated(replica));
         self.former_host.iter_mut().for_each(|replica| replica.advance(now));
         self.former_seat.iter_mut().for_each(|(_, replica)| replica.advance(now));
+    }
+
+    /// Whether it runs a replica of a cell in which it has no seat.
+    pub fn has_unseated(&self) -> bool {
+        self.former_seat.is_some() || self.understudy.is_some()
     }
 
     fn poll_unseated(&mut self) -> Option<Output> {
@@ -436,7 +450,7 @@ impl Replicas {
         }
     }
 
-    pub fn heartbeat(&mut self, now: Time, membership: &Membership) -> Heartbeat {
+    pub fn heartbeat(&mut self, now: Time, membership: &Membership, program: Program) -> Heartbeat {
         let heartbeat_state = self.heartbeat_state(now);
         let shelf = self.seat.as_mut().map(|seat| seat.cell.report_on_bundles(now));
         let guarded = self.guarded_disks();
@@ -444,7 +458,8 @@ impl Replicas {
             server: membership.me().clone(),
             incarnation: membership.incarnation(),
             map_version: membership.synced_version(),
-            newest_version: membership.identity.versions().supported.newest,
+            program,
+            marks: self.seat.as_ref().map(|seat| seat.cell.marks()).unwrap_or_default(),
             ready: heartbeat_state.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().chain(guarded).collect(),
             seeded: heartbeat_state.seeded,
@@ -453,6 +468,7 @@ impl Replicas {
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),
             disk: self.seat.as_ref().and_then(|seat| seat.cell.replica().table().disk_use()),
             shelf,
+            health: self.seat.as_mut().and_then(|seat| seat.cell.report_health(now)),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_commands::Reply;
-use huddle_router::{Answered, Found, Options, Want};
+use huddle_router::{Answered, Found, Want};
 use huddle_wire::ask::Ask;
 use huddle_wire::{ServerId, Settings};
 
@@ -166,9 +166,8 @@ fn a_script_gets_from_a_holder_the_records_that_leaders_have() {
 }
 
 #[test]
-fn a_router_copies_a_hash_that_is_on_every_page() {
+fn servers_copy_a_hash_that_is_on_every_page() {
     let mut shop = open(LARGE, Settings::default());
-    shop.restart_router(Options::default());
     run(&mut shop, "hset price 3", PAGE);
     let price = |shop: &mut Shop, page: u32| {
         let others = (0..5).map(|place| (key((5 * page + place) % ITEMS.end), Ask::String));
@@ -177,7 +176,9 @@ fn a_router_copies_a_hash_that_is_on_every_page() {
     };
     let is_copied = |page| {
         assert_eq!(price(&mut shop, page), Reply::bulk("3"));
-        shop.router().counters().copy_hits > 0
+        let owner = shop.locate(PAGE.start..PAGE.start + 1)[0];
+        let leader = shop.leader_of(owner).unwrap();
+        !crate::bundles::holders_of(&mut shop, leader, PAGE.start).is_empty()
     };
     assert!((0..5000).any(is_copied), "it has no copy");
     run(&mut shop, "hset price 4", PAGE);

@@ -9,17 +9,17 @@ use huddle_base::WallClock;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_node::Node;
-use huddle_router::{Found, Options, Port, Want};
+use huddle_router::{Found, Options, Output, Port, Want};
 use huddle_wire::bundles::{BundleCounts, COPIES_PER_PERMIT};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::copies::{GrantorSays, ToGrantor};
+use huddle_wire::copies::GrantorSays;
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, KeyHash, Map, RequestId, ServerId, Settings};
 
 use crate::harness::{Cluster, Packet};
-use crate::holders::{fill, session};
+use crate::holders::{fill, packet, session};
 use crate::seconds;
 use crate::sessions::time_to_write;
 use crate::shop::{ITEMS, Shop, hashed, key};
@@ -33,14 +33,13 @@ const FENCING: Duration = Duration::from_millis(500);
 pub const EARLIER_ROUTERS_FORGOTTEN: Duration = Duration::from_secs(8);
 const MOMENT: Duration = Duration::from_millis(50);
 
-/// Its router keeps no copies of its own.
 pub fn open(servers: u32, settings: Settings) -> Shop {
     open_on(Cluster::new(servers, servers, settings))
 }
 
 pub fn open_on(cluster: Cluster) -> Shop {
     let mut shop = Shop::stock(cluster);
-    shop.restart_router(Options { copies: 0, ..Options::default() });
+    shop.restart_router(Options::default());
     shop.run(seconds(3));
     shop
 }
@@ -76,6 +75,13 @@ pub fn bundle(shop: &mut Shop, items: Range<u32>, holder: u32) -> u32 {
 
 fn home(shop: &Shop, item: u32) -> CellId {
     shop.map().home(KeyHash::of(&key(item)))
+}
+
+pub fn holders_of(shop: &mut Shop, leader: u32, item: u32) -> Vec<ServerId> {
+    shop.tell(leader, Control::GetCopyHolders { id: RequestId(1), item: KeyHash::of(&key(item)) });
+    shop.wait_until("it answers", |cluster| !cluster.notices.is_empty());
+    let Notice::CopyHolders { holders, .. } = shop.notices.remove(0) else { unreachable!() };
+    holders
 }
 
 pub fn counts(shop: &Shop, server: u32) -> BundleCounts {
@@ -158,6 +164,35 @@ fn further_reads_of_it_wait_at_the_holder_for_its_new_value() {
         shop.finish(write);
         shop.write(0..1);
     }
+}
+
+#[test]
+fn they_go_to_the_owner_if_that_value_does_not_come() {
+    let (mut shop, holder) = holding(SMALL, hashed());
+    (0..20).for_each(|_| _ = shop.read(SET));
+    let lost = Rc::new(RefCell::new(0));
+    shop.loses = Box::new({
+        let lost = lost.clone();
+        move |packet| {
+            let is_value = matches!(packet, Packet::Peer { message: PeerMessage::ToHolder(it), .. }
+                if matches!(it.body, GrantorSays::Grant(..) | GrantorSays::Push(..)));
+            *lost.borrow_mut() += u32::from(is_value);
+            is_value
+        }
+    });
+    shop.write(0..1);
+    let began = shop.now;
+    let reads = [(); 32]
+        .map(|()| shop.router().read(began, Vec::from_iter(SET.map(key)), Want::Values).unwrap());
+    for read in reads {
+        let Output::Answered(_, answered) = shop.finish(read) else { panic!("it was refused") };
+        assert_eq!(answered.found[0], Found::Value(shop.expected(0).unwrap()));
+    }
+    assert!(*lost.borrow() > 0 && shop.now - began < FENCING, "{:?}", shop.now - began);
+    // The rest of the bundle stays in use.
+    shop.run(FENCING);
+    let read_at = |_| shop.query(SET, Want::Values).servers;
+    assert!((0..20).map(read_at).any(|it| it.len() == 2 && it.contains(&ServerId(holder))));
 }
 
 #[test]
@@ -386,11 +421,7 @@ fn a_leader_names_the_holders_of_an_item() {
     let (mut shop, holder) = holding(SMALL, hashed());
     let item = KeyHash::of(&key(0));
     let leader = shop.leader_of(shop.map().home(item)).expect("it has one");
-    shop.tell(leader, Control::GetCopyHolders { id: RequestId(1), item });
-    shop.wait_until("it answers", |cluster| !cluster.notices.is_empty());
-    let Notice::CopyHolders { holders, .. } = shop.notices.remove(0) else { unreachable!() };
-    assert_eq!(holders.routers, 0);
-    assert_eq!(holders.servers, [ServerId(holder)]);
+    assert_eq!(holders_of(&mut shop, leader, 0), [ServerId(holder)]);
 }
 
 /// A holder files a grant or a revocation under the cell that its message names.
@@ -398,18 +429,19 @@ fn a_leader_names_the_holders_of_an_item() {
 fn a_late_message_for_a_servers_former_cell_does_not_relabel_what_its_present_cell_says() {
     let mut shop = open(SMALL, hashed());
     let (present, former) = (CellId(1), CellId(2));
-    let leader = ServerId(shop.leader_of(present).unwrap());
+    let leader = shop.leader_of(present).unwrap();
     let labels = Rc::new(RefCell::new(Vec::new()));
     let seen = labels.clone();
     shop.loses = Box::new(move |packet| {
-        if let Packet::Peer { message: PeerMessage::ToHolder(message), .. } = packet {
+        if let Packet::Peer { message: PeerMessage::ToHolder(message), .. } = packet
+            && matches!(message.body, GrantorSays::Grant(..))
+        {
             seen.borrow_mut().push(message.cell);
         }
         false
     });
     for cell in [present, former] {
-        let message = PeerMessage::ToGrantor(ToGrantor::new(cell, session(7, 1), fill(0..1)));
-        shop.deliver(Packet::Peer { from: ServerId(0), to: leader, message });
+        shop.deliver(packet((cell, leader), session(7, 1), fill(0..1)));
     }
     shop.run(FENCING);
     assert_eq!(*labels.borrow(), [present]);

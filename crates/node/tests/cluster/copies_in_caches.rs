@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::Change;
-use huddle_router::{Found, Options, Want};
-use huddle_wire::control::{Control, Notice};
+use huddle_router::{Found, Want};
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::copies::{HolderSays, ToGrantor};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::service::{self, Policy, Victim};
-use huddle_wire::usage::CpuTime;
-use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+use huddle_wire::{CellId, KeyHash, Settings};
 
-use crate::bundles::{SET, bundle, open};
+use crate::bundles::{SET, bundle, holders_of, open};
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{Shop, hashed, key};
@@ -26,32 +24,14 @@ const HOLDER: u32 = 8;
 /// A cell evicts beyond about 180 of them.
 const PAGE_BYTES: usize = 1000;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Holder {
-    Server,
-    Router,
-}
-
 /// A cache in which the set has copies.
-fn cache(holder: Holder) -> Shop {
+fn cache() -> Shop {
     let mut shop = open(SERVERS, Settings { capacity_bytes: 220_000, ..hashed() });
     let policy = Some(Policy { first: Victim::LeastRecent, takes_lasting_keys: true });
     let changes = vec![service::Change::Policy(policy), service::Change::Caches(1)];
     assert_eq!(shop.order(Order::Configure(changes)), Ok(Effect::Done));
     shop.write(SET);
-    if holder == Holder::Server {
-        bundle(&mut shop, SET, HOLDER);
-    } else {
-        shop.restart_router(Options::default());
-        // Only a busy cluster's routers find anything loud.
-        for _ in 0..4 {
-            shop.run(seconds(1));
-            let now = shop.now;
-            let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
-            (0..SERVERS).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
-        }
-        (0..300).for_each(|_| _ = shop.read(SET));
-    }
+    bundle(&mut shop, SET, HOLDER);
     let copied = copied(&mut shop);
     assert!(copied > SET.len() / 2, "set-up: {copied} items have copies");
     shop
@@ -60,13 +40,7 @@ fn cache(holder: Holder) -> Shop {
 fn copied(shop: &mut Shop) -> usize {
     let has_copies = |&item: &u32| {
         let leader = shop.leader_of(shop.map().home(KeyHash::of(&key(item)))).unwrap();
-        shop.tell(
-            leader,
-            Control::GetCopyHolders { id: RequestId(1), item: KeyHash::of(&key(item)) },
-        );
-        shop.wait_until("it has answered", |cluster| !cluster.notices.is_empty());
-        let Notice::CopyHolders { holders, .. } = shop.notices.remove(0) else { unreachable!() };
-        holders.routers > 0 || !holders.servers.is_empty()
+        !holders_of(shop, leader, item).is_empty()
     };
     SET.filter(has_copies).count()
 }
@@ -85,8 +59,8 @@ fn write_pages(shop: &mut Shop, pages: Range<u32>, mut between: impl FnMut(&mut 
 }
 
 /// The set is read no more, while the cache turns over.
-fn unread_set_goes(holder: Holder) {
-    let shop = &mut cache(holder);
+fn unread_set_goes() {
+    let shop = &mut cache();
     shop.run(seconds(4));
     write_pages(shop, 1000..2000, |shop| shop.run(seconds(1) / 4));
     assert_eq!(present(shop, SET, Want::Presence), 0, "keys that nobody reads have stayed");
@@ -105,63 +79,59 @@ fn read_set_stays(shop: &mut Shop, gap: Duration, gaps: u32) {
 
 #[test]
 fn keys_whose_copies_nobody_reads_go_first() {
-    [Holder::Server, Holder::Router].into_iter().for_each(unread_set_goes);
+    unread_set_goes();
 }
 
 #[test]
 #[should_panic(expected = "keys that nobody reads have stayed")]
 fn they_stay_if_any_copy_counts_as_a_use() {
     planted::plant(Some(Bug::KeepUnreadCopies));
-    unread_set_goes(Holder::Server);
+    unread_set_goes();
 }
 
 #[test]
 #[should_panic(expected = "keys that nobody reads have stayed")]
 fn they_stay_if_their_holders_get_them_again_before_they_are_evicted() {
     planted::plant(Some(Bug::RefillVictims));
-    unread_set_goes(Holder::Router);
+    unread_set_goes();
 }
 
 #[test]
 fn keys_that_are_read_only_through_copies_stay_though_the_cache_turns_over_between_reports() {
-    for holder in [Holder::Server, Holder::Router] {
-        read_set_stays(&mut cache(holder), seconds(1) / 20, 100);
-    }
+    read_set_stays(&mut cache(), seconds(1) / 20, 100);
 }
 
 #[test]
 #[should_panic(expected = "a key that is read has gone")]
 fn they_go_if_holders_report_nothing() {
     planted::plant(Some(Bug::HideUseOfCopies));
-    read_set_stays(&mut cache(Holder::Router), seconds(1) / 20, 100);
+    read_set_stays(&mut cache(), seconds(1) / 20, 100);
 }
 
 #[test]
 #[should_panic(expected = "keys that are read were chosen")]
 fn they_are_chosen_if_a_report_counts_only_as_one_read() {
     planted::plant(Some(Bug::EvictBetweenReports));
-    read_set_stays(&mut cache(Holder::Server), seconds(1) / 20, 100);
+    read_set_stays(&mut cache(), seconds(1) / 20, 100);
 }
 
 #[test]
 fn they_stay_if_their_copies_are_read_only_every_five_seconds() {
-    read_set_stays(&mut cache(Holder::Server), seconds(5), 12);
+    read_set_stays(&mut cache(), seconds(5), 12);
 }
 
 #[test]
 fn they_stay_under_a_new_leader() {
-    for holder in [Holder::Server, Holder::Router] {
-        let shop = &mut cache(holder);
-        shop.run(seconds(4));
-        let leader = shop.leader_of(CellId(1)).unwrap();
-        shop.kill(leader);
-        read_set_stays(shop, seconds(1) / 20, 100);
-    }
+    let shop = &mut cache();
+    shop.run(seconds(4));
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.kill(leader);
+    read_set_stays(shop, seconds(1) / 20, 100);
 }
 
 #[test]
 fn a_holder_sends_each_owner_one_report_a_second_and_none_without_lru() {
-    let shop = &mut cache(Holder::Server);
+    let shop = &mut cache();
     let count_reports = |shop: &mut Shop| {
         let reports = Rc::new(Cell::new(0));
         let counted = reports.clone();

@@ -13,6 +13,7 @@ use huddle_wire::data::Refusal;
 use huddle_wire::enrolment::{Ban, CellSays, FromRouter, RouterSays, Standing, ToRouter};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::{CellId, CellStage, RequestId, RouterId, ServerId};
 
 use crate::harness::{Cluster, FrozenRouter, Packet};
@@ -59,7 +60,7 @@ pub fn withdraw_and_freeze(shop: &mut Shop, frozen: FrozenRouter) -> FrozenRoute
 
 fn withdraw(shop: &mut Shop) {
     let now = shop.router_clock();
-    shop.router().close_session(now);
+    shop.router().withdraw(now);
     shop.run(millis(20));
 }
 
@@ -191,6 +192,7 @@ fn routers_are_forgotten_after_growth_a_drain_and_a_new_coordinator() {
 fn two_replicas_show_a_floor_before_it_is_reported() {
     let mut shop = settled(9, 9);
     shop.freeze_router();
+    shop.loses = Box::new(is_word_to_apply);
     let reports_floor = |packet: &Packet| {
         matches!(packet, Packet::Peer { message: PeerMessage::Report(it), .. }
             if it.cell == CellId(2) && it.routers.floor == 1)
@@ -198,6 +200,14 @@ fn two_replicas_show_a_floor_before_it_is_reported() {
     shop.wait_until("it is reported", |it| it.network.iter().any(reports_floor));
     let floor = |it| shop.node(it).reader().unwrap().refusal(RequestId(1), Refusal::NotReady).floor;
     assert!((6..9).map(floor).filter(|it| it.epoch == 1).count() >= 2, "a floor is hidden");
+}
+
+/// Without it, followers apply an entry only after their leader's next ping.
+fn is_word_to_apply(packet: &Packet) -> bool {
+    let Packet::Peer { message: PeerMessage::Cell { message, .. }, .. } = packet else {
+        return false;
+    };
+    matches!(message, CellMessage::Replica(ReplicaMessage::Linked { body: Body::Applied(..), .. }))
 }
 
 /// Asks for the ban until `span` is over, and says whether it was confirmed.
@@ -418,6 +428,7 @@ fn a_plan_finds_a_router_that_no_disk_has_applied() {
     (6..9).for_each(|server| shop.kill(server));
     shop.run(seconds(4));
     let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.loses = Box::new(is_word_to_apply);
     enrol(&mut shop, CellId(1), 1000);
     shop.wait_until("it is applied", |it| it.node(leader).cell().unwrap().routers().len() == 2);
     shop.loses = Box::new(move |it| matches!(it, Packet::Peer { from, .. } if from.0 == leader));

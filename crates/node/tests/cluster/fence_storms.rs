@@ -1,11 +1,12 @@
-//! What fences cost a large cluster, in counts. The test plays the routers among the holders by hand.
+//! What fences cost a large cluster, in counts. The test plays some of the holders by hand.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Written};
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::Control;
@@ -16,8 +17,8 @@ use huddle_wire::vouching::FenceMessage;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::bundles::{bundle, counts};
-use crate::harness::{Cluster, Packet};
-use crate::holders::{fenced, fill, is_grant, say, session};
+use crate::harness::Packet;
+use crate::holders::{fill, is_grant, say, session};
 use crate::seconds;
 use crate::sessions::{time_to_write, watch};
 use crate::shop::{Shop, key};
@@ -35,9 +36,9 @@ fn grant(shop: &mut Shop, cell: u16, holders: Range<u64>) {
         say(shop, leader, session(holder, 1), fill(item..item + 1));
     }
     shop.wait_until("all are granted", |cluster| {
-        cluster.notices.iter().filter(|it| is_grant(it)).count() == holders.clone().count()
+        cluster.told.iter().filter(|it| is_grant(it)).count() == holders.clone().count()
     });
-    shop.notices.clear();
+    shop.told.clear();
 }
 
 /// So many holders have copies from every cell, and will never speak again.
@@ -99,41 +100,99 @@ fn leaders_that_each_hear_a_few_holders_late_do_not_fence_them_all_between_them(
     assert!(count <= 32, "{count} of {servers} holders were fenced");
 }
 
+/// Forty holders have a key, whose leader gets one in every `pace` of the messages for which it `queues`. Returns how many
+/// holders a write has had fenced.
+fn fences_behind_a_queue(queues: fn(&PeerMessage) -> bool, pace: Duration) -> u64 {
+    let mut shop = large_shop();
+    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
+    (30..70).for_each(|holder| assert_eq!(bundle(&mut shop, item..item + 1, holder), 1));
+    let queue = Rc::new(RefCell::new(VecDeque::new()));
+    let (held, passes) = (Rc::clone(&queue), Rc::new(Cell::new(false)));
+    let is_its_turn = Rc::clone(&passes);
+    shop.loses = Box::new(move |packet| {
+        let is_queued =
+            matches!(packet, Packet::Peer { to, message, .. } if to.0 == leader && queues(message));
+        let is_held = is_queued && !is_its_turn.take();
+        held.borrow_mut().extend(is_held.then(|| packet.clone()));
+        is_held
+    });
+    let write = write_to(&mut shop, 5);
+    for _ in 0..400 / pace.as_millis() {
+        shop.run(pace);
+        let next = queue.borrow_mut().pop_front();
+        passes.set(next.is_some());
+        shop.network.extend(next);
+    }
+    shop.loses = Box::new(|_| false);
+    shop.network.extend(queue.take());
+    assert!(matches!(shop.end_write(write)[..], [Written::Applied { .. }]));
+    shop.run(seconds(2));
+    (30..70).map(|it| counts(&shop, it).fences).sum()
+}
+
+fn fences_behind_queues() -> [u64; 2] {
+    let is_answer = |it: &_| matches!(it, PeerMessage::ToGrantor(_) | PeerMessage::Fence(_));
+    [
+        fences_behind_a_queue(|_| true, Duration::from_millis(400)),
+        fences_behind_a_queue(is_answer, Duration::from_millis(40)),
+    ]
+}
+
+#[test]
+fn a_leader_behind_a_queue_does_not_take_its_holders_cells_for_dead() {
+    let fences = fences_behind_queues();
+    assert!(fences.iter().all(|&it| it <= 16), "{fences:?}");
+}
+
+#[test]
+fn a_leader_that_trusts_silence_behind_a_queue_is_caught() {
+    planted::plant(Some(Bug::TrustSilenceBehindQueue));
+    let fences = fences_behind_queues();
+    assert!(fences.iter().all(|&it| it > 16), "{fences:?}");
+}
+
+/// The holder whom an owner tells that its session has ended.
+fn fenced_server(packet: &Packet) -> Option<u32> {
+    let Packet::Peer { to, message: PeerMessage::ToHolder(it), .. } = packet else { return None };
+    matches!(it.body, GrantorSays::Ended(_)).then_some(to.0)
+}
+
 #[test]
 fn the_death_of_many_holders_costs_each_cell_a_few_frames_and_links() {
-    let mut shop = with_dead_holders(32);
-    let (item, frames) = (shop.native_of(CellId(5)), watch(&mut shop, fence_frame));
+    let mut shop = large_shop();
+    let (item, other) = (shop.native_of(CellId(5)), shop.native_of(CellId(9)));
+    let holders = holders_in_twenty_cells(&mut shop, item);
+    holders.iter().for_each(|&holder| assert_eq!(bundle(&mut shop, other..other + 1, holder), 1));
+    holders.iter().for_each(|&holder| shop.kill(holder));
+    let seen = watch(&mut shop, |it| Some((fence_frame(it), fenced_server(it))));
     let waited = time_to_write(&mut shop, item..item + 1);
     assert!(waited < Duration::from_millis(500), "{waited:?}");
-    let other = shop.native_of(CellId(9));
+    shop.run(seconds(1));
     assert!(time_to_write(&mut shop, other..other + 1) < Duration::from_millis(50));
     shop.run(seconds(2));
-    assert_eq!(fenced(&shop).len(), 32);
-    let (frames, cells) = (frames.take(), usize::from(CELLS));
+    let (frames, fenced): (Vec<_>, Vec<_>) = seen.take().into_iter().unzip();
+    assert_eq!(BTreeSet::from_iter(fenced.into_iter().flatten()), BTreeSet::from_iter(holders));
+    let (frames, cells) = (Vec::from_iter(frames.into_iter().flatten()), usize::from(CELLS));
     let (count, links) = (frames.len(), BTreeSet::from_iter(frames).len());
     assert!(count <= 16 * cells && links <= 5 * cells, "{count} frames on {links} links");
 }
 
-#[test]
-fn many_killed_gateways_delay_a_write_no_longer_than_one() {
-    let mut shop = with_dead_holders(32);
-    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
-    shop.node(leader).handle_closed(Cluster::operator(leader));
-    let waited = time_to_write(&mut shop, item..item + 1);
-    assert!(waited < Duration::from_millis(500), "{waited:?}");
-}
-
-/// A server of each of 20 cells holds a copy of an item, and is killed. Returns how long its write waits.
-fn wait_beside_killed_servers(then: fn(&mut Shop, u32, u32)) -> Duration {
-    let mut shop = large_shop();
-    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
+/// A follower of each gets a copy of the item.
+fn holders_in_twenty_cells(shop: &mut Shop, item: u32) -> Vec<u32> {
     let follower = |cell: u16| {
         let leader = shop.leader_of(CellId(cell)).unwrap();
         leader / 3 * 3 + (leader + 1) % 3
     };
     let holders = Vec::from_iter((10..30).map(follower));
-    holders.iter().for_each(|&holder| assert_eq!(bundle(&mut shop, item..item + 1, holder), 1));
-    for holder in holders {
+    holders.iter().for_each(|&holder| assert_eq!(bundle(shop, item..item + 1, holder), 1));
+    holders
+}
+
+/// Twenty holders of an item are killed. Returns how long its write waits.
+fn wait_beside_killed_servers(then: fn(&mut Shop, u32, u32)) -> Duration {
+    let mut shop = large_shop();
+    let (item, leader) = (shop.native_of(CellId(5)), shop.leader_of(CellId(5)).unwrap());
+    for holder in holders_in_twenty_cells(&mut shop, item) {
         shop.kill(holder);
         then(&mut shop, leader, holder);
     }
@@ -141,7 +200,7 @@ fn wait_beside_killed_servers(then: fn(&mut Shop, u32, u32)) -> Duration {
 }
 
 #[test]
-fn nor_do_many_servers_whose_ports_are_closed() {
+fn many_holders_whose_ports_are_closed_delay_a_write_no_longer_than_one() {
     let waited = wait_beside_killed_servers(|shop, leader, holder| {
         shop.node(leader).handle_closed_port(ServerId(holder));
     });
@@ -164,23 +223,13 @@ fn nor_do_many_servers_whose_machines_are_lost() {
 }
 
 #[test]
-fn many_dead_holders_delay_a_write_no_longer_than_one() {
-    let mut shop = with_dead_holders(32);
-    let item = shop.native_of(CellId(5));
-    let waited = time_to_write(&mut shop, item..item + 1);
-    assert!(waited < Duration::from_millis(500), "{waited:?}");
-}
-
-// Expected to fail: no peer is left to tell the dead from the busy.
-#[test]
-#[should_panic(expected = "bug 525")]
 fn nor_do_the_holders_of_many_dead_cells() {
     let mut shop = large_shop();
     let (item, holders) = (shop.native_of(CellId(5)), 30..51);
     holders.clone().for_each(|holder| assert_eq!(bundle(&mut shop, item..item + 1, holder), 1));
     holders.for_each(|holder| shop.servers[holder as usize].node = None);
     let waited = time_to_write(&mut shop, item..item + 1);
-    assert!(waited < Duration::from_millis(500), "bug 525: {waited:?}");
+    assert!(waited < Duration::from_millis(500), "{waited:?}");
 }
 
 /// A write waits for good, since a holder has died with its cell and a router.

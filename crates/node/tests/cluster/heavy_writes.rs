@@ -166,8 +166,13 @@ fn a_restart_has_little_of_such_work_to_do_again() {
 
 #[test]
 fn a_flood_of_entries_that_each_take_almost_half_a_lease_elects_nobody() {
+    [0, 20, 60, 80].map(Duration::from_millis).into_iter().for_each(flood_after);
+}
+
+fn flood_after(wait: Duration) {
     let mut shop = Shop::open(3, 3);
     shop.wait_until_enrolled();
+    shop.run(wait);
     let term = shop.status_of(CellId(0)).term;
     for (server, millis) in shop.servers.iter_mut().zip([250, 290, 270]) {
         server.apply_time = Duration::from_millis(millis);

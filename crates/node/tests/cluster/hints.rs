@@ -34,7 +34,7 @@ fn listed(shop: &mut Shop) -> BTreeSet<KeyHash> {
 
 /// Starts a router that keeps no hints, and counts the signs that it loads.
 fn signs_of_a_new_router(shop: &mut Shop) -> u64 {
-    shop.restart_router(Options { hint_bytes_max: 0, copies: 0, ..Options::default() });
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
     shop.run(Duration::from_secs(3));
     shop.router().counters().signs
 }

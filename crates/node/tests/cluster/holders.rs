@@ -1,12 +1,14 @@
-//! Holders of copies that a test plays by hand, on the operator's connection.
+//! Holders of copies that a test plays by hand. Each is a server that names no peers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use huddle_wire::control::{Control, Notice};
 use huddle_wire::copies::{GrantorSays, HolderSays, Session, ToGrantor, ToHolder, Wanted};
-use huddle_wire::{KeyHash, RouterId};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::vouching::{Naming, Process};
+use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
 
+use crate::harness::{PLAYED, Packet};
 use crate::shop::{Shop, key};
 
 pub fn session(holder: u64, number: u32) -> Session {
@@ -19,48 +21,43 @@ pub fn fill(items: Range<u32>) -> HolderSays {
     )
 }
 
+pub fn server_of(session: Session) -> ServerId {
+    ServerId(PLAYED + session.holder.0 as u32)
+}
+
+pub fn packet((cell, server): (CellId, u32), session: Session, body: HolderSays) -> Packet {
+    let holder = Process { server: server_of(session), folder: 0, id: session.holder };
+    let naming = Some(Naming { revision: 0, holder, peers: [None; 2] });
+    let message = PeerMessage::ToGrantor(ToGrantor { cell, session, naming, body });
+    Packet::Peer { from: holder.server, to: ServerId(server), message }
+}
+
 /// For that server's cell.
-pub fn control(shop: &mut Shop, server: u32, session: Session, body: HolderSays) -> Control {
-    let node = shop.node(server);
-    let (cell, history) = (node.cell().unwrap().id(), node.map().unwrap().history());
-    Control::Copies { history, message: ToGrantor::new(cell, session, body) }
-}
-
 pub fn say(shop: &mut Shop, server: u32, session: Session, body: HolderSays) {
-    let control = control(shop, server, session, body);
-    shop.tell(server, control);
+    let cell = shop.node(server).cell().unwrap().id();
+    shop.deliver(packet((cell, server), session, body));
 }
 
-pub fn is_grant(notice: &Notice) -> bool {
-    matches!(notice, Notice::Copies(ToHolder { body: GrantorSays::Grant(_, Some(_)), .. }))
+pub fn is_grant(message: &ToHolder) -> bool {
+    matches!(message.body, GrantorSays::Grant(_, Some(_)))
 }
 
-pub fn revoked(notice: &Notice) -> Option<&[KeyHash]> {
-    match notice {
-        Notice::Copies(ToHolder { body: GrantorSays::Revoke(items), .. }) => Some(items),
-        _ => None,
-    }
+pub fn revoked(message: &ToHolder) -> Option<&[KeyHash]> {
+    if let GrantorSays::Revoke(items) = &message.body { Some(items) } else { None }
 }
 
 /// Answers every revocation that has come.
 pub fn confirm_revocations(shop: &mut Shop) {
-    for notice in shop.notices.clone() {
-        if let Notice::Copies(ToHolder { cell, session, place, body: GrantorSays::Revoke(_) }) =
-            notice
-        {
+    for ToHolder { cell, session, place, body } in shop.told.clone() {
+        if matches!(body, GrantorSays::Revoke(_)) {
             let leader = shop.leader_of(cell).unwrap();
-            say(shop, leader, session, HolderSays::Dropped(place));
+            say(shop, leader, session, HolderSays::Dropped(place, Vec::new()));
         }
     }
 }
 
 /// Those that have been told of a fence.
 pub fn fenced(shop: &Shop) -> BTreeSet<RouterId> {
-    let ended = |notice: &Notice| match notice {
-        Notice::Copies(ToHolder { session, body: GrantorSays::Ended(_), .. }) => {
-            Some(session.holder)
-        }
-        _ => None,
-    };
-    shop.notices.iter().filter_map(ended).collect()
+    let ended = shop.told.iter().filter(|it| matches!(it.body, GrantorSays::Ended(_)));
+    ended.map(|it| it.session.holder).collect()
 }

@@ -319,8 +319,10 @@ fn only_the_fields_asked_for_cross_the_network() {
     let mut shop = Shop::open(3, 3);
     let fields = vec![("price".into(), "4.50".into()), ("photo".into(), vec![7; 100_000].into())];
     run_all(&mut shop, vec![Change::run("tea", vec![Operation::SetFields(fields)])]);
+    // Every reply has its server's vouchers, whatever is asked.
+    const REPLY_BYTES_MAX: usize = 200 + 15;
     shop.loses = Box::new(
-        |packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > 200),
+        |packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > REPLY_BYTES_MAX),
     );
 
     let tea =

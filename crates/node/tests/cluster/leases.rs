@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_router::{Options, Reads};
 use huddle_wire::ask::Ask;
-use huddle_wire::control::{Control, Notice};
-use huddle_wire::copies::{HolderSays, Place};
+use huddle_wire::control::Control;
+use huddle_wire::copies::{GrantorSays, HolderSays, Place};
 use huddle_wire::data::{Answer, Read, ReadMode, Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -20,8 +20,8 @@ use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
 
 const CELL: CellId = CellId(1);
-/// A second router, which the tests play by hand.
-const READER: u64 = u64::MAX;
+/// A holder, which the tests play by hand.
+const READER: u64 = 77;
 /// Longer than any write takes here, and far shorter than a lease.
 const MOMENT: Duration = Duration::from_millis(100);
 
@@ -31,7 +31,6 @@ fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply>
         repeat: None,
         borrow: None,
         as_of: None,
-        fences_after: 0,
         mode,
         wants_values: true,
         keys: vec![key(item)].into(),
@@ -105,7 +104,7 @@ fn take_copy(shop: &mut Shop) -> (u32, u32) {
 fn take_copy_in(shop: &mut Shop, number: u32) -> (u32, u32) {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     say(shop, leader, session(READER, number), fill(item..item + 1));
-    shop.wait_until("the copy has come", |it| it.notices.pop().as_ref().is_some_and(is_grant));
+    shop.wait_until("the copy has come", |it| it.told.pop().as_ref().is_some_and(is_grant));
     (leader, item)
 }
 
@@ -114,10 +113,8 @@ fn begin_write(shop: &mut Shop, item: u32) -> huddle_router::Ticket {
 }
 
 fn take_revocation(shop: &mut Shop) -> Place {
-    shop.wait_until("the copy is revoked", |cluster| !cluster.notices.is_empty());
-    assert!(revoked(&shop.notices[0]).is_some());
-    let Notice::Copies(revocation) = shop.notices.remove(0) else { unreachable!() };
-    revocation.place
+    shop.wait_until("the copy is revoked", |it| it.told.iter().any(|it| revoked(it).is_some()));
+    shop.told.drain(..).find(|it| revoked(it).is_some()).unwrap().place
 }
 
 fn isolate(shop: &mut Shop, server: u32) {
@@ -139,18 +136,18 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
 
     // Confirming an earlier revocation isn't enough.
     let earlier = Place { position: place.position - 1, ..place };
-    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(earlier));
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(earlier, Vec::new()));
     shop.run(MOMENT / 2);
     assert!(!shop.finished.contains_key(&write));
 
-    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place));
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place, Vec::new()));
     shop.run(MOMENT);
     assert!(shop.finished.contains_key(&write));
     assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Witnessed)), "new");
 }
 
 #[test]
-fn a_router_that_never_answers_delays_one_write_by_under_half_a_second() {
+fn a_holder_that_never_answers_delays_one_write_by_under_half_a_second() {
     let mut shop = Shop::open(6, 6);
     let (_, item) = take_copy(&mut shop);
     let began = shop.now;
@@ -203,12 +200,12 @@ fn a_holder_that_is_often_late_gets_no_copy_for_a_while() {
         let (_, item) = take_copy_in(&mut shop, number);
         shop.write(item..item + 1);
         shop.run(seconds(1));
-        shop.notices.clear();
+        shop.told.clear();
     }
     let item = shop.native_of(CELL);
     say(&mut shop, leader, session(READER, 4), fill(item..item + 1));
     shop.run(seconds(30));
-    assert_eq!(shop.notices, []);
+    assert_eq!(shop.told, []);
     take_copy_in(&mut shop, 4);
 }
 
@@ -222,7 +219,7 @@ fn an_item_is_not_released_while_a_copy_of_it_is_out() {
     shop.run(MOMENT);
     assert_eq!(shop.status_of(CELL).moved, 0);
 
-    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place));
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place, Vec::new()));
     shop.run(MOMENT);
     assert_eq!(shop.status_of(CELL).moved, 1);
 }
@@ -244,12 +241,12 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     shop.run(MOMENT);
     assert!(shop.status_of(CELL).staged_bytes > 0, "set-up: it is still staged");
     assert!(
-        shop.notices.iter().any(|it| matches!(it, Notice::Copies(_))),
+        shop.told.iter().any(|it| matches!(it.body, GrantorSays::Grant(..))),
         "set-up: it was answered"
     );
 
     shop.run(110 * MOMENT);
-    assert!(!shop.notices.iter().any(is_grant), "the router may answer with the old value");
+    assert!(!shop.told.iter().any(is_grant), "the holder may answer with the old value");
     crate::tool::recover(&mut shop, &[], &[source.0]);
     crate::tool::wait_until_mended(&mut shop);
     let write = begin_write(&mut shop, item);
@@ -359,7 +356,6 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         repeat: None,
         borrow: None,
         as_of: None,
-        fences_after: 0,
         mode: ReadMode::Witnessed,
         wants_values: true,
         keys: vec![key(item)].into(),

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use huddle_wire::{CellId, Settings};
+use huddle_commands::changes::Change;
+use huddle_wire::{CellId, KeyHash, Settings};
 
-use crate::shop::{ITEMS, Shop};
+use crate::shop::{ITEMS, Shop, key};
 
 const MISSING: Range<u32> = ITEMS.end..ITEMS.end + 20;
 const PAGE: Range<u32> = MISSING.end - 100..MISSING.end;
@@ -100,4 +101,39 @@ fn placeholders_keep_to_their_share_with_their_pointers_and_after_drains() {
             shop.run(Duration::from_secs(3));
         }
     }
+}
+
+/// Bug 535: they were offered and declined every second, for as long as they lasted.
+#[test]
+fn a_filling_cell_gets_rid_of_placeholders_that_no_other_has_room_for() {
+    let settings = Settings {
+        capacity_bytes: 100_000,
+        move_price: huddle_wire::MovePrice::Hundredths(100_000),
+        ..Settings::default()
+    };
+    let mut shop = Shop::empty(crate::harness::Cluster::new(6, 6, settings));
+    let map = shop.map();
+    let homed_at = |cell| {
+        let map = map.clone();
+        (0..).map(key).filter(move |it| map.home(KeyHash::of(it)) == CellId(cell))
+    };
+    let native = homed_at(0).next().unwrap();
+    let miss = |shop: &mut Shop, skipped| {
+        for page in Vec::from_iter(homed_at(1).skip(skipped).take(50)).chunks(2) {
+            for _ in 0..40 {
+                shop.values(&[page, std::slice::from_ref(&native)].concat());
+                shop.run(Duration::from_millis(10));
+            }
+        }
+    };
+    miss(&mut shop, 0);
+    let guests = shop.gather(0..200, CellId(0));
+    miss(&mut shop, 50);
+    let bytes = |shop: &Shop, cell| shop.status_of(CellId(cell)).bytes;
+    assert!(guests > 20 && bytes(&shop, 1) > 1200, "set-up: both cells have their share");
+
+    shop.change(vec![Change::set(homed_at(0).nth(1).unwrap(), vec![7; 90_000])]);
+    shop.run(Duration::from_secs(20));
+    assert!(bytes(&shop, 0) < 90_100, "the placeholders have stayed");
+    assert_eq!(shop.overview().unwrap().permits_outstanding, 0);
 }

@@ -105,7 +105,7 @@ fn news_flows_again_after_the_death_of_a_relay_or_a_supplier_or_their_leaders() 
 #[test]
 fn a_router_without_room_for_hints_gets_only_signs_from_its_relay() {
     let (mut shop, _) = shop_among(Shop::open_with(15, 15, Settings::default()), 40);
-    shop.restart_router(Options { hint_bytes_max: 0, copies: 0, ..Options::default() });
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
     shop.run(Duration::from_secs(10));
     shop.loses = Box::new(|packet| matches!(packet, Packet::Notice(_, Notice::Feed { .. })));
     hears_of_a_move(&mut shop, CellId(0));
@@ -114,4 +114,17 @@ fn a_router_without_room_for_hints_gets_only_signs_from_its_relay() {
     shop.read(0..40);
     shop.run(Duration::from_millis(100));
     assert_eq!((shop.read(0..40), shop.router().counters().feed_items), (1, before));
+}
+
+#[test]
+fn a_full_relay_passes_all_news_on() {
+    let (mut shop, _) = among(40);
+    let (before, mut moved) = (shop.router().counters().feed_items, 0);
+    for step in 0..20 {
+        let now = shop.now;
+        (0..9).for_each(|server| shop.node(server).note_full(now));
+        moved += shop.gather(10 * step..10 * step + 10, CellId(step as u16 % 3));
+    }
+    shop.run(Duration::from_secs(1));
+    assert!(moved > 0 && shop.router().counters().feed_items - before >= u64::from(moved));
 }

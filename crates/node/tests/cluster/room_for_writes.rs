@@ -43,7 +43,7 @@ fn open() -> Shop {
 
 fn open_on(cluster: Cluster) -> Shop {
     let mut shop = Shop::empty(cluster);
-    shop.restart_router(Options { copies: 0, ..Options::default() });
+    shop.restart_router(Options::default());
     grow(&mut shop, STOCK, VALUE_BYTES);
     shop.run(seconds(3));
     shop
@@ -214,6 +214,41 @@ fn a_burst_of_writes_waits_for_guests_to_leave() {
     let shop = &mut crowded();
     grow(shop, STOCK, VALUE_BYTES * 3 / 2);
     assert_all_are_there(shop, STOCK);
+}
+
+#[test]
+fn they_leave_for_it_while_moves_are_paused_and_only_then() {
+    let shop = &mut crowded();
+    order(shop, Order::PauseMoves(true));
+    planted::plant(None);
+    let assert_at_rest = |shop: &mut Shop| {
+        shop.run(seconds(3));
+        let before = moved(shop);
+        gather_by_reading(shop);
+        assert_eq!(moved(shop), before, "items move though no write waits");
+    };
+    assert_at_rest(shop);
+    assert!(fullest(shop) >= 96);
+    grow(shop, STOCK, VALUE_BYTES * 3 / 2);
+    assert_at_rest(shop);
+    assert_all_are_there(shop, STOCK);
+}
+
+#[test]
+fn they_do_so_under_leaders_that_were_elected_during_the_pause() {
+    for leader_of in [|it: &Shop| it.leader_of(CROWDED), Shop::coordinator_leader] {
+        let shop = &mut crowded();
+        order(shop, Order::PauseMoves(true));
+        planted::plant(None);
+        shop.run(seconds(3));
+        let (before, leader) = (moved(shop), leader_of(shop).unwrap());
+        shop.kill(leader);
+        shop.run(seconds(10));
+        assert_eq!(moved(shop), before, "items move though no write waits");
+        grow(shop, STOCK, VALUE_BYTES * 3 / 2);
+        shop.settle();
+        assert_all_are_there(shop, STOCK);
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! Bugs 511 and 512: a salvaged disk may end in entries that its cell never committed.
+//! Bugs 511, 512 and 518: a salvaged disk may end in entries that its cell never committed.
 
 use std::ops::Range;
 
-use huddle_commands::changes::{Change, Written};
+use huddle_commands::changes::Change;
 use huddle_router::Options;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
@@ -159,8 +159,8 @@ fn keep_only(shop: &mut Shop, server: u32) {
     cell.for_each(|it| shop.start(it));
 }
 
-/// Bug 518: the Release has deleted the source's value, and the true decision the target's.
-fn salvage_a_move_that_a_later_leader_cancelled() -> (Shop, u32, String) {
+/// Bug 518: the Release deletes the source's value, and the true decision has deleted the target's.
+fn cancel_a_move_that_a_deposed_leader_released() -> (Shop, u32) {
     let mut shop = Shop::open(9, 9);
     let (item, deposed) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
     let other = (item + 1..).find(|&it| shop.locate(it..it + 1) == [CellId(1)]).unwrap();
@@ -168,31 +168,126 @@ fn salvage_a_move_that_a_later_leader_cancelled() -> (Shop, u32, String) {
     shop.run(seconds(10));
     isolate(&mut shop, deposed);
     order_move(&mut shop, item..item + 1, 1, 2);
+    assert!(shop.status_of(CellId(2)).staged_bytes > 0, "set-up: the move has begun");
     shop.kill(deposed);
     shop.run(seconds(5));
+    assert_eq!(shop.status_of(CellId(2)).staged_bytes, 0, "set-up: it is cancelled");
     shop.read(ITEMS);
 
     keep_only(&mut shop, deposed);
     shop.loses = Box::new(|_| false);
-    let plan = recover(&mut shop, &[1], &[]);
-    wait_until_mended(&mut shop);
-    (shop, item, plan.to_string())
+    (shop, item)
 }
 
-#[test]
-fn the_plan_names_the_loss_of_an_item_whose_move_a_later_leader_cancelled() {
-    let (mut shop, item, plan) = salvage_a_move_that_a_later_leader_cancelled();
-    shop.forget(item..item + 1);
-    shop.read(ITEMS);
-    assert!(plan.contains("or were moving out of it"), "{plan}");
-}
-
-#[test]
-#[should_panic(expected = "the item is lost")]
-fn that_item_is_kept() {
-    let (mut shop, item, _) = salvage_a_move_that_a_later_leader_cancelled();
+fn assert_kept(shop: &mut Shop, item: u32) {
+    wait_until_mended(shop);
     let found = shop.query(item..item + 1, huddle_router::Want::Values).found;
     assert!(matches!(found[..], [huddle_router::Found::Value(_)]), "the item is lost");
+    shop.read(ITEMS);
+    shop.write(ITEMS);
+    shop.settle();
+}
+
+#[test]
+fn that_item_is_kept() {
+    let (mut shop, item) = cancel_a_move_that_a_deposed_leader_released();
+    recover(&mut shop, &[1], &[]);
+    assert_kept(&mut shop, item);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "the item is lost")]
+fn dropping_its_value_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::DropSalvagedRelease));
+    that_item_is_kept();
+}
+
+#[test]
+fn it_is_kept_if_its_target_is_salvaged_too() {
+    let (mut shop, item) = cancel_a_move_that_a_deposed_leader_released();
+    keep_only(&mut shop, 6);
+    recover(&mut shop, &[1, 2], &[]);
+    assert_kept(&mut shop, item);
+}
+
+#[test]
+fn it_is_kept_if_its_target_is_lost() {
+    let (mut shop, item) = cancel_a_move_that_a_deposed_leader_released();
+    let map = shop.map();
+    (6..9).for_each(|server| shop.kill(server));
+    recover(&mut shop, &[1], &[2]);
+    shop.forget(ITEMS.filter(|&it| map.home(KeyHash::of(&key(it))) == CellId(2)));
+    assert_kept(&mut shop, item);
+}
+
+/// The other two disks have by then copied the first, and one of them is all that is left.
+#[test]
+fn it_outlasts_a_second_salvage_at_any_step_of_taking_it_back() {
+    for lost in ["Recall {", "Recalled {", "Settle {", "Settled {", "Announce {"] {
+        for server in 3..7 {
+            let (mut shop, item) = cancel_a_move_that_a_deposed_leader_released();
+            shop.loses = Box::new(move |it| says(it, lost));
+            recover(&mut shop, &[1], &[]);
+            shop.run(seconds(15));
+            keep_only(&mut shop, server);
+            recover(&mut shop, &[server as u16 / 3], &[]);
+            shop.loses = Box::new(|_| false);
+            assert_kept(&mut shop, item);
+        }
+    }
+}
+
+/// The source's disk can't tell this Release from one that was cancelled, and the home is in no position to object.
+#[test]
+fn an_item_that_was_adopted_and_then_deleted_is_not_taken_back() {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(CellId(0));
+    shop.gather(item..item + 1, CellId(1));
+    shop.run(seconds(10));
+    shop.loses = Box::new(|it| says(it, "Settled {"));
+    order_move(&mut shop, item..item + 1, 1, 2);
+    shop.kill(3);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(3));
+    shop.delete(item..item + 1);
+    shop.run(seconds(20));
+
+    shop.start(3);
+    [0, 3].into_iter().for_each(|server| keep_only(&mut shop, server));
+    shop.loses = Box::new(|_| false);
+    recover(&mut shop, &[0, 1], &[]);
+    wait_until_mended(&mut shop);
+    let found = shop.query(item..item + 1, huddle_router::Want::Values).found;
+    assert!(matches!(found[..], [huddle_router::Found::Absent(_)]), "the item has come back");
+    shop.settle();
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "the item has come back")]
+fn forgetting_that_adoption_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::ForgetAdoptions));
+    an_item_that_was_adopted_and_then_deleted_is_not_taken_back();
+}
+
+/// One disk had applied the Release, and the other applies it as a part of the tail.
+#[test]
+fn replicas_that_doubt_different_releases_have_equal_hashes() {
+    let mut shop = Shop::open(9, 9);
+    shop.kill(4);
+    shop.run(seconds(3));
+    shop.gather(ITEMS, CellId(2));
+    shop.run(seconds(30));
+    shop.kill(3);
+    shop.wipe(5);
+    [3, 4].into_iter().for_each(|server| shop.start(server));
+    recover(&mut shop, &[1], &[]);
+    shop.start(5);
+    wait_until_mended(&mut shop);
+    shop.trade_for(seconds(5));
+    shop.settle();
+    assert_eq!(shop.overview().unwrap().mismatch, None);
 }
 
 /// Bug 519: the old disk of cell 0 still has the item staged from before it came back.
@@ -224,13 +319,13 @@ fn of_two_open_moves_of_one_item_the_later_is_taken_back() {
     shop.read(ITEMS);
 }
 
-/// Cell 1 has released all its items to cell 2, which has adopted none, and is then salvaged.
+/// Cell 1 has released all its items to cell 2, which has adopted none, and is then salvaged. It doubts that
+/// Release unless there was time for a checkpoint.
 fn salvage_open_move(settings: Settings, meanwhile: fn(&mut Shop)) -> Shop {
     let mut shop = Shop::open_with(9, 9, settings);
     lose_decisions(&mut shop);
     order_move(&mut shop, ITEMS, 1, 2);
     meanwhile(&mut shop);
-    shop.run(seconds(3));
     assert!(shop.status_of(CellId(2)).staged_bytes > 0, "set-up: the move is open");
     keep_only(&mut shop, 3);
     shop.loses = Box::new(|_| false);
@@ -241,10 +336,10 @@ fn salvage_open_move(settings: Settings, meanwhile: fn(&mut Shop)) -> Shop {
 fn a_full_cell_takes_its_move_back_once_the_capacity_is_raised() {
     let mut shop = salvage_open_move(Settings { capacity_bytes: 30_000, ..hashed() }, |shop| {
         let (map, keys) = (shop.map(), (1000..).map(key));
-        for key in keys.filter(|it| map.home(KeyHash::of(it)) == CellId(1)) {
-            if shop.try_change(vec![Change::set(key, "filler")]) == [Written::Full] {
-                break;
-            }
+        for (key, bits) in
+            keys.filter(|it| map.home(KeyHash::of(it)) == CellId(1)).zip((0..15).rev())
+        {
+            shop.try_change(vec![Change::set(key, vec![0; 1 << bits])]);
         }
     });
     recover(&mut shop, &[1], &[]);
@@ -258,9 +353,10 @@ fn a_full_cell_takes_its_move_back_once_the_capacity_is_raised() {
 
 #[test]
 fn a_second_recovery_comes_at_any_step_of_taking_a_move_back() {
+    let waits: [fn(&mut Shop); 2] = [|_| {}, |shop| shop.run(seconds(30))];
     for lost in ["Recall {", "Recalled {", "Settle {", "Settled {", "Announce {"] {
-        for salvaged in [1, 2] {
-            let mut shop = salvage_open_move(hashed(), |_| {});
+        for (salvaged, wait) in [1, 2].into_iter().flat_map(|cell| waits.map(|it| (cell, it))) {
+            let mut shop = salvage_open_move(hashed(), wait);
             shop.loses = Box::new(move |it| says(it, lost));
             recover(&mut shop, &[1], &[]);
             shop.run(seconds(8));
@@ -276,7 +372,7 @@ fn a_second_recovery_comes_at_any_step_of_taking_a_move_back() {
 
 #[test]
 fn the_mend_ends_if_the_target_is_lost() {
-    let mut shop = salvage_open_move(hashed(), |_| {});
+    let mut shop = salvage_open_move(hashed(), |shop| shop.run(seconds(30)));
     let map = shop.map();
     (6..9).for_each(|server| shop.kill(server));
     recover(&mut shop, &[1], &[2]);

@@ -1,58 +1,62 @@
-//! A real router's copies, through freezes and elections. The shop checks every answer.
+//! A server's copies, through freezes, power cuts and elections. The shop checks every answer.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use huddle_base::WallClock;
 use huddle_base::planted::{self, Bug};
-use huddle_commands::changes::{Change, Edit, Written};
-use huddle_router::{Found, Port, Want};
-use huddle_wire::control::Notice;
-use huddle_wire::copies::{GrantorSays, ToHolder};
+use huddle_base::{Time, WallClock};
+use huddle_commands::changes::{Change, Edit};
+use huddle_node::Node;
+use huddle_router::{Found, Want};
+use huddle_wire::copies::GrantorSays;
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
-use huddle_wire::usage::CpuTime;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, ServerId};
 
-use crate::harness::{FrozenRouter, Packet};
+use crate::bundles::{EARLIER_ROUTERS_FORGOTTEN, LARGE, SET, bundle, counts, open};
+use crate::harness::Packet;
 use crate::seconds;
-use crate::shop::{Shop, key};
+use crate::shop::{Shop, hashed, key};
 
-const SET: Range<u32> = 0..40;
 const SMALL: u32 = 9;
-const LARGE: u32 = 24;
 const MOMENT: Duration = Duration::from_millis(50);
+const OWNER: CellId = CellId(1);
 
-/// Items are loud only in a busy cluster.
-fn busy(servers: u32) -> Shop {
-    let mut shop = Shop::open(servers, servers);
-    for _ in 0..4 {
-        shop.run(seconds(1));
-        let now = shop.now;
-        let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
-        (0..servers).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
-    }
-    shop
+/// A follower of the last cell has a copy of every other item of the set.
+fn holding(servers: u32) -> (Shop, u32) {
+    hold(open(servers, hashed()))
 }
 
-/// Its router has a copy of every item of the set.
-fn holding(servers: u32) -> Shop {
-    let mut shop = busy(servers);
-    read_until_copied(&mut shop);
-    shop
+fn hold(mut shop: Shop) -> (Shop, u32) {
+    shop.run(EARLIER_ROUTERS_FORGOTTEN);
+    let leader = shop.leader_of(CellId(shop.servers.len() as u16 / 3 - 1)).unwrap();
+    let holder = leader / 3 * 3 + (leader + 1) % 3;
+    bundle(&mut shop, SET, holder);
+    assert_eq!(shop.query(SET, Want::Values).servers, [ServerId(holder)]);
+    (shop, holder)
 }
 
-fn read_until_copied(shop: &mut Shop) {
-    assert!((0..300).any(|_| shop.read(SET) == 0), "the set is never copied");
+/// A server that is paused with its clock. The router asks it nothing meanwhile.
+struct Frozen(u32, Option<Node>, Time);
+
+fn freeze(shop: &mut Shop, holder: u32) -> Frozen {
+    Frozen(holder, shop.servers[holder as usize].node.take(), shop.now)
 }
 
-/// It hears from no leader, so only its reads can tell it of a fence.
-fn thaw_unwarned(shop: &mut Shop, router: FrozenRouter) {
-    shop.thaw_router(router);
-    let servers = (0..shop.servers.len() as u32).map(ServerId);
-    shop.cut_from_router = servers.map(|server| (server, Port::Peer)).collect();
+/// It hears from no owner, so only its peers can tell it of a fence.
+fn thaw_unwarned(shop: &mut Shop, Frozen(holder, node, since): Frozen) {
+    let lag = shop.now - since;
+    let server = &mut shop.servers[holder as usize];
+    (server.node, server.clock_lag) = (node, lag);
+    deafen(shop, holder);
+}
+
+fn deafen(shop: &mut Shop, holder: u32) {
+    shop.loses = Box::new(
+        move |it| matches!(it, Packet::Peer { to, message: PeerMessage::ToHolder(_), .. } if to.0 == holder),
+    );
 }
 
 /// What `pick` makes of the packets from now on.
@@ -67,8 +71,8 @@ pub fn watch<T: 'static>(shop: &mut Shop, pick: fn(&Packet) -> Option<T>) -> Rc<
 }
 
 fn to_holder(packet: &Packet) -> Option<GrantorSays> {
-    let Packet::Notice(_, Notice::Copies(ToHolder { body, .. })) = packet else { return None };
-    Some(body.clone())
+    let Packet::Peer { message: PeerMessage::ToHolder(it), .. } = packet else { return None };
+    Some(it.body.clone())
 }
 
 pub fn time_to_write(shop: &mut Shop, items: Range<u32>) -> Duration {
@@ -80,13 +84,14 @@ pub fn time_to_write(shop: &mut Shop, items: Range<u32>) -> Duration {
 #[test]
 fn a_frozen_holder_delays_a_cell_once_and_wakes_to_the_new_values() {
     for servers in [SMALL, LARGE] {
-        let mut shop = holding(servers);
-        let router = shop.freeze_router();
+        let (mut shop, holder) = holding(servers);
         let cells = shop.locate(SET);
-        let neighbour = (1..SET.end).find(|&it| cells[it as usize] == cells[0]).unwrap();
-        assert!((175..250).contains(&time_to_write(&mut shop, 0..1).as_millis()));
+        let mut owned = SET.filter(|&it| cells[it as usize] == OWNER);
+        let [item, neighbour] = [(); 2].map(|()| owned.next().unwrap());
+        let frozen = freeze(&mut shop, holder);
+        assert!((175..250).contains(&time_to_write(&mut shop, item..item + 1).as_millis()));
         assert!(time_to_write(&mut shop, neighbour..neighbour + 1) < MOMENT);
-        thaw_unwarned(&mut shop, router);
+        thaw_unwarned(&mut shop, frozen);
         shop.read(SET);
     }
 }
@@ -94,11 +99,11 @@ fn a_frozen_holder_delays_a_cell_once_and_wakes_to_the_new_values() {
 #[test]
 fn it_delays_a_commit_on_all_cells_by_under_half_a_second() {
     for servers in [SMALL, LARGE] {
-        let mut shop = holding(servers);
-        let router = shop.freeze_router();
+        let (mut shop, holder) = holding(servers);
+        let frozen = freeze(&mut shop, holder);
         let waited = time_to_write(&mut shop, SET);
         assert!(waited < Duration::from_millis(500), "{waited:?}");
-        thaw_unwarned(&mut shop, router);
+        thaw_unwarned(&mut shop, frozen);
         shop.read(SET);
     }
 }
@@ -106,27 +111,34 @@ fn it_delays_a_commit_on_all_cells_by_under_half_a_second() {
 #[test]
 fn it_delays_writes_that_take_the_cells_in_turn_by_as_little() {
     for servers in [SMALL, LARGE, 54] {
-        let mut shop = holding(servers);
+        let (mut shop, holder) = holding(servers);
         let in_turn =
             |shop: &mut Shop| SET.map(|it| time_to_write(shop, it..it + 1)).sum::<Duration>();
-        let router = shop.freeze_router();
+        let frozen = freeze(&mut shop, holder);
         let waited = in_turn(&mut shop) - in_turn(&mut shop);
         assert!(waited < Duration::from_millis(500), "{waited:?} with {servers} servers");
-        thaw_unwarned(&mut shop, router);
+        thaw_unwarned(&mut shop, frozen);
         shop.read(SET);
     }
 }
 
 #[test]
 fn a_holder_that_has_closed_its_session_delays_no_write() {
-    let mut shop = holding(LARGE);
-    let now = shop.router_clock();
-    shop.router().close_session(now);
+    let (mut shop, holder) = holding(LARGE);
+    // No peer takes its bundle over, so the router goes on asking it.
+    shop.loses = Box::new(|it| {
+        let Packet::Peer { message: PeerMessage::Cell { message, .. }, .. } = it else {
+            return false;
+        };
+        matches!(message, CellMessage::Gift(_))
+    });
+    let now = shop.now;
+    shop.node(holder).resign(now);
+    shop.wait_until("it gives up on its peers", |it| !it.node(holder).waits_for_relief());
     shop.run(MOMENT);
-    let router = shop.freeze_router();
+    deafen(&mut shop, holder);
     assert!(time_to_write(&mut shop, SET) < MOMENT);
-    thaw_unwarned(&mut shop, router);
-    assert!(shop.read(SET) > 0);
+    assert!(shop.read(SET) > 1);
 }
 
 #[test]
@@ -138,49 +150,37 @@ fn one_that_goes_on_using_it_is_caught() {
 }
 
 #[test]
-fn a_fenced_holder_is_sent_only_the_values_that_have_changed() {
-    let mut shop = holding(LARGE);
-    let router = shop.freeze_router();
-    shop.write(0..1);
-    shop.thaw_router(router);
-    let told = watch(&mut shop, to_holder);
-    read_until_copied(&mut shop);
-    let has_value =
-        |it: &&GrantorSays| matches!(it, GrantorSays::Grant(_, Some(it)) if it.stored.is_some());
-    assert_eq!(told.borrow().iter().filter(has_value).count(), 1);
-}
-
-#[test]
-fn rosters_and_fences_outlast_a_power_cut() {
+fn rosters_and_fences_outlast_the_owners_power_cut() {
     for writes_first in [false, true] {
-        let mut shop = holding(SMALL);
-        let router = shop.freeze_router();
+        let (mut shop, holder) = holding(SMALL);
+        let item = shop.native_of(OWNER);
+        let frozen = freeze(&mut shop, holder);
         if writes_first {
-            shop.write(0..1);
+            shop.write(item..item + 1);
         }
-        (0..SMALL).for_each(|server| shop.kill(server));
-        (0..SMALL).for_each(|server| shop.start(server));
+        (0..6).for_each(|server| shop.kill(server));
+        (0..6).for_each(|server| shop.start(server));
         shop.wait_until_ready();
         if !writes_first {
-            shop.write(0..1);
+            shop.write(item..item + 1);
         }
-        thaw_unwarned(&mut shop, router);
-        shop.read(SET);
+        thaw_unwarned(&mut shop, frozen);
+        (0..100).for_each(|_| _ = shop.read(SET));
     }
 }
 
 #[test]
 fn copies_stay_in_use_through_an_election_and_the_next_leader_revokes_them() {
     for (servers, is_silent) in [(SMALL, false), (SMALL, true), (LARGE, false), (LARGE, true)] {
-        let mut shop = holding(servers);
-        let (cell, told) = (CellId(1), watch(&mut shop, to_holder));
-        let (old, item) = (shop.leader_of(cell).unwrap(), shop.native_of(cell));
+        let (mut shop, holder) = holding(servers);
+        let told = watch(&mut shop, to_holder);
+        let (old, item) = (shop.leader_of(OWNER).unwrap(), shop.native_of(OWNER));
         match is_silent {
             true => shop.servers[old as usize].node = None,
             false => shop.kill(old),
         }
-        while shop.leader_of(cell).is_none() {
-            assert_eq!(shop.read(SET), 0);
+        while shop.leader_of(OWNER).is_none() {
+            assert_eq!(shop.read(SET), 1);
         }
         // Any visit to the cell shows the new leader.
         shop.locate(item..item + 1);
@@ -188,46 +188,36 @@ fn copies_stay_in_use_through_an_election_and_the_next_leader_revokes_them() {
         assert!(waited < 3 * MOMENT, "{waited:?} with {servers} servers; silent: {is_silent}");
         let end = shop.now + seconds(5);
         while shop.now < end {
-            assert!(shop.read(SET) <= 1);
+            assert!(shop.read(SET) <= 2);
         }
         assert!(!told.borrow().iter().any(|it| matches!(it, GrantorSays::Ended(_))));
+        assert_eq!(counts(&shop, holder).revoked, 1);
     }
 }
 
-fn cells_asked_for_the_set(shop: &mut Shop) -> BTreeSet<CellId> {
-    let asked =
-        watch(shop, |it| if let Packet::Request(_, it) = it { Some(it.cell) } else { None });
-    assert_eq!(shop.read(SET), 0);
-    asked.take().into_iter().collect()
-}
-
 #[test]
-fn each_owner_speaks_for_its_copies() {
-    assert_eq!(cells_asked_for_the_set(&mut holding(LARGE)).len(), 8);
-}
-
-fn set_new(shop: &mut Shop, item: u32) -> bool {
-    matches!(shop.try_change(vec![Change::set(key(item), "new")])[..], [Written::Applied { .. }])
-}
-
-#[test]
-fn an_item_that_expired_during_a_freeze_stays_gone_when_the_clocks_are_set_back() {
-    let mut shop = busy(SMALL);
+fn an_expired_item_stays_gone_at_a_deaf_holder_when_the_clocks_are_set_back() {
+    let mut shop = open(SMALL, hashed());
+    let item = shop.native_of(OWNER);
     let expire = Operation::Expire {
         deadline: Deadline::AfterMillis(600_000),
         only_if: ExpireIf::default(),
     };
-    shop.try_change(vec![Change { key: key(0), edit: Edit::Run(vec![expire]) }]);
-    read_until_copied(&mut shop);
-    let router = shop.freeze_router();
+    shop.try_change(vec![Change { key: key(item), edit: Edit::Run(vec![expire]) }]);
+    let (mut shop, holder) = hold(shop);
+    deafen(&mut shop, holder);
     for offset_micros in [3_600_000_000, 0] {
-        (0..SMALL).for_each(|server| shop.node(server).set_wall_clock(WallClock { offset_micros }));
+        for server in (0..SMALL).filter(|&it| it != holder) {
+            shop.node(server).set_wall_clock(WallClock { offset_micros });
+        }
         shop.run(seconds(3));
-        shop.forget(0..1);
-        shop.read(0..1);
+        shop.forget(item..item + 1);
+        shop.locate(item..item + 1);
     }
-    thaw_unwarned(&mut shop, router);
-    assert!(matches!(shop.query(SET, Want::Values).found[0], Found::Absent(_)), "a copy was old");
+    for _ in 0..500 {
+        let found = shop.query(SET, Want::Values).found.remove(item as usize);
+        assert!(matches!(found, Found::Absent(_)), "a copy was old");
+    }
 }
 
 #[test]
@@ -235,14 +225,14 @@ fn an_item_that_expired_during_a_freeze_stays_gone_when_the_clocks_are_set_back(
 #[should_panic(expected = "a copy was old")]
 fn a_leader_that_deletes_it_without_revoking_is_caught() {
     planted::plant(Some(Bug::ExpireWithoutRevoking));
-    an_item_that_expired_during_a_freeze_stays_gone_when_the_clocks_are_set_back();
+    an_expired_item_stays_gone_at_a_deaf_holder_when_the_clocks_are_set_back();
 }
 
 #[test]
 fn dead_cells_and_a_silent_holder_stop_no_write_to_a_sound_cell() {
-    let mut shop = holding(LARGE);
+    let (mut shop, holder) = holding(LARGE);
     let item = shop.native_of(CellId(0));
-    (12..LARGE).for_each(|server| shop.kill(server));
-    shop.freeze_router();
-    assert!(set_new(&mut shop, item), "a sound cell's key can't be written");
+    (9..21).for_each(|server| shop.kill(server));
+    freeze(&mut shop, holder);
+    shop.write(item..item + 1);
 }

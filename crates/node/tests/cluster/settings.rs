@@ -173,3 +173,24 @@ fn a_cell_that_misses_the_last_users_deletion_still_serves() {
         shop.run(seconds(1));
     }
 }
+
+/// Bug 532.
+#[test]
+fn a_plan_warns_of_old_users_if_its_only_whole_cell_has_missed_its_removal() {
+    let shop = &mut Shop::open(7, 6);
+    order(shop, user(None, Some("on"))).unwrap();
+    shop.loses = Box::new(|it| {
+        matches!(it, Packet::Peer { to: ServerId(2..), message: PeerMessage::Map(map), .. }
+            if map.live_cells().count() == 1)
+    });
+    order(shop, Order::DrainCell(CellId(1))).unwrap();
+    shop.kill(2);
+    shop.wait_until("the cell is removed", |it| it.map().live_cells().count() == 1);
+    assert_eq!(order(shop, user(Some("on"), None)), Ok(Effect::Done));
+    (0..2).for_each(|server| shop.kill(server));
+    shop.start(2);
+    shop.run(seconds(3));
+    let plan = try_plan(shop, &[]).unwrap().to_string();
+    assert!(plan.contains("WHOLE     cell 1") && plan.contains("Users: clerk"), "{plan}");
+    assert!(plan.contains("these servers' map may be old"), "{plan}");
+}

@@ -33,8 +33,8 @@ pub struct Shop {
     stock: BTreeMap<u32, Bytes>,
     /// What each item became, and when that was confirmed.
     history: Vec<(Time, u32, Option<Bytes>)>,
-    /// When each item was last asked to move.
-    pub moved_at: BTreeMap<u32, Time>,
+    /// When each item was last asked to move into each cell from another.
+    pub moved_at: BTreeMap<(u32, CellId), Time>,
     writes: u32,
 }
 
@@ -240,6 +240,7 @@ impl Shop {
     pub fn gather(&mut self, items: Range<u32>, target: CellId) -> u32 {
         let map = self.map();
         let sources = map.live_cells().map(|(cell, _)| cell).filter(|&cell| cell != target);
+        let elsewhere = Vec::from_iter(items.clone().filter(|&it| !self.owns(target, it)));
         let move_from = |source| {
             let leader = self.leader_of(source).expect("the cell has a leader");
             let keys = items.clone().map(key).collect();
@@ -251,8 +252,15 @@ impl Shop {
             }
         };
         let moved = sources.map(move_from).sum();
-        self.moved_at.extend(items.map(|item| (item, self.cluster.now)));
+        self.moved_at.extend(elsewhere.into_iter().map(|it| ((it, target), self.cluster.now)));
         moved
+    }
+
+    fn owns(&self, cell: CellId, item: u32) -> bool {
+        let leader = self.leader_of(cell);
+        let mut leaders =
+            self.nodes().filter(|it| Some(it.0) == leader).filter_map(|it| it.1.cell());
+        leaders.any(|it| it.inspect(&key(item)).owned.is_some())
     }
 
     /// Stops trading, and waits until no move is open and every permit is accounted for.

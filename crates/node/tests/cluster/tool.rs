@@ -81,7 +81,12 @@ pub fn try_plan(cluster: &mut Cluster, keep: &[u32]) -> Result<Plan, Obstacle> {
 /// What an operator gives who confirms `plan`.
 pub fn confirming(plan: &Plan, keep: &[u32]) -> Options {
     let keep = keep.iter().copied().map(ServerId).collect();
-    Options { apply: Some(plan.hash), keep, others_are_off: plan.needs_others_off }
+    Options {
+        apply: Some(plan.hash),
+        keep,
+        others_are_off: plan.needs_others_off,
+        others_are_gone: plan.needs_others_gone,
+    }
 }
 
 /// Confirms whatever is planned. Returns the plan that was carried out.
@@ -173,8 +178,9 @@ impl Judge {
             Verdict::Salvaged { complete_at, .. } => {
                 let since =
                     complete_at.map_or(0, |UnixMillis(millis)| millis.unsigned_abs() * 1000);
-                let has_moved = shop.moved_at.get(&item).is_some_and(|at| at.micros >= since);
-                (value.is_none() && has_moved) || shop.values_since(item, since).contains(value)
+                let moved_in_at = shop.moved_at.get(&(item, self.owners[item as usize]));
+                let has_moved_in = moved_in_at.is_some_and(|at| at.micros >= since);
+                (value.is_none() && has_moved_in) || shop.values_since(item, since).contains(value)
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_recover::{Outcome, Plan, Step};
 use huddle_wire::control::Control;
 use huddle_wire::control::survey::{Charter, RecoverRequest};
-use huddle_wire::version::FormatVersion;
+use huddle_wire::version::{FormatVersion, Formats};
 
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -83,7 +83,7 @@ fn a_commit_that_an_earlier_release_began_is_finished() {
     let mut shop = Shop::open(6, 6);
     let plan = try_plan(&mut shop, &[]).unwrap();
     let mut charter = lock_all(&mut shop, &plan);
-    Arc::make_mut(&mut charter.map).format_version = FormatVersion(8);
+    Arc::make_mut(&mut charter.map).formats = Formats::at(FormatVersion(8));
     let commit = commit_of(charter);
     (0..6).for_each(|server| shop.tell(server, commit.clone()));
     assert!(shop.nodes().all(|(_, node)| node.generation().count == 1));

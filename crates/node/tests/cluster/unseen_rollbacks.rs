@@ -1,10 +1,14 @@
 //! A cell goes back to old disks, and only servers of other cells can show it. Its last writes are lost, but a recovery must
 //! leave every key with one owner, and all other writes in place.
 
+use std::time::Duration;
+
+use huddle_node::counter_candidates;
 use huddle_router::{Found, Want};
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, CellStage};
+use huddle_wire::stamps::AskStamps;
+use huddle_wire::{CellId, CellStage, ServerId};
 
 use crate::harness::Packet;
 use crate::revivals::back_up;
@@ -200,6 +204,32 @@ fn nor_do_they_if_only_the_last_write_is_gone() {
         (3..6).for_each(|server| shop.start(server));
         assert_stays_unreachable(&mut shop, item);
     }
+}
+
+#[test]
+fn nor_do_they_if_only_a_counter_that_is_no_keeper_has_heard_of_that_write() {
+    for wait in [0, 130, 260, 390].map(Duration::from_millis) {
+        let mut shop = Shop::open(16, 15);
+        assert_eq!(counter_candidates(&shop.map())[0], ServerId(15), "set-up: the spare counts");
+        shop.run(seconds(3) + wait);
+        let item = forget_one_write(&mut shop);
+        (3..6).for_each(|server| shop.start(server));
+        assert_stays_unreachable(&mut shop, item);
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it answers from its old disks")]
+fn a_roll_call_without_the_counter_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::RollCallOmitsCounter));
+    nor_do_they_if_only_a_counter_that_is_no_keeper_has_heard_of_that_write();
+}
+
+#[test]
+fn the_word_to_a_counter_is_not_overtaken_by_the_request_that_confirms_it() {
+    let word = PeerMessage::Reached(CELL, Default::default());
+    assert!(word.precedence() == PeerMessage::AskStamps(AskStamps::CALL).precedence());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use huddle_base::WallClock;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
-use huddle_router::{Found, Options, Port, Want};
+use huddle_router::{Found, Options, Output, Port, Ticket, Want};
 use huddle_wire::coordination::Order;
 use huddle_wire::copies::{GrantorSays, HolderSays};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
@@ -107,6 +107,69 @@ fn a_gathered_read_is_answered_while_all_but_two_servers_are_frozen() {
     assert_eq!(shop.query(SET, Want::Values).servers_waited_for, 2);
 }
 
+/// Keeps so many queries under way that the router is busy, until a moment. Returns those that began then.
+fn read_busily(shop: &mut Shop, until: impl Fn(&Shop) -> bool) -> Vec<Ticket> {
+    loop {
+        let is_last = until(shop);
+        let now = shop.router_clock();
+        let begin =
+            |_| shop.router().read(now, SET.map(key).collect::<Vec<_>>(), Want::Values).unwrap();
+        let tickets = Vec::from_iter((0..10).map(begin));
+        shop.step();
+        if is_last {
+            return tickets;
+        }
+    }
+}
+
+/// Writes the item beside a busy router's reads. The holder hears of no revocation, nor of its fence.
+fn write_past_unwarned_holder(mut shop: Shop, (holder, item): (u32, u32), cut_peer: Option<u32>) {
+    // That opens connections to the holder's peers.
+    (0..30).for_each(|_| _ = shop.locate(SET));
+    let until = shop.now + MOMENT;
+    read_busily(&mut shop, |it| it.now >= until);
+    shop.loses = Box::new(move |packet| {
+        between(packet).is_some_and(|(from, to, message)| {
+            let is_warning = matches!(message, PeerMessage::ToHolder(_) | PeerMessage::Fence(_));
+            to == holder && (is_warning || Some(from) == cut_peer)
+        })
+    });
+    let write = shop.begin_write(vec![Change::set(key(item), "new")]);
+    for ticket in read_busily(&mut shop, |it| it.finished.contains_key(&write)) {
+        let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+        assert!(answered.found[item as usize] == Found::Value("new".into()), "a copy was old");
+    }
+}
+
+#[test]
+fn a_busy_router_takes_no_copy_of_a_session_that_its_witness_has_fenced() {
+    let Scene { shop, holder, item, .. } = scene();
+    write_past_unwarned_holder(shop, (holder, item), None);
+}
+
+catches!(
+    one_that_overlooks_the_fence_is_caught,
+    IgnoreWitnessFence,
+    a_busy_router_takes_no_copy_of_a_session_that_its_witness_has_fenced,
+    "a copy was old"
+);
+
+#[test]
+fn nor_does_it_take_the_word_of_a_peer_that_the_holder_no_longer_names() {
+    let Scene { mut shop, holder, usual, leader, item } = scene();
+    shop.cut_from_router.extend([(ServerId(leader), Port::Data)]);
+    shop.loses = Box::new(move |it| between(it).is_some_and(|it| (it.0, it.1) == (usual, holder)));
+    shop.run(seconds(3));
+    write_past_unwarned_holder(shop, (holder, item), Some(usual));
+}
+
+catches!(
+    one_that_takes_any_witness_is_caught,
+    CountUnnamedWitness,
+    nor_does_it_take_the_word_of_a_peer_that_the_holder_no_longer_names,
+    "a copy was old"
+);
+
 #[test]
 fn a_router_that_has_heard_of_no_write_asks_a_holder_once() {
     let Scene { mut shop, holder, .. } = scene();
@@ -162,7 +225,7 @@ fn a_router_takes_no_copies_of_an_owner_that_has_not_enrolled_it() {
     isolate(&mut shop, vec![holder, usual]);
     assert!(is_written(&mut shop, item));
     shop.cut_from_router = (6..9).map(|server| (ServerId(server), Port::Peer)).collect();
-    shop.restart_router(Options { copies: 0, ..Options::default() });
+    shop.restart_router(Options::default());
     for _ in 0..20 {
         shop.run(HALF_A_SECOND);
         assert_not_old(&mut shop, item);
@@ -324,9 +387,8 @@ catches!(
     "a copy was old"
 );
 
-#[test]
-fn a_frozen_holder_goes_by_its_peers_clock_though_the_owner_is_down() {
-    let Scene { mut shop, holder, item, .. } = scene();
+/// The owner dies, and the item then expires while the holder is frozen. That has just woken.
+fn expire_in_a_freeze(Scene { mut shop, holder, item, .. }: Scene) -> (Shop, u32) {
     let expire = Operation::Expire {
         deadline: Deadline::AfterMillis(600_000),
         only_if: ExpireIf::default(),
@@ -355,6 +417,12 @@ fn a_frozen_holder_goes_by_its_peers_clock_though_the_owner_is_down() {
             to == holder && !matches!(message, PeerMessage::Cell { .. } | PeerMessage::Fence(_))
         })
     });
+    (shop, item)
+}
+
+#[test]
+fn a_frozen_holder_goes_by_its_peers_clock_though_the_owner_is_down() {
+    let (mut shop, item) = expire_in_a_freeze(scene());
     for _ in 0..5 {
         let found = shop.query(SET, Want::Values).found.remove(item as usize);
         assert!(!matches!(found, Found::Value(_)), "a copy had expired");
@@ -367,6 +435,70 @@ catches!(
     a_frozen_holder_goes_by_its_peers_clock_though_the_owner_is_down,
     "a copy had expired"
 );
+
+#[test]
+fn a_busy_router_goes_by_the_clock_of_a_frozen_holders_witness() {
+    let mut scene = scene();
+    // That opens connections to the holder's peers.
+    (0..30).for_each(|_| _ = scene.shop.locate(SET));
+    let (mut shop, item) = expire_in_a_freeze(scene);
+    for _ in 0..5 {
+        let until = shop.now + Duration::from_millis(3);
+        for ticket in read_busily(&mut shop, |it| it.now >= until) {
+            let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+            assert!(
+                !matches!(answered.found[item as usize], Found::Value(_)),
+                "a copy had expired"
+            );
+        }
+    }
+}
+
+catches!(
+    one_that_goes_by_the_holders_is_caught,
+    IgnorePeersClock,
+    a_busy_router_goes_by_the_clock_of_a_frozen_holders_witness,
+    "a copy had expired"
+);
+
+#[test]
+fn a_witness_that_has_restarted_and_forgotten_its_fence_speaks_for_no_copy() {
+    for (restarts_leader, wait) in [(false, 0), (true, 0), (false, 20), (true, 300), (false, 1500)]
+    {
+        let Scene { mut shop, holder, usual, leader, item } = scene();
+        (0..30).for_each(|_| _ = shop.locate(SET));
+        // It hears of its peers' new processes, but of no fence, and no owner hears whom it names.
+        shop.loses = Box::new(move |packet| {
+            between(packet).is_some_and(|(from, to, message)| match message {
+                PeerMessage::Fence(FenceMessage::Present { fenced, .. }) => {
+                    to == holder && *fenced > 0
+                }
+                PeerMessage::Fence(_) | PeerMessage::ToHolder(_) => to == holder,
+                PeerMessage::Cell { message, .. } if to == holder => matches!(
+                    message,
+                    CellMessage::Replica(ReplicaMessage::Linked { body: Body::LogEnd { .. }, .. })
+                ),
+                _ => from == holder && to / 3 != holder / 3,
+            })
+        });
+        assert!(is_written(&mut shop, item));
+        let peer = if restarts_leader { leader } else { usual };
+        shop.kill(peer);
+        shop.start(peer);
+        shop.run(Duration::from_millis(wait));
+        for _ in 0..20 {
+            let until = shop.now + Duration::from_millis(20);
+            for ticket in read_busily(&mut shop, |it| it.now >= until) {
+                let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+                let found = &answered.found[item as usize];
+                assert!(
+                    [Found::Value("new".into()), Found::Unreachable].contains(found),
+                    "a copy was old"
+                );
+            }
+        }
+    }
+}
 
 /// Keeps the packets that `pick` chooses from their receivers.
 fn hold_back(

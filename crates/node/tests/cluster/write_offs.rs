@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Written};
-use huddle_recover::Plan;
+use huddle_recover::{Obstacle, Outcome, Plan};
 use huddle_router::{Found, Options, Output, Port, Want};
 use huddle_wire::coordination::Order;
 use huddle_wire::recovery::RecoveryStep;
@@ -17,7 +17,7 @@ use crate::harness::Packet;
 use crate::recovery::{lose, order};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
-use crate::tool::{recover, try_plan};
+use crate::tool::{self, recover, try_plan};
 
 /// Loses everything between these servers and all others.
 pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
@@ -156,6 +156,61 @@ fn half_that_boot_first_fool_no_new_router_either() {
         let (mut shop, _, given_up) = boot_first(cells, lost);
         assert_fool_no_router(&mut shop, given_up);
     }
+}
+
+/// Stops the last `lost` cells, and recovers as an operator who knows only that they are off.
+fn recover_while_off(cells: u32, lost: u32) -> Result<(), Obstacle> {
+    let (mut shop, given_up) = (Shop::open(3 * cells, 3 * cells), 3 * (cells - lost)..3 * cells);
+    given_up.clone().for_each(|server| shop.kill(server));
+    recover_and_boot(shop, given_up)
+}
+
+/// After the recovery all others stop, and the `given_up` servers boot.
+fn recover_and_boot(mut shop: Shop, given_up: Range<u32>) -> Result<(), Obstacle> {
+    shop.run(seconds(11));
+    let plan = try_plan(&mut shop, &[]).unwrap();
+    let options =
+        huddle_recover::Options { others_are_gone: false, ..tool::confirming(&plan, &[]) };
+    match tool::run(&mut shop, options) {
+        Outcome::Refused(obstacle) => return Err(obstacle),
+        outcome => assert!(matches!(outcome, Outcome::Applied { .. }), "{outcome:?}"),
+    }
+    let kept = (0..shop.servers.len() as u32).filter(|it| !given_up.contains(it));
+    kept.for_each(|server| shop.kill(server));
+    given_up.clone().for_each(|server| shop.start(server));
+    assert_fool_no_router(&mut shop, given_up);
+    Ok(())
+}
+
+#[test]
+fn no_recovery_goes_on_from_cells_that_a_roll_call_would_do_without() {
+    assert_eq!(recover_while_off(10, 9), Err(Obstacle::OthersMayBoot));
+    assert_eq!(recover_while_off(10, 8), Ok(()));
+}
+
+#[test]
+fn nor_from_one_of_those_and_a_cell_that_was_added_while_the_others_were_off() {
+    let mut shop = Shop::open(33, 30);
+    (3..30).for_each(|server| shop.kill(server));
+    order(&mut shop, Order::AddCell).unwrap();
+    assert_eq!(recover_and_boot(shop, 3..30), Err(Obstacle::OthersMayBoot));
+}
+
+#[test]
+fn nor_from_one_disk_and_one_empty_server_of_a_cell() {
+    let mut shop = Shop::open(30, 30);
+    (2..30).for_each(|server| shop.kill(server));
+    shop.wipe(1);
+    shop.start(1);
+    assert_eq!(recover_and_boot(shop, 2..30), Err(Obstacle::OthersMayBoot));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "a given-up cell was believed")]
+fn one_that_does_is_caught() {
+    planted::plant(Some(Bug::RecoverFromSparedCells));
+    _ = recover_while_off(10, 9);
 }
 
 #[test]

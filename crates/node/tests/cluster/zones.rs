@@ -37,7 +37,7 @@ fn servers_of(zone: usize) -> impl Iterator<Item = u32> {
 
 fn start_router_in(shop: &mut Shop, zone: Option<usize>) {
     let domain = zone.map(|zone| ZONES[zone].into());
-    shop.restart_router(Options { copies: 0, domain, ..Options::default() });
+    shop.restart_router(Options { domain, ..Options::default() });
     shop.run(seconds(3));
 }
 

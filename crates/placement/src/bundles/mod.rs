@@ -22,7 +22,8 @@ mod shelf;
 pub(crate) mod twins;
 
 pub(crate) use self::buyer::{Buyer, Verdict};
-pub use self::shelf::Shelf;
+pub(crate) use self::rents::RentsPage;
+pub use self::shelf::{Homes, Shelf};
 
 /// What a write costs for each copy of its item: a revocation, and the new value. Derived: one
 /// message each way, as in a visit, and 2 KB.

@@ -15,11 +15,13 @@ use super::forecast::{self, SIZE_CLASSES, STEPS};
 use crate::price;
 
 /// What it costs to read an item across zones, as a multiple of what it costs to read it scattered. By clouds' bills that
-/// would be 50 or more, but twins that outbid first copies scatter other sets. Measured, as are the next two:
-/// `journal/zones.md`.
-const CROSSING_PRICE: f32 = 1.5;
+/// would be 50 or more, but twins that outbid first copies scatter other sets. Measured, as are the next three:
+/// `journal/zones.md`, `journal/second-holders-first.md`.
+const CROSSING_PRICE: f32 = 0.7;
 /// The same for an item whose holders would all die with one zone.
 const EXPOSURE_PRICE: f32 = 0.06;
+/// The same where one twin would end both. That is over their sum, so two holders of many bundles come before three of few.
+const SECOND_HOLDER_PRICE: f32 = 1.5;
 /// While permits cost some multiple of their least, a twin must be worth this power of that, so first copies come first.
 const YIELDING_POWER: i32 = 3;
 /// A query's keys in each class of size.
@@ -37,6 +39,8 @@ pub(crate) enum Lack {
     Crossing,
     /// All its holders are in one zone, whose death would scatter it.
     Exposed,
+    /// Both, and a twin in the router's zone is the one that all routers want first.
+    Both,
 }
 
 /// How many times its price a twin's copy should save. Whatever the forecast, a bundle counts on as many reads as
@@ -47,9 +51,15 @@ pub(super) fn worth(prices: &ClusterPrices, class: u8, reads: u16, rent: u8) -> 
     f32::from(rent) / 255.0 * forecast.max(reads.into()) / price
 }
 
+/// The least worth of a twin, or of a move in its place.
+pub(super) fn worth_min(prices: &ClusterPrices) -> f32 {
+    let dearness = 1.0 + prices.scarcity_price / price::bounded(prices.move_price);
+    dearness.powi(YIELDING_POWER)
+}
+
 /// A router's terms for twins, for each [`Lack`] and class of size. They change only with the prices.
 #[derive(Debug, Default)]
-pub(crate) struct Thresholds([[Twin; SIZE_CLASSES]; 2]);
+pub(crate) struct Thresholds([[Twin; SIZE_CLASSES]; 3]);
 
 impl Thresholds {
     /// `visits_if_hashed` says what a scattered query of so many keys costs.
@@ -58,12 +68,15 @@ impl Thresholds {
         zones: usize,
         visits_if_hashed: impl Fn(usize) -> f32,
     ) -> Self {
-        let dearness = 1.0 + prices.scarcity_price / price::bounded(prices.move_price);
-        let worth_min = dearness.powi(YIELDING_POWER);
+        let worth_min = worth_min(prices);
         let terms = |lack: Lack, size_class: usize| {
             let class = forecast::class_of_size(Standing::Scattered, size_class);
             let keys = USUAL_KEYS[size_class];
-            let price = if lack == Lack::Crossing { CROSSING_PRICE } else { EXPOSURE_PRICE };
+            let price = match lack {
+                Lack::Crossing => CROSSING_PRICE,
+                Lack::Exposed => EXPOSURE_PRICE,
+                Lack::Both => SECOND_HOLDER_PRICE,
+            };
             // Each zone has its part of the bundle's reads.
             let rent = price * visits_if_hashed(keys) / (keys * zones.max(1)) as f32;
             let rent = ((255.0 * rent).round() as u8).max(1);
@@ -71,7 +84,10 @@ impl Thresholds {
             let mut paying = reads.filter(|&reads| worth(prices, class, reads, rent) >= worth_min);
             Twin { seat: SeatId(0), reads_min: paying.next().unwrap_or(u16::MAX), class, rent }
         };
-        Self([Lack::Crossing, Lack::Exposed].map(|it| std::array::from_fn(|size| terms(it, size))))
+        Self(
+            [Lack::Crossing, Lack::Exposed, Lack::Both]
+                .map(|it| std::array::from_fn(|size| terms(it, size))),
+        )
     }
 
     /// For a query of so many keys.

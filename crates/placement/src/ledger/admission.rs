@@ -60,7 +60,7 @@ impl Ledger {
             if is_automatic { LoadLevels::of(&self.prices) } else { LoadLevels::default() };
         let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
         self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
-        self.load.weights = is_automatic.then_some(Weights {
+        self.load.weights = (is_automatic || allows_bursts).then_some(Weights {
             item_bytes: self.room.mean_item_bytes,
             move_price_visits: self.threshold.price,
         });

@@ -2,11 +2,13 @@
 //!
 //! Gathering a loud set brings its reads, its writes and its revocations to one cell, within a tenth
 //! of a second. Copied where it lies, it spreads that work over all cells. So an item that turns *hot*
-//! waits for some reads before it may move, and again after each write, or each grant of a copy that has
-//! cooled it. With neither, as for a hash that is only read, it is gathered after all.
+//! waits for some reads before it may move, and again after each write.
+//! If no copy has cooled it by then, it is gathered after all.
 //!
 //! An item that many sets share doesn't move at all. No one cell is right for it, and such items would all gather at
 //! one, whose leader would then revoke all their copies. Measured: `journal/real-proportions.md`.
+
+use serde::{Deserialize, Serialize};
 
 /// A wait is counted in reads, but in no more than one for this long. Many routers need many reads.
 const COUNTED_GAP_MILLIS: f32 = 8.0;
@@ -16,11 +18,10 @@ const HOT_WAIT_READS: u8 = 255;
 
 const WAS_HOT: u8 = 1;
 const IS_HOT: u8 = 2;
-const WAS_COPIED: u8 = 4;
 const IS_SHARED: u8 = 8;
 
 /// It is packed, since an entry must fit in a cache line.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Copying {
     flags: u8,
     wait_reads: u8,
@@ -43,14 +44,6 @@ impl Copying {
         self.flags = if is_shared { self.flags | IS_SHARED } else { self.flags & !IS_SHARED };
     }
 
-    pub fn granted(&mut self) {
-        self.flags |= WAS_COPIED;
-        // If it is still hot, copies hide too few of its reads, as when there are hundreds of routers.
-        if self.flags & (WAS_HOT | IS_HOT) == WAS_HOT {
-            self.wait_reads = HOT_WAIT_READS;
-        }
-    }
-
     /// A hot set's writes would all fall on one leader.
     pub fn written(&mut self) {
         if self.flags & IS_HOT != 0 {
@@ -58,14 +51,9 @@ impl Copying {
         }
     }
 
-    pub fn was_copied(self) -> bool {
-        self.flags & WAS_COPIED != 0
-    }
-
     #[inline]
     pub fn should_stay(self) -> bool {
         // Followers' reads arrive in batches, so an item may seem hot only for a moment.
-        self.wait_reads > 0 && self.flags & (IS_HOT | WAS_COPIED) != 0
-            || self.flags & IS_SHARED != 0
+        self.wait_reads > 0 && self.flags & IS_HOT != 0 || self.flags & IS_SHARED != 0
     }
 }

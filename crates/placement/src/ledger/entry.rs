@@ -6,6 +6,7 @@
 
 use huddle_wire::CellId;
 use huddle_wire::policy::{Gain, Terms};
+use serde::{Deserialize, Serialize};
 
 use super::copying::Copying;
 use super::read_rate::ReadRate;
@@ -56,14 +57,14 @@ const UNCLAIMED_MAX_VISITS: f32 = 8.0;
 const CLAIMED_SET_ITEMS: f32 = 100.0;
 
 /// What an item's tag says about its next move.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Past {
     pub recent_moves: u8,
     /// Whether its last move was to somewhere other than an anchor, as those of shared items are.
     pub was_unanchored: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stage {
     /// It may yet be chosen for the holdout.
     #[default]
@@ -76,7 +77,7 @@ pub(super) enum Stage {
     Leaving,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub counters: [RentCounter; COUNTERS],
     pub rate: ReadRate,
@@ -99,7 +100,7 @@ pub(super) struct Entry {
 const _: () = assert!(size_of::<Entry>() == 56);
 
 /// From 0 to [`UNCLAIMED_MAX_VISITS`], in two bytes.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct SmallVisits(u16);
 
 impl SmallVisits {
@@ -239,11 +240,6 @@ impl Entry {
         if self.is_anchored(counter) {
             return self.rate.gaps() > 0.0;
         }
-        // Such items would all gather at one cell, whose leader would then make every grant and
-        // every revocation. Measured: `journal/best-sellers.md`.
-        if self.copying.was_copied() && self.is_shared() {
-            return false;
-        }
         let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());
         let factor_min = if counter.reads < TRUSTED_READS { 1.0 } else { SIGMAS_FACTOR_MIN };
         counter.rent >= threshold.price * threshold.noise_factor * self.price_factor()
@@ -308,12 +304,6 @@ impl Entry {
         self.unclaimed.get() >= SHARED_VISITS
     }
 
-    /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on
-    /// an anchor gets no advice.
-    pub fn deserves_copies(&self) -> bool {
-        self.is_shared() && self.streak < if self.anchor == HERE { STREAK_HERE } else { STREAK }
-    }
-
     /// The count of servers that want an item fades once all of them have a rent. So it stays shared until one set
     /// claims it.
     #[inline]
@@ -323,7 +313,7 @@ impl Entry {
         }
     }
 
-    /// A write would have revoked a copy, so it counts against advising one.
+    /// A write would have revoked a copy, so it counts against being shared.
     pub fn written(&mut self) {
         self.unclaimed.add(-SHARED_VISITS);
         self.copying.written();

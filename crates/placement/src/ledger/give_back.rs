@@ -17,7 +17,7 @@ use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash};
 
 use super::Ledger;
-use crate::{Held, Holdings, Kind, room_bytes};
+use crate::{Held, Holdings, Kind, Plan, room_bytes};
 
 /// How long room is made for a write that was told to try again. Guessed: its router has by then.
 const WAITS_FOR: Duration = Duration::from_secs(1);
@@ -94,6 +94,17 @@ impl Ledger {
     /// The permits that such writes wait for.
     pub fn permits_for_writes(&self, now: Time) -> u64 {
         if self.has_waiting_write(now) { self.evictions.guests_chosen() as u64 } else { 0 }
+    }
+
+    /// The moves that such writes wait for, and no others.
+    pub fn plan_for_writes(
+        &mut self,
+        now: Time,
+        permits: u32,
+        holdings: &impl Holdings,
+    ) -> Vec<Plan> {
+        let count = self.permits_for_writes(now).min(permits.into());
+        self.evictions.plan(self.prices.seconds, count as usize, holdings)
     }
 
     /// Chooses the next guests to leave, if any should.

@@ -1,9 +1,9 @@
 //! How much load this cell carries, and how much it may take on.
 //!
-//! Load is counted in item reads a second. Under a limit that an operator has set, only those
-//! count. Under the automatic limit, visits, writes and moves count too, each as the number of item
-//! reads that cost as much CPU. The weights need only be rough: the market scales them by the CPU
-//! that the cell's servers really use.
+//! Load is counted in item reads a second. Under a limit of so many items, only those count. Under the
+//! automatic limit or a multiple of the mean, visits, writes and moves count too, each as the number of
+//! item reads that cost as much CPU. The weights need only be rough: the market scales them by the CPU
+//! that the cell's servers really use, or compares cells with each other.
 
 use huddle_base::{DecayingAverage, Time, decay};
 use huddle_wire::policy::LoadReport;

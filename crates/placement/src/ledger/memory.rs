@@ -61,6 +61,18 @@ impl Ledger {
         (allowed < useful && pace > 0.0).then(|| 1.0 / pace)
     }
 
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.memory.bytes
+    }
+
+    /// Takes as much memory as an earlier leader had, if it may. Says whether it has exactly that much.
+    pub(super) fn grow_to(&mut self, bytes: u64) -> bool {
+        if self.memory.bytes < bytes && bytes <= self.memory.bytes_max {
+            self.resize(bytes);
+        }
+        self.memory.bytes == bytes
+    }
+
     /// Forgets all evidence.
     fn resize(&mut self, bytes: u64) {
         (self.memory.bytes, self.memory.measured.1) = (bytes, 0.0);

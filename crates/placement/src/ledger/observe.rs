@@ -19,11 +19,9 @@ const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 /// An item that was read lately is this many times as likely to be given an entry. Guessed.
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
 /// A set is hot if it would take this part of the load that its anchor has room for, and at least the
-/// second part of a cell's limit. Measured: `journal/loud-copies.md`.
+/// second part of a cell's limit. The first is measured (`journal/loud-copies.md`), and the second guessed.
 const HOT_PART_OF_HEADROOM: f32 = 0.6;
-const HOT_PART_OF_LIMIT_MIN: f32 = 0.12;
-/// The second part while no copy has been taken, so that waiting for one may be in vain. Guessed.
-const UNCOPIED_HOT_PART_OF_LIMIT_MIN: f32 = 0.4;
+const HOT_PART_OF_LIMIT_MIN: f32 = 0.4;
 /// With fewer known items than this in a visit, an unknown one is probably of the same, new, set.
 /// A ledger also forgets items, and among many cells a set that is held back by mistake loses more. So
 /// the least rises with the cells. Measured: `journal/small-clusters.md`.
@@ -125,11 +123,7 @@ impl Ledger {
         }
         let anchor = summary.anchor.and_then(|cell| self.prices.cells.get(usize::from(cell.0)));
         let headroom = 1.0 - anchor.map_or(0.0, |cell| f32::from(cell.load_percent) / 100.0);
-        let part_min = match self.has_granted_copies {
-            true => HOT_PART_OF_LIMIT_MIN,
-            false => UNCOPIED_HOT_PART_OF_LIMIT_MIN,
-        };
-        (HOT_PART_OF_HEADROOM * headroom).max(part_min) * self.load.limit
+        (HOT_PART_OF_HEADROOM * headroom).max(HOT_PART_OF_LIMIT_MIN) * self.load.limit
     }
 
     /// Whether the visit would be made even if all the items that pay rent moved away, because it also

@@ -3,6 +3,8 @@
 //! Silence is measured in the item's own gaps between reads, not in seconds, so the same rules hold
 //! at any rate of queries.
 
+use serde::{Deserialize, Serialize};
+
 /// Reads closer together than this may be one burst, so they don't show a rate. Guessed.
 const BURST_MILLIS: u32 = 20;
 /// Older reads count half once there are this many. Derived: the estimate's noise is then 10%.
@@ -18,7 +20,7 @@ const EVIDENCE_DELAY_MILLIS: u32 = 250;
 const USUAL_SILENCE_GAPS: f32 = 1.0;
 
 /// Times are milliseconds that wrap, which only spoils an estimate after 49 days of silence.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[repr(Rust, packed)]
 pub(super) struct ReadRate {
     first_millis: u32,
@@ -42,6 +44,12 @@ impl ReadRate {
     pub fn restored(millis: u32, reads_per_second: f32, reads: u16) -> Self {
         let caution = Self::assumed(millis, 1.0, reads).caution(1.0);
         Self::assumed(millis, 1000.0 * caution / reads_per_second, reads)
+    }
+
+    /// Carries it over to a clock that is so far ahead.
+    pub fn shift(&mut self, millis: u32) {
+        self.first_millis = self.first_millis.wrapping_add(millis);
+        self.last_millis = self.last_millis.wrapping_add(millis);
     }
 
     /// Counts a read, and returns the milliseconds since the last.

@@ -1,9 +1,10 @@
 //! The rent that one item has paid toward one other cell.
 
 use huddle_wire::CellId;
+use serde::{Deserialize, Serialize};
 
 /// Counts from when the rent was last zero. It is free for another cell while its rent is zero.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RentCounter {
     pub cell: CellId,
     pub reads: u16,

@@ -1,6 +1,7 @@
 //! The ledger's fixed-size table. When a bucket is full, the entry of least priority gives way.
 
 use std::hint::black_box;
+use std::ops::Range;
 
 use huddle_base::DecayingAverage;
 use huddle_wire::KeyHash;
@@ -74,6 +75,15 @@ impl Table {
             .flat_map(|bucket| bucket * WAYS..(bucket + 1) * WAYS)
             .filter(|&index| self.is_due(index));
         indexes.map(|index| (self.hashes[index / WAYS][index % WAYS], index)).collect()
+    }
+
+    /// The entries in the `part` of so many places.
+    pub fn part(
+        &self,
+        part: impl Fn(usize) -> Range<usize>,
+    ) -> impl Iterator<Item = (KeyHash, Entry)> {
+        let entry = |index: usize| (self.hashes[index / WAYS][index % WAYS], self.entries[index]);
+        part(self.entries.len()).map(entry).filter(|it| it.0 != VACANT)
     }
 
     /// A cell's items share their hashes' top bits, so the low ones pick the bucket.

@@ -3,16 +3,20 @@
 //! The automatic limit is a share of the CPU of the cell's servers. It is a little above the mean of
 //! all cells, so that no one cell sets the cluster's peak. But it is never below what a server
 //! carries with ease, so that a cluster with time to spare splits no sets.
+//!
+//! A multiple of the mean holds both for a cell's work and for its items read. By work alone, a cell with one loud set
+//! could serve twice that multiple of the items, since it has far fewer visits than the others.
 
 use huddle_wire::policy::{CellPrices, LoadReport};
 use huddle_wire::{ReadLimit, Settings};
 
 use super::Bid;
+use super::seats::Served;
 use crate::SERVERS_PER_CELL;
 
 /// The automatic limit is at least this utilization. Work comes in bursts, so queues form well before
 /// the mean is high. Measured: `journal/loud-copies.md`.
-pub(crate) const COMFORTABLE_UTILIZATION: f32 = 0.45;
+const COMFORTABLE_UTILIZATION: f32 = 0.45;
 /// While every cell is below this utilization, the automatic limit is all of a cell's CPU. That holds
 /// back only a set that no cell could carry. Guessed.
 const QUIET_UTILIZATION: f32 = 0.3;
@@ -43,13 +47,27 @@ const CONGESTION_HYSTERESIS_STEPS: f32 = 1.0;
 #[derive(Debug, Default)]
 pub(super) struct Balance {
     mean_load: f32,
+    mean_items: f32,
     /// By cell.
     congestion: Vec<u8>,
 }
 
-/// A report from the network, with anything absurd taken as zero.
+/// Reports come from the network, so anything absurd is taken as zero.
+fn sane(value: f32) -> f32 {
+    if (0.0..1e12).contains(&value) { value } else { 0.0 }
+}
+
+fn items_of(bid: &Bid<'_>) -> f32 {
+    sane(bid.demand.reads_per_second)
+}
+
+/// The part of the cell's average load that isn't items read.
+fn other_work_of(bid: &Bid<'_>) -> f32 {
+    let load = load_of(bid);
+    load.average * (1.0 - items_of(bid) / load.recent).max(0.0)
+}
+
 fn load_of(bid: &Bid<'_>) -> LoadReport {
-    let sane = |value: f32| if (0.0..1e12).contains(&value) { value } else { 0.0 };
     let LoadReport { expected, average, recent, utilization, .. } = bid.demand.load;
     LoadReport {
         expected: sane(expected),
@@ -68,20 +86,25 @@ impl Balance {
         seconds: f32,
         settings: &Settings,
         bids: &[Bid<'_>],
-        served: &[f32],
+        served: &[Served],
         cells: &mut [CellPrices],
     ) {
+        let served =
+            |bid: &Bid<'_>| served.get(usize::from(bid.cell.0)).copied().unwrap_or_default();
         let load_of = |bid: &Bid<'_>| {
-            let (load, served) = (load_of(bid), served.get(usize::from(bid.cell.0)));
-            LoadReport { recent: served.map_or(load.recent, |it| it.max(load.recent)), ..load }
+            let load = load_of(bid);
+            LoadReport { recent: served(bid).work.max(load.recent), ..load }
         };
         let open = bids.iter().filter(|bid| bid.open).map(load_of);
         let count = open.clone().count().max(1) as f32;
         let mean = |of: fn(LoadReport) -> f32| open.clone().map(of).sum::<f32>() / count;
-        // It follows a rise at once: a limit that lagged would shed load from every cell.
-        let latest = mean(|load| load.recent);
-        self.mean_load =
-            latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
+        // They follow a rise at once: a limit that lagged would shed load from every cell.
+        let follow =
+            |mean: f32, latest: f32| latest.max(mean + (latest - mean) * seconds / MEAN_SECONDS);
+        self.mean_load = follow(self.mean_load, mean(|load| load.recent));
+        let items =
+            bids.iter().filter(|bid| bid.open).map(|bid| served(bid).items.max(items_of(bid)));
+        self.mean_items = follow(self.mean_items, items.sum::<f32>() / count);
         let utilization_limit =
             (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
         let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
@@ -100,7 +123,10 @@ impl Balance {
                 ReadLimit::Auto => utilization_limit * capacity,
                 ReadLimit::Off => f32::INFINITY,
                 ReadLimit::ItemsPerSecond(limit) => SERVERS_PER_CELL * limit as f32,
-                ReadLimit::PercentOfMean(percent) => f32::from(percent) / 100.0 * self.mean_load,
+                ReadLimit::PercentOfMean(percent) => {
+                    let times = f32::from(percent) / 100.0;
+                    (times * self.mean_load).min(times * self.mean_items + other_work_of(bid))
+                }
             };
             let limit = if limit > 0.0 { limit } else { f32::INFINITY };
             let cell = &mut cells[usize::from(bid.cell.0)];

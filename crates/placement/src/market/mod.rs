@@ -16,7 +16,6 @@ use huddle_wire::{CellId, Settings};
 
 use self::auction::Auction;
 use self::balance::Balance;
-pub(crate) use self::balance::COMFORTABLE_UTILIZATION;
 use self::noise::Noise;
 use self::sampling::Sampling;
 use self::savings::Savings;
@@ -101,6 +100,11 @@ impl Market {
         self.sampling.record(traffic);
         self.copies.record(&report.reached);
         self.seats.record(seat, report);
+    }
+
+    /// Takes the part of its time for which a server that has reported is busy, from 0 to 1.
+    pub fn record_utilization(&mut self, seat: SeatId, utilization: f32) {
+        self.seats.record_utilization(seat, utilization);
     }
 
     /// Holds a round. Call it every 100 to 250 ms while any cell wants permits, and at least once a

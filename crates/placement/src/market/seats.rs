@@ -4,8 +4,8 @@ use huddle_base::decay;
 use huddle_wire::ReadLimit;
 use huddle_wire::policy::{CellPrices, Gain, SeatId, SeatPrices, ShelfReport};
 
-use crate::SERVERS_PER_CELL;
 use crate::bundles::SPACE_PRICE_SECONDS;
+use crate::{LARGE_CELLS_MIN, SERVERS_PER_CELL};
 
 /// A visit costs as much as this many items of 2 KB. Measured: `journal/move-price.md`.
 const VISIT_ITEMS: f32 = 7.0;
@@ -20,6 +20,10 @@ const PART_OF_LIMIT: f32 = 2.0 / 3.0;
 /// would pass the next utilization. Guessed.
 const TIMES_MEAN_MIN: (f32, f32) = (1.25, 1.6);
 const UTILIZATION_MAX: f32 = 0.7;
+/// Whatever it serves, a server of a large cluster counts as busy if it uses this much more of its time than the mean one, or than the next
+/// number. Its machine may be slow, or its writes many. Guessed.
+const STRAIN_UTILIZATION: f32 = 0.14;
+const USUAL_UTILIZATION_MIN: f32 = 0.25;
 /// A server that hasn't reported for this long gets no copies. Guessed.
 const SILENCE_SECONDS: f32 = 4.0;
 
@@ -33,6 +37,8 @@ struct Seat {
     load: f32,
     /// Its visits, and the revocations that it sent or took, a second.
     messages: f32,
+    /// The part of its time for which it, or its machine, is busy.
+    utilization: f32,
     space_price: f32,
     silent_seconds: f32,
 }
@@ -43,9 +49,18 @@ const UNHEARD: Seat = Seat {
     revocations: 0.0,
     load: 0.0,
     messages: 0.0,
+    utilization: 0.0,
     space_price: 0.0,
     silent_seconds: SILENCE_SECONDS,
 };
+
+/// What a cell's three servers serve together each second, copies too.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Served {
+    pub items: f32,
+    /// Those and their visits, in item reads.
+    pub work: f32,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Seats {
@@ -64,8 +79,15 @@ impl Seats {
         (seat.space_price, seat.silent_seconds) = (report.space_price, 0.0);
     }
 
-    /// Lets so many seconds pass, and returns what each cell's three servers serve together.
-    pub fn advance(&mut self, seconds: f32, limit: ReadLimit) -> Vec<f32> {
+    pub fn record_utilization(&mut self, id: SeatId, utilization: f32) {
+        self.seats
+            .get_mut(usize::from(id.0))
+            .into_iter()
+            .for_each(|it| it.utilization = utilization);
+    }
+
+    /// Lets so many seconds pass, and returns what each cell serves.
+    pub fn advance(&mut self, seconds: f32, limit: ReadLimit) -> Vec<Served> {
         self.seconds += seconds;
         let visit_items = if limit == ReadLimit::Auto { VISIT_ITEMS } else { 0.0 };
         let visits: f32 = self.seats.iter().map(|seat| seat.visits).sum();
@@ -74,8 +96,13 @@ impl Seats {
             if limit == ReadLimit::Auto { AUTO_WINDOW_SECONDS_MAX } else { WINDOW_SECONDS.1 };
         let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, most));
         // A cell's limit follows from this and its CPU. Revocations must lower that limit, so they don't count here.
-        let served = |seat: &Seat| (seat.items + visit_items * seat.visits) / self.seconds.max(1.0);
-        let served = self.seats.chunks(3).map(|cell| cell.iter().map(served).sum()).collect();
+        let served = |cell: &[Seat]| {
+            let rate =
+                |of: fn(&Seat) -> f32| cell.iter().map(of).sum::<f32>() / self.seconds.max(1.0);
+            let items = rate(|it| it.items);
+            Served { items, work: items + VISIT_ITEMS * rate(|it| it.visits) }
+        };
+        let served = self.seats.chunks(3).map(served).collect();
         for seat in &mut self.seats {
             seat.messages = (seat.visits + seat.revocations) / self.seconds.max(1.0);
             seat.load = seat.items / self.seconds.max(1.0) + visit_items * seat.messages;
@@ -102,6 +129,7 @@ impl Seats {
         let (mean, mean_messages) = (self.mean(|it| it.load), self.mean(|it| it.messages));
         let least =
             mean * (UTILIZATION_MAX / utilization).clamp(TIMES_MEAN_MIN.0, TIMES_MEAN_MIN.1);
+        let usual = self.mean(|it| it.utilization).max(USUAL_UTILIZATION_MIN);
         let describe = |(seat, cell): (&Seat, &CellPrices)| {
             let most = PART_OF_LIMIT * cell.load_limit / SERVERS_PER_CELL;
             let most = match limit {
@@ -116,9 +144,11 @@ impl Seats {
                 ReadLimit::PercentOfMean(_) => seat.load.max(seat.messages / mean_messages * mean),
                 _ => seat.load,
             };
+            let strain = (seat.utilization - usual) / STRAIN_UTILIZATION;
+            let strain = if cells.len() >= LARGE_CELLS_MIN { strain } else { 0.0 };
             SeatPrices {
                 open: cell.open && seat.silent_seconds < SILENCE_SECONDS,
-                load_percent: (100.0 * load / most.max(least)) as u8,
+                load_percent: (100.0 * strain.max(load / most.max(least))) as u8,
                 space_price: Gain::of(seat.space_price * SPACE_PRICE_SECONDS),
             }
         };
@@ -140,6 +170,24 @@ mod tests {
         seats.advance(1.0, limit);
         let cells = [CellPrices { open: true, load_limit: 45_000.0, ..CellPrices::default() }; 10];
         seats.prices(limit, 0.0, &cells)[0].load_percent
+    }
+
+    #[test]
+    fn a_slow_machine_is_busy_in_a_large_cluster_though_it_serves_as_much_as_others() {
+        let loads = |cells: usize| {
+            let mut seats = Seats::default();
+            for seat in (0..3 * cells as u16).map(SeatId) {
+                seats.record(seat, &ShelfReport { items: 5000, ..ShelfReport::default() });
+                seats.record_utilization(seat, if seat == SeatId(0) { 0.55 } else { 0.35 });
+            }
+            seats.advance(1.0, ReadLimit::Auto);
+            let cell = CellPrices { open: true, load_limit: 45_000.0, ..CellPrices::default() };
+            let prices = seats.prices(ReadLimit::Auto, 0.35, &vec![cell; cells]);
+            [0, 1].map(|seat| prices[seat].load_percent)
+        };
+        let ([slow, usual], small) = (loads(LARGE_CELLS_MIN), loads(LARGE_CELLS_MIN - 1));
+        assert!(slow > 130 && usual < 70, "{slow}, {usual}");
+        assert_eq!(small, [usual; 2]);
     }
 
     #[test]

@@ -10,8 +10,8 @@ use huddle_wire::policy::{SeatId, SeatPrices, Sketch, Twin};
 use huddle_wire::{CellId, KeyHash};
 
 use super::Planner;
-use crate::mix;
 use crate::price::SPILL_ODDS;
+use crate::{LARGE_CELLS_MIN, mix};
 
 /// Each probe takes a round trip. Guessed.
 const PROBES_MAX: usize = 3;
@@ -22,6 +22,8 @@ const ONE_SIGN_KEYS_MAX: usize = 8;
 const ENOUGH_SIGNS: usize = 4;
 /// A server above this load seeks second holders.
 pub(super) const BUSY_PERCENT: u8 = 100;
+/// In a large cluster, the odds of drawing a busy holder also fall by this power of its load. Guessed: to a fifth at 130%.
+const RELIEF_POWER: i32 = 6;
 /// An owner below this load needs no relief. Derived: in a busy cluster the mean server is at 62.
 const EASY_PERCENT: u8 = 50;
 /// A larger query brings its holder more load, so it passes a busy one by more often.
@@ -186,14 +188,22 @@ impl Planner {
     ) -> Option<SeatId> {
         let (mut drawn, mut total) = (None, 0.0);
         for seat in seats {
-            let weight =
-                (f32::from(self.seat(seat).load_percent) + f32::from(EASY_PERCENT)).powi(-2);
+            let load = f32::from(self.seat(seat).load_percent);
+            let mut weight = (load + f32::from(EASY_PERCENT)).powi(-2);
+            if self.needs_relief(seat) {
+                weight /= (load / f32::from(BUSY_PERCENT)).powi(RELIEF_POWER);
+            }
             total += weight;
             if route.draw(turn << 16 | u64::from(seat.0)) * total < weight {
                 drawn = Some(seat);
             }
         }
         drawn
+    }
+
+    /// Whether its reads should go elsewhere if they can.
+    pub(super) fn needs_relief(&self, seat: SeatId) -> bool {
+        self.cells >= LARGE_CELLS_MIN && self.seat(seat).load_percent > BUSY_PERCENT
     }
 
     pub(super) fn seat(&self, seat: SeatId) -> SeatPrices {

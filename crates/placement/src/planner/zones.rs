@@ -63,6 +63,11 @@ fn peers_of(seat: SeatId) -> [SeatId; 2] {
 }
 
 impl Planner {
+    /// That server, or one of its cell in the router's zone.
+    pub fn nearest(&self, seat: SeatId) -> SeatId {
+        self.zones.nearest(seat)
+    }
+
     pub(super) fn price_twins(&mut self) {
         self.twins =
             Thresholds::of(&self.prices, self.zones.count, |keys| self.cells_if_hashed(keys));
@@ -97,13 +102,15 @@ impl Planner {
         holder: SeatId,
         is_exposed: bool,
     ) -> Option<Twin> {
+        // All routers agree on the second holder, so that a short budget buys two of many bundles before three of few.
+        let is_apart = |&peer: &SeatId| self.zones.of(peer) != self.zones.of(holder);
+        let apart = peers_of(holder).into_iter().filter(is_apart);
+        let second = apart.min_by_key(|&peer| self.needs_relief(peer)).filter(|_| is_exposed);
         let (seat, lack) = match self.zones.nearest(holder) {
-            near if near != holder => (near, Lack::Crossing),
-            _ if is_exposed => {
-                let is_apart = |&peer: &SeatId| self.zones.of(peer) != self.zones.of(holder);
-                (peers_of(holder).into_iter().find(is_apart)?, Lack::Exposed)
-            }
-            _ => return None,
+            near if near == holder && self.needs_relief(holder) => (second?, Lack::Both),
+            near if near == holder => (second?, Lack::Exposed),
+            near if Some(near) == second => (near, Lack::Both),
+            near => (near, Lack::Crossing),
         };
         let prices = self.seat(seat);
         (prices.open && prices.load_percent <= BUSY_PERCENT && !route.is_detour)

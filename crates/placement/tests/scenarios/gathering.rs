@@ -139,41 +139,14 @@ fn an_item_torn_between_two_sets_soon_stops_moving() {
 }
 
 #[test]
-fn an_item_that_every_set_reads_is_shared_until_it_is_written_often() {
-    let mut toy = Toy::new(9, (0..161).map(|item| item / 20));
-    toy.limit_items(25);
-    let with_set = |turn: usize| (turn % 8 * 20..turn % 8 * 20 + 20).chain([160]);
-    (0..24).for_each(|turn| _ = toy.read(with_set(turn)));
-    assert!(toy.is_shared(160));
-    assert!(!(0..160).any(|item| toy.is_shared(item)));
-
-    for turn in 0..24 {
-        toy.read(with_set(turn));
-        toy.write(160);
-    }
-    assert!(!toy.is_shared(160));
-}
-
-#[test]
-fn an_item_is_shared_though_its_own_cell_holds_most_of_its_sets() {
+fn a_shared_item_stays_though_its_own_cell_holds_most_of_its_sets() {
     // Two sets in three are beside item 60, and vote against the third's rent.
     let mut toy = Toy::new(3, (0..61).map(|item| u16::from((40..60).contains(&item))));
     let with_set = |set: usize| (set * 20..set * 20 + 20).chain([60]);
     for set in [2, 2, 0, 1, 0, 1].repeat(10) {
         toy.read(with_set(set));
     }
-    assert!(toy.is_shared(60) && toy.moves == 0);
-    assert!(!(0..60).any(|item| toy.is_shared(item)));
-}
-
-#[test]
-fn a_set_that_no_cell_has_room_for_is_not_taken_for_shared() {
-    let mut toy = Toy::dealt(3, 60);
-    toy.limit_items(20);
-    for _ in 0..300 {
-        toy.read(0..60);
-        assert!(!(0..60).any(|item| toy.is_shared(item)));
-    }
+    assert_eq!(toy.moves, 0);
 }
 
 #[test]
@@ -212,16 +185,13 @@ fn the_fewer_the_cells_the_more_queries_must_agree_on_an_anchor() {
 }
 
 #[test]
-fn best_sellers_gather_at_one_cell_unless_routers_copy_them() {
+fn best_sellers_gather_at_one_cell_without_bundles() {
     const BEST_SELLERS: std::ops::Range<usize> = 400..404;
-    for (are_copied, cells_used) in [(false, 1), (true, 4)] {
-        let mut toy = Toy::new(24, (0..400).map(|item| item / 20).chain(20..24));
-        for turn in 0..2000 {
-            // Each query has three of the four.
-            let best_sellers = BEST_SELLERS.filter(|item| item % 4 != turn % 7 % 4);
-            toy.read((turn % 20 * 20..turn % 20 * 20 + 20).chain(best_sellers));
-            BEST_SELLERS.filter(|_| are_copied).for_each(|item| toy.copy_if_advised(item));
-        }
-        assert_eq!(toy.fanout(BEST_SELLERS), cells_used);
+    let mut toy = Toy::new(24, (0..400).map(|item| item / 20).chain(20..24));
+    for turn in 0..2000 {
+        // Each query has three of the four.
+        let best_sellers = BEST_SELLERS.filter(|item| item % 4 != turn % 7 % 4);
+        toy.read((turn % 20 * 20..turn % 20 * 20 + 20).chain(best_sellers));
     }
+    assert_eq!(toy.fanout(BEST_SELLERS), 1);
 }

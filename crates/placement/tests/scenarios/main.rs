@@ -1,7 +1,6 @@
 //! The policy's three parts together, on a toy cluster where every move is instant.
 
 mod bounds;
-mod copies;
 mod costs;
 mod crowding;
 mod gathering;

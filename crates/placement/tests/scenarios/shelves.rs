@@ -95,3 +95,22 @@ fn copies_that_nobody_reads_are_dropped_though_there_is_room() {
     (3600..3700).for_each(|second| drop(shelf.report(at(second))));
     assert_eq!(shelf.bytes(), 0);
 }
+
+#[test]
+fn a_bundle_keeps_its_signs_though_an_overlapping_set_draws_some_probes() {
+    let (mut shelf, keys) = (shelf_with(1), set(0));
+    assert_eq!(probe(&mut shelf, at(1), &keys), [SignKind::Set; 6]);
+    for second in 2..100 {
+        let lent = if second / 3 % 2 == 0 { &keys[..9] } else { &keys[..] };
+        assert_eq!(probe(&mut shelf, at(second), lent), []);
+    }
+}
+
+#[test]
+fn a_key_that_misleads_beside_shared_ones_is_shared_at_once() {
+    let (mut shelf, keys) = (shelf_with(1), set(0));
+    shelf.admit(at(0), keys[0], BYTES, Terms { is_announced: true, ..TERMS });
+    shelf.admit(at(0), keys[1], BYTES, Terms { is_announced: true, is_shared: true, ..TERMS });
+    shelf.take_news();
+    assert_eq!(probe(&mut shelf, at(1), &keys[..2]), [SignKind::Item]);
+}

@@ -96,26 +96,6 @@ impl Toy {
         self.items[item].1.0
     }
 
-    pub fn is_shared(&self, item: usize) -> bool {
-        self.ledgers[usize::from(self.owner(item))].is_shared(hash(item))
-    }
-
-    pub fn copy_if_advised(&mut self, item: usize) {
-        if self.is_shared(item) {
-            self.copy(item);
-        }
-    }
-
-    pub fn copy(&mut self, item: usize) {
-        let owner = self.owner(item);
-        self.ledgers[usize::from(owner)].copied(hash(item));
-    }
-
-    pub fn write(&mut self, item: usize) {
-        let owner = self.owner(item);
-        self.ledgers[usize::from(owner)].written(hash(item));
-    }
-
     pub fn fanout(&self, query: impl IntoIterator<Item = usize>) -> usize {
         let mut cells: Vec<_> = query.into_iter().map(|item| self.owner(item)).collect();
         cells.sort_unstable();

@@ -3,6 +3,8 @@
 //! - The leader's lease runs from when it *sent* a ping that a follower has answered.
 //! - Nothing that it grants outlasts its own lease.
 //! - Only a follower that keeps up is granted one.
+//!
+//! A *quiet* leader pings half as often. Its leases are as long as ever, so nobody notices its death later.
 
 use std::time::Duration;
 
@@ -20,13 +22,20 @@ const RECENT_LEASES: u32 = 3;
 const LAPSES_MAX: u32 = 4;
 /// Lapses are in a row if no more pings than this lie between them. Guessed.
 const LAPSE_PINGS_MAX: u32 = 3;
+/// A leader is quiet once it has been asked nothing for this many leases. Guessed: a cell in use never is.
+const QUIET_LEASES: u32 = 5;
 
 pub(crate) struct LeaderLeases {
     timing: Timing,
     lease_until: Time,
     /// When the last thing granted to anybody runs out.
     granted_until: Time,
+    /// When the last regular ping was sent, and when the next is due.
+    pinged_at: Time,
     ping_due: Time,
+    /// When it was last asked anything, and the end of its log then.
+    used: (Time, u64),
+    turn_at: Time,
     /// When the oldest ping was sent that neither follower has answered.
     unanswered_since: Option<Time>,
     /// How often in a row a pong has come only after the lease had run out, and when the last did.
@@ -40,6 +49,7 @@ pub(crate) struct LeaderLeases {
     /// When it decided to hand over.
     handover_since: Option<Time>,
     preferred_successor: Option<Seat>,
+    waits_for_successor: bool,
     /// Since when its table has been full, or the only one that is crowded.
     table_full_since: Option<Time>,
     table_strides: u64,
@@ -55,8 +65,8 @@ struct Follower {
     lease_until: Time,
     /// What had been applied when its present run of leases began.
     floor: u64,
-    /// Its request for a lease, on its own clock.
-    asked: Option<Time>,
+    /// Its request for a lease, on its own clock, and when that came.
+    asked: Option<(Time, Time)>,
     wants_lease: bool,
     /// Until then it is granted none.
     withheld_until: Time,
@@ -74,7 +84,10 @@ impl LeaderLeases {
             timing,
             lease_until: Time::ZERO,
             granted_until: Time::ZERO,
+            pinged_at: Time::ZERO,
             ping_due: now,
+            used: (now, 0),
+            turn_at: now,
             unanswered_since: None,
             lapses: (0, Time::ZERO),
             committed_at_ping: 0,
@@ -82,6 +95,7 @@ impl LeaderLeases {
             fenced: Vec::new(),
             handover_since: None,
             preferred_successor: None,
+            waits_for_successor: false,
             table_full_since: None,
             table_strides: 0,
             last_stride_at: now,
@@ -91,6 +105,11 @@ impl LeaderLeases {
 
     pub fn lease_until(&self) -> Time {
         self.lease_until
+    }
+
+    /// Whether a ping has been answered that is at most one and a half of their intervals old.
+    pub fn hears_promptly(&self, now: Time) -> bool {
+        now + self.timing.lease <= self.lease_until + self.timing.renew * 3 / 2
     }
 
     pub fn is_ping_due(&self, now: Time) -> bool {
@@ -108,19 +127,62 @@ impl LeaderLeases {
 
     /// Whether a regular ping was sent at this very instant.
     pub fn has_just_pinged(&self, now: Time) -> bool {
-        now + self.timing.renew == self.ping_due
+        now == self.pinged_at
+    }
+
+    /// It has been asked something, or something is amiss. So it isn't quiet.
+    pub fn note_use(&mut self, now: Time) {
+        self.used.0 = now;
+        self.ping_due = self.ping_due.min(self.pinged_at + self.timing.renew);
+    }
+
+    /// Whether a long turn has kept it from its sockets.
+    fn was_busy(&self, now: Time) -> bool {
+        now > self.ping_due + self.timing.renew
+    }
+
+    /// A turn begins, and its log ends at `index`.
+    pub fn note_turn(&mut self, now: Time, index: u64) {
+        let last_turn = std::mem::replace(&mut self.turn_at, now);
+        // That turn's ping has left only now. A leader that was paused for a lease gets no such excuse.
+        if self.unanswered_since == Some(last_turn)
+            && self.was_busy(now)
+            && (self.timing.renew * 2..self.timing.lease).contains(&(now - last_turn))
+        {
+            self.unanswered_since = Some(now);
+        }
+        if std::mem::replace(&mut self.used.1, index) != index {
+            self.note_use(now);
+        }
+    }
+
+    /// The time from the last regular ping, or one that is due, to the next.
+    pub fn interval(&self, now: Time) -> Duration {
+        if now < self.ping_due {
+            return self.ping_due - self.pinged_at;
+        }
+        let is_well = |it: &&Follower| it.has_answered_lately && now < it.lease_until;
+        let is_quiet = now - self.used.0 >= self.timing.lease * QUIET_LEASES
+            && self.followers.iter().filter(is_well).count() == 2
+            && now < self.ping_due + self.timing.renew / 2
+            && self.handover_since.is_none();
+        if is_quiet { self.timing.renew * 2 } else { self.timing.renew }
     }
 
     pub fn note_pinged(&mut self, now: Time, committed: u64) {
-        self.ping_due = now + self.timing.renew;
-        self.unanswered_since.get_or_insert(now);
+        // It steps down as soon after it was cut off as if it hadn't been quiet.
+        let usual = self.pinged_at + self.timing.renew;
+        let was_quiet = self.ping_due > usual && now < self.lease_until;
+        self.unanswered_since.get_or_insert(if was_quiet { usual } else { now });
+        (self.pinged_at, self.ping_due) = (now, now + self.interval(now));
         self.committed_at_ping = committed;
         self.followers.iter_mut().for_each(|follower| follower.has_answered_lately = false);
     }
 
     /// A follower has answered the ping with a promise not to vote.
     pub fn note_promise(&mut self, now: Time, sent: Time) {
-        if self.lease_until <= now && now < sent + self.timing.lease {
+        // After a long turn of its own, it can't tell when the answer came.
+        if self.lease_until <= now && now < sent + self.timing.lease && !self.was_busy(now) {
             let (count, last_at) = self.lapses;
             let is_in_a_row = now <= last_at + self.timing.renew * LAPSE_PINGS_MAX;
             self.lapses = (if is_in_a_row { count + 1 } else { 1 }, now);
@@ -130,9 +192,9 @@ impl LeaderLeases {
     }
 
     /// Says whether it is that follower's first answer since the last regular ping.
-    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
+    pub fn note_pong(&mut self, now: Time, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
         let follower = &mut self.followers[peer];
-        follower.asked = follower.asked.max(asked);
+        follower.asked = follower.asked.max(asked.map(|it| (it, now)));
         follower.wants_lease = asked.is_some();
         follower.answered = follower.answered.max(sent);
         !std::mem::replace(&mut follower.has_answered_lately, true)
@@ -203,13 +265,16 @@ impl LeaderLeases {
 
     /// Answers a follower's request for a read lease, unless it lags.
     pub fn grant(&mut self, now: Time, peer: Seat, applied_index: u64) -> Option<Grant> {
-        let asked = self.followers[peer].asked.take()?;
+        let (asked, came_at) = self.followers[peer].asked.take()?;
         let Follower { held_index, withheld_until, .. } = self.followers[peer];
         if held_index < self.committed_at_ping || now < withheld_until {
             probe::hit("replica: a lagging follower gets no lease");
             return None;
         }
-        let span = self.grant_span(now)?;
+        // The follower counts from its request. Between quiet pings, it needs the time that has passed since.
+        let waited =
+            (now - came_at).min(self.ping_due - self.pinged_at).saturating_sub(self.timing.renew);
+        let span = self.grant_span(now)? + shrunk(waited);
         let follower = &mut self.followers[peer];
         if now >= follower.lease_until {
             follower.floor = applied_index;
@@ -226,6 +291,7 @@ impl LeaderLeases {
     /// Stops granting, so that it can hand over once the grants have run out.
     pub fn begin_handover(&mut self, now: Time) {
         self.handover_since.get_or_insert(now);
+        self.note_use(now);
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -251,6 +317,17 @@ impl LeaderLeases {
 
     pub fn prefer_successor(&mut self, seat: Option<Seat>) {
         self.preferred_successor = seat;
+    }
+
+    pub fn wait_for_successor(&mut self) {
+        self.waits_for_successor = true;
+    }
+
+    /// Whether to give the preferred successor more time for the entry `index`. It gets about one ping's interval.
+    pub fn awaits_successor(&self, now: Time, index: u64) -> bool {
+        self.waits_for_successor
+            && now < self.granted_until + self.timing.renew
+            && self.preferred_successor.is_some_and(|it| self.followers[it].held_index < index)
     }
 
     /// The follower with the longest log; of two alike the preferred, or else the last to answer.

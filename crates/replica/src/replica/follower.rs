@@ -22,7 +22,7 @@ pub(super) struct LeaderProgress {
 }
 
 impl LeaderProgress {
-    /// The highest index that any leader is known to have applied. It holds for every later term.
+    /// The highest index that any leader is known to have applied or released. It holds for every later term.
     pub fn applied_index(&self) -> u64 {
         self.applied_index
     }
@@ -114,6 +114,9 @@ impl Replica {
             probe::hit("replica: a late ping gets no promise");
             self.election_timer.wait_for_next_ping(self.now, &mut self.random);
         }
+        if let Some(wait) = ping.next_in {
+            self.beat = (self.now, self.now + wait.min(self.config.timing.renew * 2));
+        }
         self.leader_progress.trimmed_index = ping.trimmed.index;
         self.handle_applied(term, ping.applied);
         if !self.lacks(ping.applied) {
@@ -141,14 +144,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_applied(&mut self, term: u64, position: Position) {
+    /// Says whether the word is of its own leader.
+    pub(super) fn handle_applied(&mut self, term: u64, position: Position) -> bool {
         if term != self.state.term || self.is_leader() {
-            return;
+            return false;
         }
         self.leader_progress.applied_index = self.leader_progress.applied_index.max(position.index);
         if self.log().contains(position) {
             self.consensus.commit_to(position.index);
         }
+        true
     }
 
     pub(super) fn handle_resigned(&mut self, term: u64, is_successor: bool) {

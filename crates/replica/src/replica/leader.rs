@@ -24,6 +24,8 @@ const CHECKPOINT_STALL_FACTOR: u32 = 10;
 /// A leader's log counts as stalled only if it takes this many times as long as its followers'.
 /// Derived: twice the syncs of a write that begins a new file, so that equally slow disks never do.
 const SLOWER_THAN_FOLLOWERS_FACTOR: u32 = 8;
+/// A follower's turn is a ping's if it comes so soon after it. Guessed.
+const BEAT_SPAN: Duration = Duration::from_millis(2);
 
 impl Replica {
     /// How long this leader may promise something to a third party, who counts from when it asked.
@@ -42,6 +44,26 @@ impl Replica {
         if let Some(leases) = &mut self.leader_leases {
             leases.begin_handover(now);
             leases.prefer_successor(seat);
+        }
+    }
+
+    /// The same, but it waits a moment for `successor` to have the whole log.
+    pub fn return_leadership(&mut self, now: Time, successor: ServerId) {
+        self.transfer_leadership(now, successor);
+        self.leader_leases.iter_mut().for_each(LeaderLeases::wait_for_successor);
+    }
+
+    /// The group has been asked something, so its leader pings at the usual pace.
+    pub fn note_use(&mut self, now: Time) {
+        self.leader_leases.iter_mut().for_each(|leases| leases.note_use(now));
+    }
+
+    /// A chore that is due before this time should be done now. It then shares a wake-up with a ping, and often a packet.
+    pub fn chores_horizon(&self, now: Time) -> Time {
+        match &self.leader_leases {
+            Some(it) if it.is_ping_due(now) || it.has_just_pinged(now) => now + it.interval(now),
+            None if now - self.beat.0 < BEAT_SPAN => self.beat.1.max(now),
+            _ => now,
         }
     }
 
@@ -71,6 +93,8 @@ impl Replica {
             && self.applied.index == self.consensus.committed_index()
             && leases.are_followers_sound(now)
             && !leases.is_handing_over()
+            // Work may be waiting for a late follower to catch up.
+            && now < self.stragglers.late_at()
             && self.peers().into_iter().all(|peer| self.consensus.has_sent_all(peer));
         is_resting.then_some((self.applied, self.stragglers.late_at()))
     }
@@ -88,6 +112,7 @@ impl Replica {
             self.election_timer.note_leader_elected();
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
+            self.released = Position::default();
             self.laggards = [None; 3];
             self.relief.note_elected();
             self.openings = Openings::default();
@@ -115,11 +140,13 @@ impl Replica {
         let disk_is_behind = self.disk_is_behind_followers();
         let read_is_late = self.read_delay >= self.config.timing.disk_stall;
         let is_stuck = table_is_full || read_is_late;
-        let has_no_more_to_apply = is_stuck || self.applied.index == self.last_index();
+        let last_index = self.last_index();
+        let has_no_more_to_apply = is_stuck || self.applied.index == last_index;
         let is_table_to_blame = (table_is_full
             && !self.slow_tables.have_both_stalled(now, self.config.timing.lease))
             || (self.table_is_crowded() && !self.slow_tables.was_any_slow(now));
         let Some(leases) = &mut self.leader_leases else { return };
+        leases.note_turn(now, self.consensus.log().last().index);
         leases.note_table(now, is_table_to_blame, self.table.strides());
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
@@ -144,16 +171,17 @@ impl Replica {
         if is_stalled || self.resignation.has_begun() {
             leases.begin_handover(now);
         }
-        let hands_over =
-            !leases.accepts_proposals(now) && (has_no_more_to_apply || leases.must_hand_over(now));
+        let is_ready = has_no_more_to_apply && !leases.awaits_successor(now, last_index);
+        let hands_over = !leases.accepts_proposals(now) && (is_ready || leases.must_hand_over(now));
         let pings = leases.is_ping_due(now) && !hands_over;
-        let has_applied_more = leases.note_announced(self.applied.index);
+        let announced = self.applied.max(self.released);
+        let has_applied_more = leases.note_announced(announced.index);
 
         self.peers().into_iter().for_each(|peer| self.consensus.send_entries(peer));
         self.take_raft_output();
         // A ping says that too, but carries no stamps.
         for peer in self.peers().into_iter().filter(|_| has_applied_more) {
-            self.send(peer, Body::Applied(self.applied, None));
+            self.send(peer, Body::Applied(announced, None));
         }
         if pings {
             self.send_pings();
@@ -180,7 +208,7 @@ impl Replica {
         if promises {
             leases.note_promise(self.now, sent);
         }
-        let is_first_answer = leases.note_pong(peer, sent, asked);
+        let is_first_answer = leases.note_pong(self.now, peer, sent, asked);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);
             self.consensus.note_held(peer, last.index);
@@ -256,6 +284,7 @@ impl Replica {
             let ping = Ping {
                 grant: granting.and_then(|leases| leases.grant(now, peer, self.applied.index)),
                 misses_third,
+                next_in: self.leader_leases.as_ref().map(|it| it.interval(now)),
                 ..self.plain_ping(peer)
             };
             self.watch_lag(peer, ping.grant.is_some());
@@ -285,6 +314,7 @@ impl Replica {
             trimmed: self.log().trimmed(),
             grant: None,
             misses_third: false,
+            next_in: None,
         }
     }
 

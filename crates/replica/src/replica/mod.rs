@@ -34,6 +34,7 @@ use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Position, RaftMessage, RebuildNeeds, ReplicaMessage};
+use huddle_wire::stamps::StampNews;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -121,10 +122,14 @@ pub struct Replica {
     backed_up_links: [bool; 3],
     follower_leases: FollowerLeases,
     late_pings: LatePings,
+    /// When the last regular ping came, and when the next should.
+    beat: (Time, Time),
     read_checks: ReadChecks,
     check_messages: u64,
     /// The last entry that counts as applied for readers, though this leader has yet to apply it.
     kept_for: Position,
+    /// The last entry that its followers may apply, though it has yet to.
+    released: Position,
     lead_proofs: [Option<LeadProof>; 3],
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
@@ -161,6 +166,7 @@ impl Replica {
             read_checks: ReadChecks::new(fencing.incarnation()),
             check_messages: 0,
             kept_for: Position::default(),
+            released: Position::default(),
             lead_proofs: [None; 3],
             receiver: Receiver::new(fencing.incarnation()),
             follower_leases: FollowerLeases::new(fencing.incarnation()),
@@ -196,6 +202,7 @@ impl Replica {
             throttle: Throttle::default(),
             openings: Openings::default(),
             late_pings: LatePings::default(),
+            beat: Default::default(),
             own_lag: OwnLag::default(),
             laggards: [None; 3],
             leaseless: Default::default(),
@@ -230,13 +237,18 @@ impl Replica {
         self.read_delay = delay;
     }
 
-    /// Takes in a message from another replica of the group.
-    pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
+    /// Takes in a message from another replica of the group. Gives any stamps in it, if they [count](Replica::release).
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        message: ReplicaMessage,
+    ) -> Option<Box<StampNews>> {
         self.now = now;
         if self.is_silent() {
-            return;
+            return None;
         }
-        let Some((peer, term, body)) = self.admit(from, message) else { return };
+        let (peer, term, body) = self.admit(from, message)?;
         self.exclusions.note_heard(now, peer);
         match body {
             _ if self.state.is_forked => self.handle_after_fork(peer, &body),
@@ -268,13 +280,17 @@ impl Replica {
             Body::Needed(is_needed) => self.relief.note_needed(now, self.config.timing, is_needed),
             Body::WaitsToStop => self.handle_waits_to_stop(peer),
             Body::Stops => self.handle_stops(peer),
-            Body::Applied(position, _) => self.handle_applied(term, position),
+            Body::Applied(position, news) => {
+                let counts = self.handle_applied(term, position);
+                return news.filter(|_| counts || planted::is_on(Bug::TakeDeposedStamps));
+            }
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
             Body::LogEnd { check, last, applied, .. } => {
                 self.handle_log_end((peer, term), ReadCheck(check), last, applied)
             }
         }
+        None
     }
 
     /// Acts on the inputs so far, on timers and on the disk's progress. Everything added to the
@@ -355,22 +371,27 @@ impl Replica {
         timeouts.into_iter().fold(Time::NEVER, Time::min).max(self.now)
     }
 
-    /// The next entry, if it may be applied and isn't above `limit_index`. It counts as applied,
-    /// so the caller must apply it before any other call. Its command may be empty.
-    pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
-        self.now = now;
+    /// Whether the next entry waits for nothing but the table, and isn't above `limit_index`.
+    pub fn may_apply(&self, limit_index: u64) -> bool {
         // No replica need wait for its own disk: a committed entry is on two.
-        let role_limit = match &self.leader_leases {
+        let role_limit = || match &self.leader_leases {
             Some(leases) => self.apply_limit(leases),
             None if planted::is_on(Bug::ApplyBeforeLeader) => u64::MAX,
             None => self.leader_progress.applied_index(),
         };
-        let index = self.applied.index + 1;
-        if !self.joined()
-            || index > limit_index.min(role_limit).min(self.consensus.committed_index())
-        {
+        self.joined()
+            && self.applied.index < limit_index.min(self.consensus.committed_index())
+            && self.applied.index < role_limit()
+    }
+
+    /// The next entry, if it may be applied and isn't above `limit_index`. It counts as applied,
+    /// so the caller must apply it before any other call. Its command may be empty.
+    pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
+        self.now = now;
+        if !self.may_apply(limit_index) {
             return None;
         }
+        let index = self.applied.index + 1;
         if self.receiver.is_swapping_table() || self.table_is_full() {
             probe::hit("replica: applying waits for the table");
             return None;

@@ -6,7 +6,7 @@ use huddle_store::{LogEntry, Table};
 use huddle_wire::replica::{ExclusionStage, Incarnation, Position};
 use huddle_wire::{Seats, ServerId};
 
-use super::Replica;
+use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::rejoin::Phase;
 use crate::log::blank_disks;
 
@@ -23,6 +23,11 @@ impl Replica {
             None => self.follower_leases.may_read_until(self.applied.index)?,
         };
         Some(if planted::is_on(Bug::ReadOnExpiredLease) { Time::NEVER } else { until })
+    }
+
+    /// Whether it leads, and its pings show that no queue delays what it sends or hears.
+    pub fn hears_promptly(&self, now: Time) -> bool {
+        self.leader_leases.as_ref().is_some_and(|leases| leases.hears_promptly(now))
     }
 
     /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
@@ -103,6 +108,16 @@ impl Replica {
         self.leader().is_some() && is_level && is_counted && disk_keeps_up
     }
 
+    /// Whether a write to its log or a read of its table has been under way for long.
+    pub fn has_slow_disk(&self, now: Time) -> bool {
+        self.writer.delay(now).max(self.read_delay) >= self.config.timing.renew * SLOW_DISK_PINGS
+    }
+
+    /// Whether it leads, and sends more than its links to both followers take.
+    pub fn are_both_links_backed_up(&self) -> bool {
+        self.is_leader() && self.peers().into_iter().all(|peer| self.backed_up_links[peer])
+    }
+
     /// Whether it has long been applying what its leader applied earlier. It may have a read lease all the same.
     pub fn is_behind(&self) -> bool {
         self.own_lag.is_behind(self.applied.index)
@@ -159,6 +174,11 @@ impl Replica {
     /// Whether this replica leads, and `seat` is its own or that of a follower with a read lease.
     pub fn is_serving(&self, now: Time, seat: usize) -> bool {
         self.leader_leases.as_ref().is_some_and(|it| seat == self.seat || it.has_lease(now, seat))
+    }
+
+    /// Whether it has been told to [resign](Replica::resign).
+    pub fn is_resigning(&self) -> bool {
+        self.resignation.has_begun()
     }
 
     /// Whether a replica that was told to [resign](Replica::resign) may stop now.

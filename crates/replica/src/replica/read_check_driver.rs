@@ -52,6 +52,17 @@ impl Replica {
         self.kept_for = Position { term: self.state.term, index };
     }
 
+    /// Tells the followers to apply the entries that its readers are kept for, and begins a check, which shares that packet.
+    ///
+    /// A follower that gets the word in this leader's term knows what the check will tell the leader: two of the three had
+    /// voted in no later term by now, so nobody had applied those entries.
+    pub fn release(&mut self, now: Time) -> Option<ReadCheck> {
+        if self.leads() && self.kept_for.term == self.state.term {
+            self.released = self.kept_for;
+        }
+        self.request_read_check(now)
+    }
+
     /// Whether it leads, and its readers need wait for no entry.
     pub fn leads_with_latest_table(&self) -> bool {
         self.leads()

@@ -79,6 +79,11 @@ impl Replica {
         }
     }
 
+    /// Whether it has taken over a seat, and has yet to catch up in it.
+    pub fn is_new_holder(&self) -> bool {
+        self.state.is_new_holder
+    }
+
     /// Whether it is halted.
     pub fn is_halted(&self) -> bool {
         self.halt.is_some()

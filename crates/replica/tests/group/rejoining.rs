@@ -380,7 +380,7 @@ fn a_rejoining_replica_sends_its_first_pull_in_the_turn_that_plans_it() {
 
     let (now, answers) = (group.servers[2].now, std::mem::take(&mut group.servers[2].inbox));
     let replica = group.replica_mut(2);
-    answers.into_iter().for_each(|(from, message)| replica.handle_message(now, from, message));
+    answers.into_iter().for_each(|(from, message)| _ = replica.handle_message(now, from, message));
     replica.advance(now);
     assert!(replica.poll_timeout() > now);
 }

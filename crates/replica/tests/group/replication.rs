@@ -418,6 +418,7 @@ fn nonsense(group: &mut Group) -> Body {
         3 => Body::Raft(RaftMessage::RequestVote { pre_vote, last: other }),
         4 => Body::Raft(RaftMessage::Vote { pre_vote, granted }),
         5 => Body::Ping(Ping {
+            next_in: None,
             sent,
             committed: third,
             applied: position,

@@ -1,5 +1,5 @@
-//! What a router does between queries, all on peer ports: it keeps its enrolment, map, prices, hints and
-//! copies fresh. None of it counts toward fan-out.
+//! What a router does between queries, all on peer ports: it keeps its enrolment, map, prices and hints
+//! fresh. None of it counts toward fan-out.
 //!
 //! It sends when a timer is due or a notice arrives. The
 //! connections themselves are in `subscriptions` and `relay`, and `notices` takes what comes on them.
@@ -16,8 +16,6 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::control::Control;
-use huddle_wire::copies::ToGrantor;
-use huddle_wire::limits::COPYING_ROUTERS_MAX;
 use huddle_wire::signs::SignRequest;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
@@ -87,16 +85,13 @@ impl Background {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
         let hints_at =
             self.fetch.due().min(self.gaps.due()).min(self.doubts.due()).min(self.relay.due());
-        let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
+        let timers = [self.subscriptions.due(), hints_at, map_at];
         timers.into_iter().fold(self.prices_at.min(self.enrolling.due()), Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         let errands = std::mem::take(&mut *shared.common.errands());
         for (cell, asker) in errands.leaders_to_check.0 {
-            if shared.common.copies().hello(cell).is_some() {
-                self.subscriptions.leave_former_leader(now, cell, &mut shared.cluster);
-            }
             self.subscriptions.check_leader(cell);
             self.waiting.add(cell, &asker);
         }
@@ -113,7 +108,8 @@ impl Background {
         self.fetch.advance(now, |Cursor { cell, from }| {
             self.subscriptions.send(cell, Control::GetHints { from }, &mut shared.cluster)
         });
-        self.ask_for_signs(now, errands.doubts, &mut shared.cluster);
+        let routers = shared.common.cluster_routers.load(Relaxed);
+        self.ask_for_signs(now, errands.doubts, routers, &mut shared.cluster);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
         cluster.map_is_old |= errands.map_is_old;
@@ -121,17 +117,6 @@ impl Background {
             self.subscriptions.complain(now, cell, report, cluster);
         }
         let subscriptions = &self.subscriptions;
-        let mut copies = common.copies();
-        let has_bundles = cluster.map().live_cells().nth(1).is_some()
-            && cluster.map().settings.placement == Placement::Adaptive;
-        let is_one_of_many = common.cluster_routers.load(Relaxed) > COPYING_ROUTERS_MAX;
-        copies.is_suspended = is_one_of_many && has_bundles;
-        if copies.due() <= now {
-            for message in copies.take_messages(now) {
-                subscriptions.send(message.cell, about_copies(message, cluster), cluster);
-            }
-        }
-        drop(copies);
         if self.prices_at <= now {
             common.proofs.write().forget_old(now);
             self.prices_at = now + PRICES_INTERVAL;
@@ -153,22 +138,16 @@ impl Background {
         }
     }
 
-    pub fn close_session(&mut self, now: Time, shared: &mut Shared) {
+    pub fn withdraw(&mut self, now: Time, shared: &mut Shared) {
         self.enrolling.withdraw(now, &self.subscriptions, shared);
-        let Shared { cluster, common, .. } = shared;
-        for message in common.copies().close(now) {
-            self.subscriptions.send(message.cell, about_copies(message, cluster), cluster);
-        }
     }
 
     pub fn handle_connected(&mut self, now: Time, server: ServerId, shared: &mut Shared) {
-        let Shared { cluster, common, .. } = shared;
+        let cluster = &mut shared.cluster;
         if cluster.relay == Some(server) {
             cluster.outputs.push_back(Output::Control(server, Control::SubscribeToRelay));
         } else if let Some(cell) = self.subscriptions.cell_at(server) {
             self.subscriptions.handle_connected(now, cell, cluster);
-            let hello = common.copies().hello(cell).map(|hello| about_copies(hello, cluster));
-            cluster.outputs.extend(hello.map(|hello| Output::Control(server, hello)));
             self.enrolling.handle_connected(now, cell, &self.subscriptions, shared);
         }
     }
@@ -181,14 +160,14 @@ impl Background {
         }
     }
 
-    fn ask_for_signs(&mut self, now: Time, doubts: Doubts, cluster: &mut Cluster) {
+    fn ask_for_signs(&mut self, now: Time, doubts: Doubts, routers: u32, cluster: &mut Cluster) {
         let mut ask = |request: SignRequest| {
             if let Some(seat) = cluster.seat_of(request.server()) {
                 self.subscriptions.send(seat.cell(), Control::GetSigns(request), cluster);
             }
         };
         self.gaps.advance(now, |span| ask(SignRequest::Page(span)));
-        self.doubts.advance(now, doubts).into_iter().for_each(ask);
+        self.doubts.advance(now, doubts, routers).into_iter().for_each(ask);
     }
 
     /// Starts to fetch a cell's hints, unless the table is too small for them all.
@@ -216,7 +195,6 @@ impl Background {
                 }
             }
         }
-        shared.common.copies().follow_map(&map);
         shared.common.latest.write().map = map;
         shared.catch_up();
         self.follow_map(now, shared);
@@ -228,8 +206,4 @@ impl Background {
         self.enrolling.follow_map(now, &self.subscriptions, shared);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
     }
-}
-
-fn about_copies(message: ToGrantor, cluster: &Cluster) -> Control {
-    Control::Copies { history: cluster.map().history(), message }
 }

@@ -4,12 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::copies::{GrantorSays, ToHolder};
-use huddle_wire::signs::SignNews;
+use huddle_wire::signs::{SignKind, SignNews};
 use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
-use super::{Background, about_copies};
+use super::Background;
 use crate::Output;
 use crate::health::cluster::MANY_ROUTERS;
 use crate::shared::{Shared, Sighting};
@@ -30,7 +29,7 @@ impl Background {
             self.relay.note_heard(now, from);
             for news in parts.iter() {
                 self.subscriptions.handle_relayed(news.cell, news.through);
-                self.take_sign_news(&news.signs, shared);
+                self.take_sign_news(now, &news.signs, shared);
                 self.take_arrivals(
                     Entry { cell: news.cell, index: news.through },
                     &news.arrived,
@@ -78,23 +77,16 @@ impl Background {
                 }
                 self.take_arrivals(Entry { cell, index: through }, &arrived, shared);
                 self.decline_arrivals(from, !arrived.is_empty(), shared);
-                self.take_sign_news(&signs, shared);
+                self.take_sign_news(now, &signs, shared);
                 self.leave_feed_to_relay(now, cell, shared);
             }
             Notice::Signs(page) => {
                 self.gaps.handle_page(now, page.span);
-                take_signs(&page, shared);
+                take_signs(now, &page, shared);
             }
             Notice::Hints { cell, owned, next } if cell == subscribed && !self.goes_by_signs => {
                 take_page(cell, &owned, shared);
                 self.fetch.handle_page(now, cell, next);
-            }
-            Notice::Copies(ToHolder { body: GrantorSays::NotLeader(leader), .. }) => {
-                cluster.set_leader(now, subscribed, leader);
-                self.subscriptions.go_to_leader(now, subscribed, cluster);
-            }
-            Notice::Copies(message) if !message.is_left_behind(cluster.map()) => {
-                handle_grantor(now, from, message, shared)
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}
@@ -123,10 +115,10 @@ impl Background {
         }
     }
 
-    fn take_sign_news(&mut self, all: &[SignNews], shared: &mut Shared) {
+    fn take_sign_news(&mut self, now: Time, all: &[SignNews], shared: &mut Shared) {
         for news in all {
             shared.counters.feed_signs += news.signs.len() as u64;
-            if take_signs(news, shared) {
+            if take_signs(now, news, shared) {
                 self.gaps.handle_news(news.span);
             }
         }
@@ -142,22 +134,17 @@ impl Background {
     }
 }
 
-fn handle_grantor(now: Time, from: ServerId, message: ToHolder, shared: &mut Shared) {
-    if let GrantorSays::Grant(_, Some(copy)) = &message.body {
-        shared.common.progress.note(Entry { cell: message.cell, index: copy.age.changed });
-    }
-    for answer in shared.common.copies().handle_message(now, message) {
-        let answer = about_copies(answer, &shared.cluster);
-        shared.cluster.outputs.push_back(Output::Control(from, answer));
-    }
-}
-
 /// Says whether the map gives their server a seat.
-fn take_signs(news: &SignNews, shared: &Shared) -> bool {
+fn take_signs(now: Time, news: &SignNews, shared: &Shared) -> bool {
     let Some(seat) = shared.cluster.seat_of(news.span.server) else { return false };
     for some in news.signs.chunks(HINTS_PER_LOCK) {
         let mut signs = shared.common.signs.write();
-        some.iter().for_each(|&sign| signs.hear(seat, sign));
+        for &sign in some {
+            match sign.kind {
+                SignKind::Hot => signs.hot.hear(now, sign.hash),
+                _ => signs.hear(seat, sign),
+            }
+        }
     }
     true
 }

@@ -21,6 +21,9 @@ use crate::{Output, Port};
 const ROUTERS_PER_RELAY: u32 = 16;
 /// Guessed: each costs every cell a message for each batch of its news.
 const RELAYS_MAX: u32 = 16;
+/// A large cluster has this many times the relays. Measured: its news is up to 0.7 MB a second for each router, and 25 of those
+/// filled a slow machine (`journal/one-full-leader.md`).
+const LARGE_RELAYS_FACTOR: u32 = 4;
 /// A relay that has sent nothing for this long is left. Derived: three heartbeats.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// The wait before another is tried. Guessed.
@@ -48,7 +51,9 @@ impl RelayChoice {
     /// A leader says that so many routers subscribe to it.
     pub fn handle_count(&mut self, now: Time, routers: u32, me: RouterId, cluster: &mut Cluster) {
         // A power of two changes seldom, and then leaves half of the routers where they are.
-        let relays = routers.div_ceil(ROUTERS_PER_RELAY).clamp(1, RELAYS_MAX).next_power_of_two();
+        let is_large = cluster.map().cells.len() >= huddle_placement::LARGE_CELLS_MIN;
+        let relays = routers.div_ceil(ROUTERS_PER_RELAY).clamp(1, RELAYS_MAX).next_power_of_two()
+            * if is_large { LARGE_RELAYS_FACTOR } else { 1 };
         let number = (routers > ROUTERS_PER_RELAY).then_some(me.0 as u32 % relays);
         let may_return = self.failures > 0 && now - self.failed_at > FAILURES_FORGOTTEN_AFTER;
         if number != self.number || may_return {

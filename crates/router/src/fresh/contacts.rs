@@ -8,9 +8,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use huddle_base::Time;
-use huddle_copies::{POISONED, Signal};
+use huddle_copies::POISONED;
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, ServerId};
+
+use crate::signal::Signal;
 use rustc_hash::FxHashMap;
 
 /// A point in the order of a process's requests. The default is before all that are taken.
@@ -87,9 +89,10 @@ impl Contact {
         pair
     }
 
-    /// Whether any word from `mark` on is such a one.
-    pub fn has_heard(&self, mark: Mark, is_such: impl Fn(&Heard) -> bool) -> bool {
-        self.servers.lock().expect(POISONED).words.iter().any(|it| it.stamp >= mark && is_such(it))
+    /// Any word from `mark` on that is such a one.
+    pub fn find_word(&self, mark: Mark, is_such: impl Fn(&Heard) -> bool) -> Option<Word> {
+        let words = &self.servers.lock().expect(POISONED).words;
+        words.iter().find(|it| it.stamp >= mark && is_such(it)).map(|it| it.word)
     }
 }
 

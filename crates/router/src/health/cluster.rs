@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::Workload;
 use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::policy::SeatId;
@@ -52,16 +51,8 @@ const ROOM_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const SPARE_CONNECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// So many may be opened ahead of that, in place of ones that are slow. Guessed: enough for a few faults.
 const SPARE_CONNECTIONS_AHEAD: u32 = 16;
-/// A request for more keys than this is taken to be for a gathered set, and not for a few shared
-/// items that might be worth copying. Guessed.
-pub(crate) const STRAY_KEYS_MAX: usize = 4;
-/// A router with a domain sends one in this many small requests to the leader. Guessed: it then
-/// gets advice on copies a fifth as often as a router without a domain.
-const STRAY_READS_PER_ADVICE: u32 = 16;
 /// A busier leader's followers have enough reads to tell it of them in batches. Measured: `journal/the-servers-share.md`.
 const IDLE_UTILIZATION_MAX: f32 = 0.2;
-/// How often the servers' loads are added up. Guessed: they are averages over a second.
-const WORKLOAD_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Leadership {
@@ -100,8 +91,6 @@ pub(crate) struct Cluster {
     /// The servers that have lately shown users whom the map no longer has, and until when they are humoured.
     pub behind_on_users: std::collections::BTreeMap<ServerId, Time>,
     servers: FxHashMap<ServerId, Server>,
-    /// The last result of [`Self::workload`], and until when it is used.
-    workload: (Workload, Time),
     /// Whether the router's queries had long been waiting for their turn, at its last sweep.
     pub is_crowded: bool,
     /// Whether that was for servers' cutoffs.
@@ -137,7 +126,6 @@ impl Cluster {
             common,
             behind_on_users: Default::default(),
             servers: FxHashMap::default(),
-            workload: Default::default(),
             is_crowded: false,
             has_queues: false,
             spare_connection_at: Time::ZERO,
@@ -166,6 +154,13 @@ impl Cluster {
     /// Whether this is one of many routers of a large cluster, so that what all do adds up.
     pub fn is_in_crowd(&self) -> bool {
         self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
+    }
+
+    /// The reads that it owes this router. One of hundreds of routers seldom has any, so in a large cluster its load counts too.
+    pub fn likely_queue(&mut self, now: Time, id: ServerId) -> u32 {
+        let is_large = self.live_cells >= huddle_placement::LARGE_CELLS_MIN;
+        let server = self.server(id);
+        server.reads_awaited + if is_large { server.queue_by_load(now) } else { 0 }
     }
 
     /// No request to the cell is late before this. While its replicas are all slow, a hedge would only join another
@@ -227,25 +222,6 @@ impl Cluster {
         }
         let waits = targets.iter().map(|&it| (rank.wait_for(self.cutoff_of(now, it)), it));
         waits.max().filter(|it| !it.0.is_zero())
-    }
-
-    /// How busy the cluster is, by what its servers' replies have said.
-    pub fn workload(&mut self, now: Time) -> Workload {
-        if self.workload.1 <= now {
-            let cells = self.map.live_cells().count();
-            let busy_servers: f32 = self
-                .map
-                .servers
-                .iter()
-                .filter_map(|it| self.servers.get(&it.id))
-                .map(|it| it.utilization(now))
-                .sum();
-            let utilization = busy_servers / (3 * cells.max(1)) as f32;
-            let defers_reviews = self.map.settings.moves_paused || self.is_crowded;
-            self.workload =
-                (Workload { cells, utilization, defers_reviews }, now + WORKLOAD_INTERVAL);
-        }
-        self.workload.0
     }
 
     /// Whether the cell shows signs of having no room for more reads. One server may lag for reasons of its own.
@@ -338,11 +314,8 @@ impl Cluster {
         id: RequestId,
         cell: CellId,
         rank: Rank,
-        mut body: RequestBody,
+        body: RequestBody,
     ) {
-        if let RequestBody::Read(read) = &mut body {
-            read.fences_after = self.common.fences.through(cell);
-        }
         let history = match self.behind_on_users.contains_key(&server) {
             true => self.map.history_and(true),
             false => self.common.user_news.history(&self.map),
@@ -536,27 +509,9 @@ impl Cluster {
         (!self.server(other).slowness.gets_only_probes()).then_some(other)
     }
 
-    /// Whether a read had better do without the cell's leader, if it can. One slow reply isn't
-    /// enough: on a busy machine those are common, and copies would be asked for too seldom.
-    pub fn has_slow_leader(&self, cell: CellId) -> bool {
-        let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
-        leader.is_some_and(|it| it.slowness.gets_only_probes())
-    }
-
     pub fn has_idle_leader(&self, now: Time, cell: CellId) -> bool {
         let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
         leader.is_some_and(|it| it.utilization(now) < IDLE_UTILIZATION_MAX)
-    }
-
-    /// Whether to send this read to the leader even if it is in another domain. Only a leader
-    /// advises which items to copy, and a copy only helps with the few keys that cost a query one
-    /// more server.
-    pub fn should_seek_advice(&mut self, cell: CellId, keys: usize, query_keys: usize) -> bool {
-        self.domain.is_some()
-            && keys <= STRAY_KEYS_MAX
-            && keys < query_keys
-            && self.leader(cell).is_some()
-            && self.random.random_ratio(1, STRAY_READS_PER_ADVICE)
     }
 
     /// Like [`Self::pick`], but gives none while the leader may be unreachable. A write that is

@@ -37,11 +37,13 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 const AVOIDANCE_MIN: Duration = Duration::from_millis(100);
 const AVOIDANCE_MAX: Duration = Duration::from_secs(3);
 /// Loads are thousandths of a server's CPU. Adding the floor to each makes idle servers alike, so
-/// that a leader, which alone advises copies, still gets reads. Guessed.
+/// that a leader still gets reads. Guessed.
 const LOAD_FLOOR: u32 = 150;
 const LOAD_MAX: u32 = 1000;
 /// From this load on, a few more reads may make a queue. Guessed: a report is an average over a second.
 const BUSY_LOAD_MIN: u32 = 600;
+/// Beyond that, so much load counts as one outstanding read. Guessed.
+const LOAD_PER_READ: u32 = 50;
 /// A leader's weight is raised by as many thousandths as its cell's load, up to this many. Routers
 /// that went by loads alone would stop avoiding it before it was as idle as its followers.
 const LEADER_HANDICAP_MAX: u32 = 500;
@@ -282,6 +284,12 @@ impl Server {
 
     pub fn is_busy(&self, now: Time) -> bool {
         self.utilization(now) >= BUSY_LOAD_MIN as f32 / 1000.0
+    }
+
+    /// The reads that its load stands for: one once it is busy, and more beyond.
+    pub fn queue_by_load(&self, now: Time) -> u32 {
+        let load = (1000.0 * self.utilization(now)) as u32;
+        (load + LOAD_PER_READ).saturating_sub(BUSY_LOAD_MIN) / LOAD_PER_READ
     }
 
     /// Whether its latest reads were slow, refused or unanswered.

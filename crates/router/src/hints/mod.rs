@@ -8,6 +8,7 @@
 pub(crate) mod doubts;
 pub(crate) mod fetch;
 pub(crate) mod gaps;
+mod hot;
 mod page;
 mod pages;
 pub(crate) mod proofs;

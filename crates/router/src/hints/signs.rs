@@ -8,6 +8,7 @@ use huddle_wire::KeyHash;
 use huddle_wire::policy::SeatId;
 use huddle_wire::signs::{Sign, SignKind};
 
+use super::hot::HotKeys;
 use super::pages::Pages;
 
 /// Derived: 4,096 seats, and whether the sign is for the whole cell.
@@ -20,6 +21,7 @@ const ITEMS_DIVISOR: usize = 4;
 /// A table of signs that grows up to a fixed size.
 #[derive(Debug)]
 pub struct Signs {
+    pub(crate) hot: HotKeys,
     sets: Pages<VALUE_BITS, { BUCKETS + 1 }>,
     items: Pages<VALUE_BITS, { BUCKETS + 1 }>,
 }
@@ -28,7 +30,11 @@ impl Signs {
     /// An empty table that will never take more than `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
         let item_bytes = bytes_max / ITEMS_DIVISOR;
-        Self { sets: Pages::new(bytes_max - item_bytes), items: Pages::new(item_bytes) }
+        Self {
+            hot: HotKeys::default(),
+            sets: Pages::new(bytes_max - item_bytes),
+            items: Pages::new(item_bytes),
+        }
     }
 
     /// How many signs it holds.

@@ -53,7 +53,7 @@ pub(super) enum Reason {
     Redirect,
     /// It is the home, asked because the hinted cell can't be reached.
     Fallback,
-    /// No cell was asked: the router or a holder had a copy. It may yet have to be confirmed.
+    /// No cell was asked: a holder had a copy.
     Copy,
 }
 

@@ -27,7 +27,7 @@ const QUICK_PASS: Duration = Duration::from_millis(10);
 pub(crate) struct Locking {
     pub(super) search: Search,
     lock: Lock,
-    rank: Rank,
+    pub(super) rank: Rank,
     /// Whether it is that of a query.
     is_shared: bool,
     seen: Vec<Option<Seen>>,
@@ -87,6 +87,16 @@ impl Locking {
         }
         probe::hit("router: a query asked for its locks again");
         self.passes_left -= 1;
+        self.ask_again();
+    }
+
+    /// Asks for a query's locks once more, after it has ended them.
+    pub fn begin_again(&mut self, now: Time) {
+        (self.passes_left, self.pass_began_at, self.has_news) = (PASSES_MAX - 1, now, true);
+        self.ask_again();
+    }
+
+    fn ask_again(&mut self) {
         let locked = self.search.per_key.iter_mut().zip(&self.seen).filter(|it| it.1.is_some());
         locked.for_each(|(key_search, _)| key_search.ask_again());
     }

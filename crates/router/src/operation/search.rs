@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, SeededMap, Time, probe};
+use huddle_wire::bundles::Borrow;
 use huddle_wire::cutoff::Rank;
 use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::keys::Keys;
@@ -256,8 +257,9 @@ impl Search {
         }
         let ticket = self.ticket;
         let mut sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
-        if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, borrow: None, .. }) =
+        if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, borrow, as_of, .. }) =
             &mut body
+            && borrow.as_deref().is_none_or(|it| as_of.is_none() && may_be_witnessed(it, shared))
             && !self.needs_checks
             && shared.guard.prefers_witness(now, cell, &shared.cluster)
         {
@@ -343,6 +345,11 @@ fn earlier_positions<Key: Hash + Eq>(
 ) -> impl Iterator<Item = Option<u32>> {
     let mut latest = SeededMap::with_capacity_and_hasher(count, Seeded::default());
     (0..count).map(move |position| latest.insert(key(position), position as u32))
+}
+
+/// Only a check shows that copies held together, which later rounds and hot keys need. And a quiet router would ping.
+fn may_be_witnessed(borrow: &Borrow, shared: &Shared) -> bool {
+    borrow.heard.is_empty() && borrow.hot.is_empty() && shared.guard.is_busy()
 }
 
 #[cfg(test)]

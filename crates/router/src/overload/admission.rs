@@ -14,8 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_wire::CellId;
 
-use super::limit::Limit;
+use super::limit::{Limit, WAIT_NONE};
 use super::shedding::Shedder;
 use super::{Held, Ranking, Shedding, Unsent};
 use crate::health::cluster::{Cluster, Target};
@@ -37,7 +39,9 @@ const OVERLOAD_REMEMBERED_FOR: Duration = Duration::from_millis(500);
 /// Servers count as full once this share of the latest operations have waited for a cutoff. Guessed: one full cell of many
 /// holds up fewer.
 const FULL_SHARE: f32 = 1.0 / 3.0;
-/// Each moves that share by this part of the difference. Guessed.
+/// A queue is shared once this share of the latest queries have met it. Guessed: the limit goes by the median too.
+const QUEUED_SHARE: f32 = 0.5;
+/// Each moves those shares by this part of the difference. Guessed.
 const SHARE_STEP: f32 = 1.0 / 32.0;
 
 /// A query as it was asked.
@@ -73,6 +77,8 @@ pub(crate) struct Admission {
     latest_prompt: Ticket,
     probed_at: Time,
     servers_overloaded_until: Time,
+    /// The same for each cell.
+    cells_overloaded_until: BTreeMap<CellId, Time>,
     /// Of the usual ones, and of those that are set *aside*, since they need a server with a queue. Each kind has the whole limit, so that a full
     /// cell's queries take no others' room.
     counted_bytes: [usize; 2],
@@ -86,6 +92,8 @@ pub(crate) struct Admission {
     sheds_backlog: bool,
     /// The share of the latest operations that have waited for a cutoff.
     held_share: f32,
+    /// The share of the latest queries whose fastest request met a queue.
+    queued_share: f32,
     wait_max: Duration,
 }
 
@@ -99,6 +107,7 @@ impl Admission {
             latest_prompt: Ticket(0),
             probed_at: Time::ZERO,
             servers_overloaded_until: Time::ZERO,
+            cells_overloaded_until: BTreeMap::new(),
             counted_bytes: [0; 2],
             released: VecDeque::new(),
             usual_value_bytes: FIRST_VALUE_BYTES,
@@ -107,13 +116,18 @@ impl Admission {
             unsent: Unsent::new(options.keys_in_flight_max),
             sheds_backlog: options.sheds_backlog,
             held_share: 0.0,
+            queued_share: 0.0,
             // The rest is enough for an election.
             wait_max: options.deadline * 2 / 3,
         }
     }
 
     pub fn push(&mut self, query: WaitingQuery) {
-        self.latest_arrival = query.ranking.arrived_at();
+        let now = query.ranking.arrived_at();
+        // What was measured before a pause says nothing of the queues now.
+        if now - std::mem::replace(&mut self.latest_arrival, now) > OVERLOAD_REMEMBERED_FOR {
+            (self.held_share, self.queued_share) = (0.0, 0.0);
+        }
         self.waiting.push_back(query);
     }
 
@@ -187,6 +201,11 @@ impl Admission {
         self.held_share > FULL_SHARE
     }
 
+    /// Whether most queries meet a queue that all requests share, though it may be too short to cut the limit or a cutoff.
+    pub fn has_shared_queue(&self) -> bool {
+        self.queued_share > QUEUED_SHARE && !planted::is_on(Bug::OverlookSharedQueue)
+    }
+
     pub fn is_limit_reached(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -198,7 +217,7 @@ impl Admission {
         let query = released
             .or_else(|| self.waiting.pop_front_if(|_| self.limit.has_room(running, bytes)))?;
         let bytes = QUERY_BYTES + query.request.keys.len() * (KEY_BYTES + self.usual_value_bytes);
-        let is_aside = query.ranking.has_waited;
+        let is_aside = query.ranking.has_waited && !planted::is_on(Bug::FullCellTakesAllRoom);
         self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes, is_aside });
         self.counted_bytes[usize::from(is_aside)] += bytes;
         self.note_running();
@@ -207,6 +226,9 @@ impl Admission {
 
     /// A query that has just been admitted needs a server with a queue. Says whether such queries have room.
     pub fn set_aside(&mut self, ticket: Ticket) -> bool {
+        if planted::is_on(Bug::FullCellTakesAllRoom) {
+            return true;
+        }
         let running = self.counted.len() - 1;
         let query = self.counted.get_mut(&ticket).expect("it was just admitted");
         if !query.is_aside
@@ -231,7 +253,7 @@ impl Admission {
 
     /// A running query has no request out, since no server is fit for one.
     pub fn note_stranded(&mut self, now: Time, ticket: Ticket) {
-        if now >= self.servers_overloaded_until {
+        if !self.is_any_overloaded(now) {
             self.stop_counting(ticket);
         }
     }
@@ -267,7 +289,9 @@ impl Admission {
         if let Some(Sample { latency, waited, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
-            let raises = self.has_any_waiting() && self.limit.met_no_queue(latency);
+            let met_queue = !self.limit.met_no_queue(latency);
+            self.queued_share += (f32::from(met_queue) - self.queued_share) * SHARE_STEP;
+            let raises = self.has_any_waiting() && !met_queue;
             let latency = self.limit.excuse(latency, waited);
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
@@ -276,9 +300,29 @@ impl Admission {
         }
     }
 
-    /// A server has refused a read for overload.
-    pub fn note_overloaded_server(&mut self, now: Time) {
+    /// A server of this cell has refused a read for overload.
+    pub fn note_overloaded_server(&mut self, now: Time, cell: CellId) {
         self.servers_overloaded_until = now + OVERLOAD_REMEMBERED_FOR;
+        self.cells_overloaded_until.insert(cell, self.servers_overloaded_until);
+    }
+
+    /// A server of this cell has answered a read. If that met no queue, the cell's last refusal was only a hiccup, and
+    /// its queries need not wait behind those of a cell that is full.
+    pub fn note_answer(&mut self, cell: CellId, waited: Duration) {
+        if waited < WAIT_NONE {
+            self.cells_overloaded_until.remove(&cell);
+        }
+    }
+
+    /// Whether any server has lately refused a read for overload.
+    pub fn is_any_overloaded(&self, now: Time) -> bool {
+        now < self.servers_overloaded_until
+    }
+
+    /// A target whose cell has. It may have no cutoff, since a few costly requests are too short a queue for one.
+    pub fn find_overloaded(&self, now: Time, targets: &[Target]) -> Option<Target> {
+        let until = |target: &Target| self.cells_overloaded_until.get(&target.cell());
+        targets.iter().copied().find(|it| until(it).is_some_and(|&until| now < until))
     }
 
     /// Whether queries have long been waiting, so that any extra request is at the cost of one.

@@ -18,9 +18,12 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 
 /// A shorter wait at a server shows no queue. Derived: above the error of their measure.
-const WAIT_NONE: Duration = Duration::from_millis(5);
+pub(super) const WAIT_NONE: Duration = Duration::from_millis(5);
 /// So long a delay is a jam. Derived: servers refuse reads behind such a backlog.
 const WAIT_JAM: Duration = Duration::from_millis(100);
+/// A router gives its fair share up only at this latency. Derived: a check crosses a full network three times, so
+/// this is a longer queue than a router with witnesses allows. That one would otherwise take the whole link.
+const LATENCY_JAM: Duration = Duration::from_millis(150);
 /// A read may wait in so many servers' queues in turn. Derived: its server's, a peer's, and the first again.
 const QUEUES_IN_TURN: u32 = 3;
 /// The queueing that is allowed. Measured (`journal/overload.md`).
@@ -204,7 +207,7 @@ impl Limit {
         };
         // Full servers don't cut it. But a higher one would only let more in before their cutoffs have fallen.
         let bytes = if round.long_waits > middle { bytes.min(self.bytes) } else { bytes };
-        let is_jam = median > self.target().max(WAIT_JAM);
+        let is_jam = median > self.target().max(LATENCY_JAM);
         let kept = if is_jam { 0 } else { BYTES_FAIR.min(self.bytes + FAIR_GROWTH_BYTES) };
         self.bytes = bytes.max(kept).clamp(BYTES_MIN, self.bytes_max);
     }

@@ -25,6 +25,6 @@ pub(crate) mod write_windows;
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub(crate) use cutoffs::{HeardCutoffs, Ranking};
-pub use shedding::Shedding;
+pub use shedding::{Load, Shedding};
 pub(crate) use turns::{Turn, Turns};
 pub(crate) use unsent::{Held, Unsent};

@@ -16,16 +16,41 @@ use huddle_base::Time;
 const LAG_MAX: Duration = Duration::from_millis(600);
 /// Guessed: a few times what a query takes under the limit on bytes in flight.
 const LAG_MAX_IN_SPELL: Duration = Duration::from_millis(100);
+/// A longer batch has met more than short queues. Measured (`journal/cutoffs.md`): three rounds on full cores.
+const QUEUED_BATCH_MAX: Duration = Duration::from_millis(150);
 /// Guessed: several times as long as it takes overload to begin the next spell.
 const SPELL: Duration = Duration::from_secs(5);
 /// A spell of shedding ends early once nothing has been shed for this long, or any stumble just after
 /// a surge would cost queries. Guessed: lasting overload sheds many times a second.
 const SPELL_ENDS_AFTER: Duration = Duration::from_millis(500);
 
+/// How much room there was while a stream's batch ran, which says how much of the stream's lag is overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// Nothing is full, so the stream has waited for an election, a lock or a distant server. Refusing it would help nobody.
+    Light,
+    /// Most queries meet a short queue. That explains a batch's time, unless it was long.
+    Queued,
+    /// Something is used up.
+    Full,
+}
+
+impl Load {
+    /// The time from which a stream's lag counts after a batch that `took` so long, if it counted `since` before.
+    pub fn forgive(self, since: Time, took: Duration, latest_arrival: Time) -> Time {
+        match self {
+            Self::Light => latest_arrival,
+            Self::Queued => latest_arrival.min(since + took.saturating_sub(QUEUED_BATCH_MAX)),
+            Self::Full => since,
+        }
+    }
+}
+
 /// Whether overload is being shed. See the module's text.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shedding {
     spell_ends_at: Time,
+    shed_at: Time,
 }
 
 impl Shedding {
@@ -44,11 +69,20 @@ impl Shedding {
         if !self.is_in_spell(now) {
             self.spell_ends_at = now + SPELL;
         }
+        self.shed_at = self.shed_at.max(now);
     }
 
-    /// Whether old work is to be refused now.
-    pub fn is_in_spell(&self, now: Time) -> bool {
-        now < self.spell_ends_at
+    /// Says whether to refuse work that lags this much.
+    pub fn sheds(&mut self, now: Time, lag: Duration) -> bool {
+        let is_shed = self.is_in_spell(now) && Self::is_too_old(lag);
+        if is_shed {
+            self.shed_at = self.shed_at.max(now);
+        }
+        is_shed
+    }
+
+    fn is_in_spell(&self, now: Time) -> bool {
+        now < self.spell_ends_at && now - self.shed_at <= SPELL_ENDS_AFTER
     }
 }
 
@@ -59,12 +93,11 @@ pub(super) struct Shedder {
     shedding: Option<Shedding>,
     /// Whether a query has been shed since the queue was empty.
     pub has_shed: bool,
-    shed_at: Time,
 }
 
 impl Shedder {
     pub fn new(is_on: bool) -> Self {
-        Self { shedding: is_on.then(Shedding::default), has_shed: false, shed_at: Time::ZERO }
+        Self { shedding: is_on.then(Shedding::default), has_shed: false }
     }
 
     /// Whether to refuse the oldest query, which came at `arrived_at`.
@@ -74,14 +107,10 @@ impl Shedder {
         let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
             if Shedding::shows_overload(lag) {
                 shedding.begin(now);
-            } else if now - self.shed_at > SPELL_ENDS_AFTER {
-                *shedding = Shedding::default();
             }
-            shedding.is_in_spell(now) && Shedding::is_too_old(lag)
+            shedding.sheds(now, lag)
         });
-        if is_shed {
-            (self.has_shed, self.shed_at) = (true, now);
-        }
+        self.has_shed |= is_shed;
         is_shed
     }
 }

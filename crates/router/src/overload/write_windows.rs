@@ -13,11 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_copies::Signal;
 use huddle_wire::{CellId, RequestId};
 
 use crate::Ticket;
 use crate::common::Common;
+use crate::signal::Signal;
 
 /// A request that weighs more is large. Guessed: ordinary commands stay below it.
 pub(crate) const SMALL_WRITE_BYTES_MAX: usize = 16 << 10;

@@ -74,7 +74,7 @@ impl Router {
         Self::from_parts(Some(Background::new(now, &mut shared)), shared)
     }
 
-    /// A router for another thread, which shares the id, hints, copies and beliefs of the one whose
+    /// A router for another thread, which shares the id, hints, signs and beliefs of the one whose
     /// [`Self::common`] this is. It opens only data connections, so that first router must keep
     /// running. Each of them needs a [waker](Self::set_waker).
     pub fn sibling(common: Arc<Common>) -> Self {
@@ -248,7 +248,6 @@ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(
             if may_send && !operation.has_ended(now) {
                 if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
                     self.admission.note_stranded(now, ticket);
-                    shared.guard.await_wanted(now, ticket);
                 }
                 continue;
             }
@@ -325,9 +324,9 @@ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(
         self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
-    /// Gives up its copies and its enrolment for good, so that no write or recovery waits for it once it has stopped. Only the first of siblings can.
-    pub fn close_session(&mut self, now: Time) {
-        self.background.iter_mut().for_each(|it| it.close_session(now, &mut self.shared));
+    /// Gives up its enrolment for good, so that no write or recovery waits for it once it has stopped. Only the first of siblings can.
+    pub fn withdraw(&mut self, now: Time) {
+        self.background.iter_mut().for_each(|it| it.withdraw(now, &mut self.shared));
     }
 
     /// The memory of the values that unfinished queries hold.
@@ -340,24 +339,27 @@ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(
         self.admission.is_limit_reached() || self.admission.are_servers_full()
     }
 
+    /// As in [`Counters::meets_queue`].
+    pub fn meets_queue(&self) -> bool {
+        self.admission.has_shared_queue()
+    }
+
     /// The newest map seen.
     pub fn map(&self) -> &Arc<Map> {
         self.shared.cluster.map()
     }
 
-    /// Its own totals so far. Only the first of siblings counts the hints and copies that they share.
+    /// Its own totals so far. Only the first of siblings counts the hints and signs that they share.
     pub fn counters(&self) -> Counters {
         let mut counters = Counters {
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
             is_full: self.is_full(),
+            meets_queue: self.meets_queue(),
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
         };
         if self.background.is_some() {
-            let copies = self.shared.common.copies();
-            (counters.copies, counters.copies_revoked) = (copies.len() as u64, copies.revoked());
-            drop(copies);
             let hints = self.shared.common.hints.read();
             (counters.hints, counters.hint_bytes) = (hints.len() as u64, hints.bytes() as u64);
             drop(hints);

@@ -3,6 +3,8 @@
 //! Each first corrects what the router believes of the server and of its cell's leader, and then
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
+use std::time::Duration;
+
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::data::{COLD_BIT, Refusal, Reply, ReplyBody};
@@ -134,8 +136,8 @@ impl Router {
                 cluster.server(server).note_refused_read();
             }
             if sent.is_read() && refusal == Refusal::Overloaded {
+                self.admission.note_overloaded_server(now, sent.cell);
                 self.shared.holders.note_overloaded(now, server);
-                self.admission.note_overloaded_server(now);
             }
             return self.fail(now, reply.id, Failure::Refused);
         }
@@ -143,6 +145,10 @@ impl Router {
         if cluster.map().losses.has_left_behind(sent.cell, reply.term) {
             cluster.server(server).fail(now);
             return self.fail(now, reply.id, Failure::Lost);
+        }
+        if sent.is_read() {
+            let waited = Duration::from_millis(reply.waited_millis.into());
+            self.admission.note_answer(sent.cell, waited);
         }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
         if let ReplyBody::Read { dates: Dates { applied: index, .. }, .. }
@@ -154,9 +160,8 @@ impl Router {
             stamps.highest().into_iter().for_each(|it| self.shared.common.progress.note_stamp(it));
         }
         let mut needs_witness = false;
-        if let (true, ReplyBody::Read { news, word, .. }) = (sent.is_vouched(), &reply.body) {
+        if let (true, ReplyBody::Read { word, .. }) = (sent.is_vouched(), &reply.body) {
             needs_witness = sent.is_lone && !word.is_checked;
-            self.shared.common.fences.learn(sent.cell, sent.sent_at, news);
             self.shared.guard.note_answer(now, &sent, word, needs_witness);
         }
         if matches!(sent.purpose, Purpose::Ping) {

@@ -113,10 +113,13 @@ impl Router {
         let (shared, ends_by) = (&mut self.shared, request.ends_by);
         let mut query = Query::new(now, ticket, request, shared);
         query.ranking = ranking;
-        if !shared.cluster.cutoffs.are_all_open(now) {
+        if !shared.cluster.cutoffs.are_all_open(now) || self.admission.is_any_overloaded(now) {
             let targets = query.first_targets(now, shared);
             let rank = ranking.rank(now, targets.len());
-            if let Some((wait, awaited)) = shared.cluster.longest_wait(now, Rank::LAST, &targets)
+            let overloaded =
+                || Some((Duration::ZERO, self.admission.find_overloaded(now, &targets)?));
+            let queued = shared.cluster.longest_wait(now, Rank::LAST, &targets).or_else(overloaded);
+            if let Some((wait, awaited)) = queued
                 && (rank > Rank::LAST.after(wait) || !self.admission.set_aside(ticket))
             {
                 probe::hit("router: a query waits for a cutoff");

@@ -72,15 +72,22 @@ impl Router {
             let from =
                 if planted::is_on(Bug::CountEarlierWitness) { Mark::default() } else { mark };
             let keys = sent.positions.iter().map(|&position| query.hash_at(position));
-            if let ReplyBody::Read { word, dates, .. } = &reply.body
-                && guard.has_witness(sent.cell, from, |it| {
+            if let ReplyBody::Read { word, dates, lent, .. } = &reply.body
+                && let Some(time) = guard.time_of_witness(sent.cell, from, |it| {
                     it.bears_out(word, keys.clone())
+                        && lent.as_ref().is_none_or(|lent| it.vouches_for(sent.server, lent))
                         && it.time <= dates.times.until.plus(CLOCK_TOLERANCE_MILLIS)
                         && query.may_go_by(now, word.time, it.time)
                 })
             {
                 probe::hit("router: a witness bore an answer out");
-                let Held { sent, reply, .. } = self.held.take(at);
+                let Held { sent, mut reply, .. } = self.held.take(at);
+                if let ReplyBody::Read { lent: Some(lent), .. } = &mut reply.body
+                    && !planted::is_on(Bug::IgnorePeersClock)
+                {
+                    probe::hit("router: a witness spoke for copies");
+                    lent.time = lent.time.max(time);
+                }
                 self.give_reply(now, sent, reply);
                 continue;
             }

@@ -141,7 +141,7 @@ fn a_copy_that_has_expired_by_its_holders_clock_is_read_at_its_owner() {
     let (mut cluster, set) = bundled();
     cluster.holder(HOLDER).expires_at = Some(UnixMillis(50_000));
     assert_eq!(fanout(&mut cluster, &set), 1);
-    cluster.news.entry(CellId(3)).or_default().wall_time = UnixMillis(50_000);
+    cluster.holder(HOLDER).time = UnixMillis(50_000);
     assert!(fanout(&mut cluster, &set) > 10);
 }
 

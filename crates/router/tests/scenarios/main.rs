@@ -2,7 +2,6 @@
 
 mod bundles;
 mod cold_cells;
-mod copies;
 mod costs;
 mod crowds;
 mod cutoffs;
@@ -26,7 +25,7 @@ use bytes::Bytes;
 use huddle_router::{Answered, Found, Options, Reads};
 
 fn reading(reads: Reads) -> Options {
-    Options { reads, copies: 0, ..Options::default() }
+    Options { reads, ..Options::default() }
 }
 
 fn plain() -> Options {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use huddle_commands::changes::Change;
 use huddle_router::{Options, Reads, Want};
-use huddle_wire::{CellId, ServerId};
+use huddle_wire::ServerId;
 
 use crate::fake_cluster::{FakeCluster, keys, millis};
 use crate::{assert_whole, reading};
@@ -145,22 +145,6 @@ fn a_queue_at_the_near_replica_spills_over_to_other_domains() {
 fn a_domain_that_no_replica_is_in_changes_nothing() {
     let (mut cluster, set) = one_cell(Some("elsewhere"));
     assert!(run(&mut cluster, &set, 900).reads.iter().all(|&reads| reads > 200));
-}
-
-#[test]
-fn a_router_with_a_domain_still_asks_leaders_about_stray_keys_now_and_then() {
-    let options = Options { domain: Some("zone-0".into()), ..Options::default() };
-    let (mut cluster, set) = (FakeCluster::warm(2, options), keys("a", 21));
-    cluster.put(&set[..20], Some(CellId(0)));
-    cluster.put(&set[20..], Some(CellId(1)));
-    (0..10).for_each(|_| assert_whole(&cluster.read(&set)));
-    let mut reads = [0; 6];
-    for _ in 0..1000 {
-        assert_whole(&cluster.read(&set));
-        cluster.servers_asked().into_iter().for_each(|server| reads[server.0 as usize] += 1);
-    }
-    assert_eq!(reads[..3], [1000, 0, 0]);
-    assert!((20..150).contains(&reads[4]) && reads[5] == 0, "{reads:?}");
 }
 
 #[test]

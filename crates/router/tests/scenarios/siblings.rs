@@ -1,28 +1,14 @@
 //! The routers of one gateway's threads, which the cluster must see as one.
 
-use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::Options;
 use huddle_wire::CellId;
-use huddle_wire::data::CopyOffer;
 
-use crate::copies::{FIRST, revoke};
 use crate::fake_cluster::{FakeCluster, keys, millis};
 
 const LARGE_BYTES: usize = 1 << 20;
 
 const CELL: CellId = CellId(0);
-
-/// A sibling that has just been advised to copy an item. The first router has never read it.
-fn advised() -> (FakeCluster, Vec<Bytes>) {
-    let (mut cluster, shared) = (FakeCluster::warm(1, Options::default()).sibling(), keys("a", 1));
-    (cluster.granting, cluster.first().granting) = (Some(FIRST), Some(FIRST));
-    cluster.first().put(&shared, None);
-    cluster.put(&shared, None);
-    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
-    cluster.read(&shared);
-    (cluster, shared)
-}
 
 #[test]
 fn what_a_feed_or_a_redirect_tells_one_router_serves_the_other() {
@@ -38,16 +24,6 @@ fn what_a_feed_or_a_redirect_tells_one_router_serves_the_other() {
     assert_eq!(cluster.first().read(&found).fanout, 1);
     cluster.wait(millis(30_000));
     assert_eq!(cluster.controls, []);
-}
-
-#[test]
-fn the_first_router_fetches_a_siblings_copy_and_its_revocation_holds_for_both() {
-    let (mut cluster, shared) = advised();
-    assert!((0..20).any(|_| cluster.read(&shared).fanout == 0));
-    cluster.wait(millis(3000));
-    assert_eq!((cluster.read(&shared).fanout, cluster.first().read(&shared).fanout), (0, 0));
-    revoke(cluster.first(), &shared, 2);
-    assert_eq!(cluster.read(&shared).fanout, 1);
 }
 
 #[test]

@@ -2,9 +2,7 @@
 
 use huddle_router::{Options, Want};
 use huddle_wire::CellId;
-use huddle_wire::data::CopyOffer;
 
-use crate::copies::{CELL, holding_copies, holding_with, is_fill, said};
 use crate::fake_cluster::{FakeCluster, keys, millis};
 use crate::overload::{delay_cell, known_set, stream};
 use crate::{assert_whole, plain};
@@ -24,6 +22,22 @@ fn a_router_keeps_its_fair_share_beside_a_queue_but_not_in_a_jam() {
 }
 
 #[test]
+fn a_router_notices_a_short_queue_and_takes_neither_distance_nor_an_earlier_queue_for_one() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    let set = known_set(&mut cluster, "a", CellId(0));
+    let mut meets_queue = |delay_millis, queries| {
+        cluster.wait(millis(1000));
+        delay_cell(&mut cluster, CellId(0), delay_millis);
+        (0..queries).for_each(|_| assert_whole(&cluster.read(&set)));
+        cluster.router.meets_queue()
+    };
+    assert!(!meets_queue(1, 200));
+    assert!(meets_queue(15, 30));
+    assert!(!meets_queue(15, 1));
+    assert!(!meets_queue(15, 500));
+}
+
+#[test]
 fn a_stumble_just_after_a_surge_costs_no_query() {
     let mut cluster = FakeCluster::warm(1, Options { value_bytes_max: 400_000, ..plain() });
     let set = known_set(&mut cluster, "a", CellId(0));
@@ -34,20 +48,6 @@ fn a_stumble_just_after_a_surge_costs_no_query() {
     let tickets = stream(&mut cluster, &set, 1, 300);
     assert!(cluster.refused.is_empty());
     tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
-}
-
-#[test]
-fn copies_are_not_replaced_while_their_readers_wait_for_a_confirmation() {
-    let (mut cluster, shared) = holding_copies(3, 3);
-    let others = keys("b", 3);
-    cluster.put(&others, None);
-    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
-    let all = [shared.clone(), others].concat();
-    (0..20).for_each(|_| _ = cluster.read(&all));
-    delay_cell(&mut cluster, CELL, 50);
-    cluster.controls.clear();
-    stream(&mut cluster, &all, 1, 30);
-    assert!(!said(&cluster).any(is_fill));
 }
 
 #[test]
@@ -62,20 +62,6 @@ fn a_query_without_hints_explores_only_briefly() {
     let (ticket, began) = (cluster.begin_read(&set, Want::Values), cluster.now);
     assert_whole(&cluster.end_read(ticket));
     assert!(cluster.now - began < millis(280), "{:?}", cluster.now - began);
-}
-
-#[test]
-fn a_crowded_router_gives_up_no_copy_for_a_review() {
-    // So little memory keeps the limit at its lowest.
-    let (mut cluster, shared) =
-        holding_with(2, Options { copies: 10, value_bytes_max: 100_000, ..Options::default() });
-    let all = [shared, keys("absent", 100)].concat();
-    delay_cell(&mut cluster, CELL, 300);
-    for _ in 0..6000 {
-        cluster.begin_read(&all, Want::Values);
-        cluster.wait(millis(10));
-        assert_eq!(cluster.router.counters().copies, 2);
-    }
 }
 
 #[test]

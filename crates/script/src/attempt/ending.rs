@@ -14,8 +14,8 @@
 //!
 //! **Expiries.** An item that has expired since the run has another version. One whose expiry the run has set itself
 //! has not, so the commit is due before the first of those that it has then found alive. That holds in every run, even if
-//! the expiry follows the time: a script that can't commit within its own key's life fails. Calls that only share
-//! a commit are given back instead, to run apart.
+//! the expiry follows the time: a script that can't commit within its own key's life fails at its deadline. It makes way
+//! for others meanwhile, and calls that only share a commit run apart.
 
 use std::collections::BTreeSet;
 
@@ -24,13 +24,13 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, probe};
 use huddle_commands::dump::stamp_step;
 use huddle_commands::{ShownTime, TimeUse};
-use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Version};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, HOLD_MAX, Version};
 use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 use huddle_wire::step::{Action, Step};
 use indexmap::IndexMap;
 
 use super::units::units_of;
-use super::{Attempt, Next, Sent, ended};
+use super::{Attempt, Lateness, Next, Sent, ended};
 use crate::work::{Ending, Stop, too_much};
 
 /// How often a run begins again because it read a key after the time. One that names its keys after the
@@ -90,7 +90,15 @@ impl Attempt {
                 steps.extend_from_slice(&self.given.passed);
                 let mut next = self.end(Ok(replies), keys, steps, writers, has_read_clock);
                 if let Next::Commit { commit } = &mut next {
-                    (commit.due_before, self.is_expiry_shared) = (own_expiry, is_expiry_shared);
+                    commit.due_before = own_expiry;
+                    self.lateness =
+                        match is_expiry_shared && self.given.units.iter().any(|&it| it > 0) {
+                            true => Some(Lateness::Shared),
+                            // A conflict long before the expiry is another writer's doing.
+                            false => own_expiry
+                                .filter(|it| it.since(self.given.time) < HOLD_MAX)
+                                .map(|_| Lateness::Own),
+                        };
                     if self.given.watched.is_empty() {
                         commit.units = units_of(commit, &self.given.units, &last_tasks, &ties)
                             .unwrap_or_default();

@@ -29,8 +29,8 @@ const FIRST_HOLD: Duration = Duration::from_millis(50);
 /// It also holds for this many times the longest run so far. Guessed: the records must travel too, and the
 /// machine may get busier. A lock that is too long costs nothing, since the commit ends it.
 const HOLD_FACTOR: u32 = 4;
-/// So many commits of several units may miss an expiry of their own. Derived: any may miss the end of one round.
-const SHARED_MISSES_MAX: u32 = 2;
+/// So many of its commits may miss an expiry of their own. Derived: any may miss the end of one round.
+const MISSES_MAX: u32 = 2;
 
 /// What an attempt is given beside its tasks.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +75,15 @@ pub enum Next {
     Changed,
 }
 
+/// Why an attempt must make way: it keeps missing an expiry that it has set, and others wait for its keys meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lateness {
+    /// Its units should run apart. One may have found alive what another gave a life shorter than a commit.
+    Shared,
+    /// The first would be late alone too. It should go to the back of the line.
+    Own,
+}
+
 /// Some tasks, from their first read to their end.
 #[derive(Debug)]
 pub struct Attempt {
@@ -89,9 +98,8 @@ pub struct Attempt {
     /// The keys that its locks may still hold.
     locked: IndexSet<Bytes, Seeded>,
     conflicts: u32,
-    /// Whether the commit under way is due before an expiry that the first task alone would escape, and how many such
-    /// have had a conflict.
-    is_expiry_shared: bool,
+    /// What a conflict of the commit under way would show, if that is due soon, and how many such have had one.
+    lateness: Option<Lateness>,
     misses: u32,
     longest_run: Duration,
     guessing: Guessing,
@@ -148,7 +156,7 @@ impl Attempt {
             rank,
             locked,
             conflicts,
-            is_expiry_shared: false,
+            lateness: None,
             misses: 0,
             longest_run: Duration::ZERO,
             guessing: Guessing::default(),
@@ -166,9 +174,9 @@ impl Attempt {
         self.conflicts > 0
     }
 
-    /// Whether its units should run apart. One may have found alive what another gave a life shorter than a commit.
-    pub fn is_too_late_together(&self) -> bool {
-        self.misses >= SHARED_MISSES_MAX && self.given.units.iter().any(|&unit| unit > 0)
+    /// Whether it must end, after a conflict.
+    pub fn lateness(&self) -> Option<Lateness> {
+        self.lateness.filter(|_| self.misses >= MISSES_MAX)
     }
 
     /// The time of day that the clocks of all its keys' cells must have reached before the next step.
@@ -266,7 +274,7 @@ impl Attempt {
         }
         probe::hit("script: a key had changed");
         self.conflicts += 1;
-        self.misses += u32::from(self.is_expiry_shared);
+        self.misses += u32::from(self.lateness.is_some());
         self.keys.values_mut().for_each(|held| held.anchor = None);
         if self.given.watched.is_empty() {
             return self.start_again();
@@ -358,7 +366,7 @@ impl Attempt {
     }
 
     fn send(&mut self, sent: Sent, commit: Commit) -> Next {
-        (self.sent, self.is_expiry_shared) = (sent, false);
+        (self.sent, self.lateness) = (sent, None);
         Next::Commit { commit: Commit { rank: self.rank, ..commit } }
     }
 }

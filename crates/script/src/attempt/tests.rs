@@ -230,8 +230,9 @@ fn calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help() {
     let reads_last =
         "redis.call('SET', 'a', 1, 'PXAT', math.floor(redis.call('TIME')[2] / 1000) + 1)
         return redis.call('EXISTS', 'a')";
-    for (text, units, helps) in
-        [(reads_first, [0, 1], true), (reads_first, [0, 0], false), (reads_last, [0, 1], false)]
+    let (shared, own) = (Some(Lateness::Shared), Some(Lateness::Own));
+    for (text, units, in_the_end) in
+        [(reads_first, [0, 1], shared), (reads_first, [0, 0], own), (reads_last, [0, 1], own)]
     {
         let script = Script { text: text.into(), may_write: true, ..Script::default() };
         let (tasks, store) = (vec![Task::Script(script.into()); 2], &mut Store::default());
@@ -240,12 +241,12 @@ fn calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help() {
             Circumstances { units: units.into(), reply_bytes_max: 100, ..Default::default() };
         let (attempt, next) = Attempt::begin(tasks.into(), given);
         let mut caller = Caller(attempt, next);
-        for is_parted in [false, helps] {
+        for lateness in [None, in_the_end] {
             caller = caller.pause(store);
             store.millis += 100;
             caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
             assert!(caller.0.has_conflicted());
-            assert_eq!(caller.0.is_too_late_together(), is_parted, "{units:?} of {text}");
+            assert_eq!(caller.0.lateness(), lateness, "{units:?} of {text}");
         }
     }
 }

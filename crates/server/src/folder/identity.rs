@@ -4,7 +4,7 @@ use anyhow::ensure;
 use huddle_wire::ServerId;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::generation::Generation;
-use huddle_wire::version::{FormatVersion, OLDEST_STORED_VERSION, WIRE_VERSION};
+use huddle_wire::version::{FormatVersion, OLDEST_STORED_VERSION, Supported};
 use serde::{Deserialize, Serialize};
 
 /// Tells this layout from those of 0.1 and 0.2. Later changes raise the [`FormatVersion`] instead.
@@ -48,7 +48,8 @@ pub(super) fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Iden
         ensure!(
             version.is_readable(),
             "it is in format version {version}, and this program reads format versions \
-             {OLDEST_STORED_VERSION} to {WIRE_VERSION}"
+             {OLDEST_STORED_VERSION} to {}. Once an upgrade is finalized, the earlier release can't come back",
+            Supported::by_this_build().newest
         );
     }
     let found: Identity = serde_json::from_value(found)?;

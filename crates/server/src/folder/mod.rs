@@ -36,7 +36,7 @@ use huddle_wire::control::survey::Enrolment;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::generation::Generation;
 use huddle_wire::replica::Position;
-use huddle_wire::version::{FormatVersion, decode_stored, encode_stored};
+use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -253,7 +253,8 @@ impl Folder {
     }
 
     fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        [&encode_stored(value)[..], &self.cluster_mark()].concat()
+        let format = self.format_version().unwrap_or(Supported::by_this_build().oldest);
+        [&encode_stored(format, value)[..], &self.cluster_mark()].concat()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use huddle_wire::founding::ClusterId;
-use huddle_wire::version::{WIRE_VERSION, decode_reshaped};
+use huddle_wire::version::{Formats, WIRE_VERSION, decode_reshaped};
 use huddle_wire::{
     CellEntry, CellStage, EarlierMap, Homes, Map, Seats, ServerEntry, ServerId, Settings,
 };
@@ -75,7 +75,7 @@ fn fuzz_identities_and_maps() {
     };
     let map = Map {
         version: 1,
-        format_version: WIRE_VERSION,
+        formats: Formats::at(WIRE_VERSION),
         servers: seats.servers.map(entry).into(),
         cells: vec![CellEntry { seats, stage: CellStage::Active, founding_slots: None }],
         coordinator: seats,
@@ -91,7 +91,7 @@ fn fuzz_identities_and_maps() {
         places_by_tag: false,
         promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
     };
-    let map = encode_stored(&map);
+    let map = encode_stored(WIRE_VERSION, &map);
     let examples = [serde_json::to_vec(&me).unwrap(), map];
     huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
         assert_eq!(unseal(bytes.to_vec()), None);

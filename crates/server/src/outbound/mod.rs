@@ -90,7 +90,10 @@ impl Outbound {
 
     /// Closes every link if the handshakes that opened them no longer describe this server.
     pub fn set_identity(&mut self, me: Sender) {
-        if std::mem::replace(&mut self.me, me) != me {
+        let mut before = std::mem::replace(&mut self.me, me);
+        // Peers get a higher minimum from the map, so finalizing an upgrade breaks no connection.
+        before.versions.minimum = before.versions.minimum.and(me.versions.minimum);
+        if before != me {
             self.open.clear();
         }
     }
@@ -100,7 +103,7 @@ impl Outbound {
     pub fn wants_way_back(&self, caller: Sender) -> bool {
         let known = self.ways_back.get(&caller.server);
         caller.server < self.me.server
-            && caller.versions.active.is_some()
+            && caller.versions.minimum.is_some()
             && known.is_none_or(|it| it.caller.address_hash == caller.address_hash)
     }
 
@@ -161,6 +164,11 @@ impl Outbound {
     pub fn take_packets(&self, to: ServerId) -> Packets {
         let take = |link: &Link| Some(link.queue.borrow_mut().losses.as_mut()?.take());
         self.open.get(&to).and_then(take).unwrap_or_default()
+    }
+
+    /// Whether either of the next two has anything.
+    pub fn has_news(&self) -> bool {
+        !self.closed_ports.borrow().is_empty() || !self.broken_links.borrow().is_empty()
     }
 
     /// The next server at whose address a call has found nobody listening.

@@ -18,6 +18,7 @@ use huddle_wire::commit::shares::{CommitId, Outcome, Share};
 use huddle_wire::commit::{Commit, Committed, Times, Version};
 use huddle_wire::limits::{LONGEST_REPLY_BYTES, REPLY_BYTES_MAX};
 use huddle_wire::policy::PlacementTag;
+use huddle_wire::version::{Feature, made_up};
 use huddle_wire::{MoveId, Redirect};
 
 use super::{Setting, Sharing};
@@ -147,6 +148,12 @@ fn check_dropped_pages(keys: &[RunKey<'_>], allowance_bytes: usize) -> Result<()
     (work_bytes <= allowance_bytes.max(FREE_DROP_WORK_BYTES)).then_some(()).ok_or_else(refusal)
 }
 
+fn store_as_made_up(keys: &mut [RunKey<'_>]) {
+    for key in keys.iter_mut().filter(|it| it.name == made_up::KEY && it.new.is_some()) {
+        key.new = Some(Some(Stored::string(made_up::VALUE).encode().into()));
+    }
+}
+
 /// If this is a placeholder, the latest expiry of an item whose place it can have taken.
 pub fn expiry_behind(stored: &[u8]) -> Option<UnixMillis> {
     let own = is_placeholder(stored).then(|| Stored::parse(stored).expires_at)??;
@@ -187,6 +194,9 @@ impl Applier<'_> {
         let from = self.time_to_run(share, wall_time);
         let (replies, holds_until) =
             self.run_steps(id, commit, sharing, &mut keys, step_places, (from, allowance_bytes))?;
+        if self.state.format.allows(Feature::MadeUp) {
+            store_as_made_up(&mut keys);
+        }
         if let Some(allowance_bytes) = allowance_bytes {
             check_dropped_pages(&keys, allowance_bytes)?;
         }

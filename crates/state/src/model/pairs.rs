@@ -22,6 +22,10 @@ impl Table for Pairs {
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
         self.0.iter().filter(|(key, _)| &key[..] >= from).all(|(key, value)| visit(key, value));
     }
+    fn take_changes_hash(&mut self) -> u64 {
+        0
+    }
+
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
         self.0.insert(Bytes::copy_from_slice(key), value.into());
     }

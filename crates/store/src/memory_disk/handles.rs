@@ -55,6 +55,7 @@ impl Log for MemoryLog {
 }
 
 pub(super) struct MemoryTable {
+    changes_hash: u64,
     link: Link,
     pairs: Pairs,
     changes: Vec<(Bytes, Option<Bytes>)>,
@@ -71,6 +72,7 @@ pub(super) struct MemoryTable {
 impl MemoryTable {
     pub fn new(link: Link, pairs: Pairs) -> Self {
         Self {
+            changes_hash: 0,
             link,
             pairs,
             changes: Vec::new(),
@@ -147,13 +149,19 @@ impl Table for MemoryTable {
         Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, Head::of(value)));
     }
 
+    fn take_changes_hash(&mut self) -> u64 {
+        std::mem::take(&mut self.changes_hash)
+    }
+
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        crate::hash_change(&mut self.changes_hash, key, Some(&value));
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::from(value));
         self.note_change(key.clone(), Some(value.clone()));
         Arc::make_mut(&mut self.pairs).insert(key, value);
     }
 
     fn delete(&mut self, key: &[u8]) {
+        crate::hash_change(&mut self.changes_hash, key, None);
         self.note_change(Bytes::copy_from_slice(key), None);
         Arc::make_mut(&mut self.pairs).remove(key);
     }

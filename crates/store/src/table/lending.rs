@@ -126,10 +126,11 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         keys.extend(stored);
         let fetched = Arc::new((self.shared.clone(), self.view.clone(), keys));
         let learned = Arc::clone(&fetched);
-        let work = Box::new(move || {
+        let work = Box::new(move |is_background: bool| {
             let (shared, view, keys) = &*fetched;
             let keys: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
-            shared.context.or_stop(residency::fetch(view, &keys, bytes_max));
+            let pacing = is_background.then_some(&shared.residency.background);
+            shared.context.or_stop(residency::fetch(view, &keys, bytes_max, pacing));
         });
         let learning = Box::new(move || {
             let (shared, view, keys) = &*learned;

@@ -17,6 +17,7 @@
 //! | `lending`, `location_cache`, `place_table` | read a batch into one buffer, mostly without the tree |
 //! | `grouping`, `sightings`, `advice` | learn from those batches, and from peers, which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
+//! | `pacing` | keep other reads from holding up those of clients |
 //! | `frozen` | the table at one instant, for other threads |
 //! | `snapshot` | the same, for a peer that is catching up |
 //! | `space` | whether the disk has the room to let it grow |
@@ -38,6 +39,7 @@ mod lending;
 mod lmdb_format;
 mod location_cache;
 mod opening_pass;
+mod pacing;
 mod pack_finder;
 mod packs;
 mod page_checksums;
@@ -91,6 +93,7 @@ const FILE_BYTES_PER_ADVICE_BYTE: usize = 64;
 const STEPS_PER_STRIDE: u64 = 4096;
 
 pub(crate) struct FileTable {
+    changes_hash: u64,
     shared: Arc<Shared>,
     view: View,
     /// Oldest first, each with the ticket that will make it durable or obsolete.
@@ -159,6 +162,7 @@ impl FileTable {
         let mut writer = Writer::new(shared.clone(), file, sender);
         Ok(Self {
             worker: Worker::start("table", context, move |jobs| writer.work(jobs))?,
+            changes_hash: 0,
             shared,
             view,
             sealed: VecDeque::new(),
@@ -282,11 +286,17 @@ impl Table for FileTable {
         self.shared.context.or_stop(layer::scan(self.layers(), &self.view, from, visit));
     }
 
+    fn take_changes_hash(&mut self) -> u64 {
+        std::mem::take(&mut self.changes_hash)
+    }
+
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        crate::hash_change(&mut self.changes_hash, key, Some(&value));
         self.change(key, Some(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
+        crate::hash_change(&mut self.changes_hash, key, None);
         self.change(key, None);
     }
 

@@ -87,10 +87,27 @@ pub(super) fn last_pack(View { pages, root, .. }: &View) -> Result<u64, DiskErro
 
 /// Reads and checks the first of these packs, until they reach `bytes_min`. Also returns the number of the next.
 pub(super) fn read_packs(
-    View { pages, root, .. }: &View,
+    view: &View,
     numbers: RangeInclusive<u64>,
     bytes_min: usize,
 ) -> Result<(Vec<Packed>, Option<u64>), DiskError> {
+    let (found, next) = ask_for_packs(view, numbers, bytes_min)?;
+    let read = |(number, node): NumberedPack| {
+        let stored = node.in_leaf.map_or_else(|| view.pages.read_once(node.stored), Ok)?;
+        let (frames, _) = Entry::check(xxh3_64(&number.to_be_bytes()), &stored)?.plain()?;
+        Ok(Packed::Pack { number, frames: stored.slice_ref(frames) })
+    };
+    Ok((found.into_iter().map(read).collect::<Result<_, DiskError>>()?, next))
+}
+
+type NumberedPack = (u64, Node);
+
+/// Finds the same packs, and only has the disk begin to read them.
+pub(super) fn ask_for_packs(
+    View { pages, root, .. }: &View,
+    numbers: RangeInclusive<u64>,
+    bytes_min: usize,
+) -> Result<(Vec<NumberedPack>, Option<u64>), DiskError> {
     let mut cursor = Cursor::seek(pages, root, Space::Packs, &numbers.start().to_be_bytes())?;
     let (mut found, mut bytes, mut next) = (Vec::new(), 0, None);
     while cursor.has_node()?
@@ -106,12 +123,7 @@ pub(super) fn read_packs(
         found.push((number, node));
         cursor.step_forward();
     }
-    let read = |(number, node): (u64, Node)| {
-        let stored = node.in_leaf.map_or_else(|| pages.read_once(node.stored), Ok)?;
-        let (frames, _) = Entry::check(xxh3_64(&number.to_be_bytes()), &stored)?.plain()?;
-        Ok(Packed::Pack { number, frames: stored.slice_ref(frames) })
-    };
-    Ok((found.into_iter().map(read).collect::<Result<_, DiskError>>()?, next))
+    Ok((found, next))
 }
 
 fn number_of_pack(node: &Node) -> Option<u64> {

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Frame;
+use super::pacing::Pacing;
 use super::pages::{Pages, Span};
 use super::tree::leaf_of;
 use super::view::{Location, View};
@@ -48,12 +49,14 @@ pub(super) struct Residency {
     cold_until: AtomicU64,
     /// The interval since then in which the last sample was taken.
     sampled_in: AtomicU64,
+    /// Shared by all fetches that no query waits for.
+    pub background: Pacing,
 }
 
 impl Default for Residency {
     fn default() -> Self {
-        let (keys_read, cold_until, sampled_in) = Default::default();
-        Self { keys_read, cold_until, opened_at: Instant::now(), sampled_in }
+        let (keys_read, cold_until, sampled_in, background) = Default::default();
+        Self { keys_read, cold_until, opened_at: Instant::now(), sampled_in, background }
     }
 }
 
@@ -100,16 +103,25 @@ impl Residency {
     }
 }
 
-/// Returns once what a read of these keys needs is in the cache. It asks for all that it can at
+/// Returns once what a read of these keys needs is in the cache. Without `pacing` it asks for all that it can at
 /// once, so that the disk works on them together.
-pub(super) fn fetch(view: &View, keys: &[&[u8]], bytes_max: usize) -> Result<(), DiskError> {
+pub(super) fn fetch(
+    view: &View,
+    keys: &[&[u8]],
+    bytes_max: usize,
+    pacing: Option<&Pacing>,
+) -> Result<(), DiskError> {
     for _ in 0..FETCH_PASSES_MAX {
         let spans = uncached(view, keys.iter().copied(), bytes_max)?;
         if spans.is_empty() {
             break;
         }
-        extents(&spans).for_each(|(extent, _)| view.pages.read_ahead(extent));
-        spans.iter().try_for_each(|&span| view.pages.touch(span))?;
+        if let Some(pacing) = pacing {
+            pacing.read(&view.pages, extents(&spans))?;
+        } else {
+            extents(&spans).for_each(|(extent, _)| view.pages.read_ahead(extent));
+            spans.iter().try_for_each(|&span| view.pages.touch(span))?;
+        }
     }
     Ok(())
 }
@@ -125,7 +137,7 @@ pub(super) fn fetch_if_cold(
     if uncached(view, sample, bytes_max)?.is_empty() {
         Ok(())
     } else {
-        fetch(view, keys, bytes_max)
+        fetch(view, keys, bytes_max, None)
     }
 }
 

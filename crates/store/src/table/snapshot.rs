@@ -1,7 +1,7 @@
 //! A frozen view of the real table, and the thread that reads it for a peer that is being rebuilt.
 //!
-//! After each read the thread pauses for as long as that read took. So it uses at most half of one
-//! core or of the disk's time, and less of the disk the busier that is.
+//! After each read the thread pauses for as long as that read took. So it uses at most half of one core. The disk
+//! reads the next packs while these are sent, and so has at most one page of them in its queue.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use huddle_wire::replica::Packed;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{self, Layer};
-use super::pack_finder::{last_pack, read_packs};
+use super::pack_finder::{ask_for_packs, last_pack, read_packs};
 use super::view::View;
 use crate::context::Context;
 use crate::worker::Worker;
@@ -72,7 +72,11 @@ impl Snapshot for FileSnapshot {
     }
 
     fn packs(&self, numbers: RangeInclusive<u64>, bytes: usize) -> (Vec<Packed>, Option<u64>) {
-        self.context.or_stop(read_packs(&self.view, numbers, bytes))
+        let (packs, next) = self.context.or_stop(read_packs(&self.view, numbers.clone(), bytes));
+        if let Some(next) = next {
+            self.context.or_stop(ask_for_packs(&self.view, next..=*numbers.end(), bytes));
+        }
+        (packs, next)
     }
 
     fn scan_for_copy(&self, from: &[u8], last_pack: u64, bytes: usize, visit: CopyVisitor<'_>) {

@@ -99,6 +99,17 @@ fn a_disk_opens_again_once_the_last_reader_of_its_previous_incarnation_has_ended
 #[test]
 #[cfg(target_os = "linux")]
 fn a_table_that_has_left_the_cache_says_what_to_fetch_until_it_is_back() {
+    fetch_from_the_disk(huddle_store::Fetch::run);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_fetch_in_the_background_brings_everything_back_too() {
+    fetch_from_the_disk(huddle_store::Fetch::run_in_background);
+}
+
+#[cfg(target_os = "linux")]
+fn fetch_from_the_disk(run: fn(huddle_store::Fetch)) {
     use std::os::fd::AsFd;
     // Not the usual place for temporary files, which may be in memory.
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -113,7 +124,7 @@ fn a_table_that_has_left_the_cache_says_what_to_fetch_until_it_is_back() {
     rustix::fs::fadvise(file.as_fd(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
 
     let Some(fetch) = missing() else { return eprintln!("skipped: this file system is in memory") };
-    std::thread::spawn(|| fetch.run()).join().unwrap();
+    std::thread::spawn(move || run(fetch)).join().unwrap();
     assert!(missing().is_none());
 
     let faults_before = major_faults();

@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, sent, rank, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs),
+//! request  1, postcard(id, cell, history, mode, sent, rank, wants_values, summary, limit, asks, repeat, borrow, as_of, proofs),
 //!          count: u32, then where each key ends: u32, then all the keys, end to end
-//! reply    1, postcard(id, term, leader, load, waited_millis, cutoffs, floor, news, dates, word, lent, stamps),
+//! reply    1, postcard(id, term, leader, load, waited_millis, cutoffs, floor, dates, word, lent, stamps),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then the block: all the values, as `framed` describes
@@ -15,9 +15,7 @@ use serde::de::DeserializeOwned;
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::CellId;
 use crate::ask::Told;
-use crate::data::{
-    Answer, CopyOffer, Heading, Read, ReadMode, Reply, ReplyBody, Request, RequestBody,
-};
+use crate::data::{Answer, Heading, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use crate::keys::Keys;
 
@@ -25,7 +23,6 @@ const POSTCARD: u8 = 0;
 const READ: u8 = 1;
 
 const VALUE: u8 = 0;
-const VALUE_COPY_ADVISED: u8 = 1;
 const PRESENT: u8 = 3;
 const ABSENT: u8 = 4;
 const REDIRECT: u8 = 5;
@@ -52,7 +49,7 @@ impl Heading {
         let is_read = cursor.is_read()?;
         let (id, _, _): (_, CellId, u64) = cursor.postcard()?;
         if is_read {
-            cursor.postcard::<(u64, ReadMode)>()?;
+            cursor.postcard::<ReadMode>()?;
         }
         let (sent, rank) = cursor.postcard()?;
         // No cutoff refuses anything else, since an earlier copy of a commit may have been applied.
@@ -67,7 +64,6 @@ impl Message for Request {
             return put_postcard(head, self);
         };
         let Read {
-            fences_after,
             mode,
             wants_values,
             keys,
@@ -83,17 +79,7 @@ impl Message for Request {
         head.put_u8(READ);
         put_postcard(
             head,
-            &(
-                self.id,
-                self.cell,
-                self.history,
-                fences_after,
-                mode,
-                self.sent,
-                self.rank,
-                wants_values,
-                summary,
-            ),
+            &(self.id, self.cell, self.history, mode, self.sent, self.rank, wants_values, summary),
         );
         put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, as_of, proofs));
         head.put_u32_le(keys.len() as u32);
@@ -106,15 +92,13 @@ impl Message for Request {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, cell, history, fences_after, mode, sent, rank, wants_values, summary) =
-            cursor.postcard()?;
+        let (id, cell, history, mode, sent, rank, wants_values, summary) = cursor.postcard()?;
         let (reply_bytes_max, asks, repeat, borrow, as_of, proofs) = cursor.postcard()?;
         let count = cursor.count()?;
         let ends = cursor.take(count * size_of::<u32>())?.as_chunks().0.iter();
         let keys =
             Keys::from_parts(cursor.0, ends.copied().map(u32::from_le_bytes)).ok_or(Malformed)?;
         let read = Read {
-            fences_after,
             mode,
             wants_values,
             keys,
@@ -132,7 +116,7 @@ impl Message for Request {
 
 impl Message for Reply {
     fn encode_head(&self, head: &mut BytesMut) {
-        let ReplyBody::Read { answers, news, dates, word, lent, stamps, .. } = &self.body else {
+        let ReplyBody::Read { answers, dates, word, lent, stamps, .. } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
@@ -152,7 +136,6 @@ impl Message for Reply {
                 self.waited_millis,
                 self.cutoffs,
                 self.floor,
-                news,
                 dates,
                 word,
                 lent,
@@ -177,20 +160,8 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (
-            id,
-            term,
-            leader,
-            load,
-            waited_millis,
-            cutoffs,
-            floor,
-            news,
-            dates,
-            word,
-            lent,
-            stamps,
-        ) = cursor.postcard()?;
+        let (id, term, leader, load, waited_millis, cutoffs, floor, dates, word, lent, stamps) =
+            cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
@@ -199,13 +170,12 @@ impl Message for Reply {
         let (whole_head, mut shared_head) = (head.0, None);
         for _ in 0..count {
             match head.0 {
-                &[kind @ (VALUE | VALUE_COPY_ADVISED), ref rest @ ..] => {
+                [VALUE, rest @ ..] => {
                     head.0 = rest;
                     let span =
                         Span::at(unread.start, head.length()?, unread.end).ok_or(Malformed)?;
-                    let copy = if kind == VALUE { CopyOffer::None } else { CopyOffer::Advised };
                     unread.start = span.framed().end;
-                    answers.push(Answer::Framed { span, copy });
+                    answers.push(Answer::Framed { span });
                 }
                 [TOLD_ONCE, rest @ ..] => {
                     head.0 = rest;
@@ -216,7 +186,7 @@ impl Message for Reply {
                         _ => Bytes::copy_from_slice(whole_head),
                     });
                     let told = vec![Told::Reply(all.slice(start..start + length))];
-                    answers.push(Answer::Told { exists: true, told, copy: CopyOffer::None });
+                    answers.push(Answer::Told { exists: true, told });
                 }
                 _ => answers.push(take_other_answer(&mut head)?),
             }
@@ -232,7 +202,7 @@ impl Message for Reply {
             waited_millis,
             cutoffs,
             floor,
-            body: ReplyBody::Read { answers, framed, news, dates, word, lent, stamps },
+            body: ReplyBody::Read { answers, framed, dates, word, lent, stamps },
         })
     }
 }
@@ -242,9 +212,9 @@ fn attach_values(answers: &[Answer], framed: &Bytes, mut attach: impl FnMut(Byte
     let mut values = answers.iter().filter(|it| it.value_bytes().is_some()).peekable();
     while let Some(first) = values.peek() {
         match first {
-            Answer::Framed { span, .. } => {
+            Answer::Framed { span } => {
                 let mut run = span.framed().start..span.framed().start;
-                while let Some(Answer::Framed { span, .. }) = values.peek()
+                while let Some(Answer::Framed { span }) = values.peek()
                     && span.framed().start == run.end
                 {
                     run.end = span.framed().end;
@@ -252,7 +222,7 @@ fn attach_values(answers: &[Answer], framed: &Bytes, mut attach: impl FnMut(Byte
                 }
                 attach(framed.slice(run));
             }
-            Answer::Value { value, .. } if value.len() >= UNCOPIED_BYTES_MIN => {
+            Answer::Value { value } if value.len() >= UNCOPIED_BYTES_MIN => {
                 let mut header = Vec::new();
                 framed::put_header(&mut header, value.len());
                 [header.into(), value.clone(), framed::ENDING.into()]
@@ -262,7 +232,7 @@ fn attach_values(answers: &[Answer], framed: &Bytes, mut attach: impl FnMut(Byte
             }
             _ => {
                 let short = values.clone().map_while(|answer| match answer {
-                    Answer::Value { value, .. } if value.len() < UNCOPIED_BYTES_MIN => Some(value),
+                    Answer::Value { value } if value.len() < UNCOPIED_BYTES_MIN => Some(value),
                     _ => None,
                 });
                 let mut block =
@@ -276,24 +246,24 @@ fn attach_values(answers: &[Answer], framed: &Bytes, mut attach: impl FnMut(Byte
 
 #[inline]
 fn put_answer(head: &mut BytesMut, answer: &Answer) {
-    let mut put_value = |copy, value_bytes: usize| {
-        let mut entry = [if copy == CopyOffer::None { VALUE } else { VALUE_COPY_ADVISED }; 5];
+    let mut put_value = |value_bytes: usize| {
+        let mut entry = [VALUE; 5];
         entry[1..].copy_from_slice(&(value_bytes as u32).to_le_bytes());
         head.extend_from_slice(&entry);
     };
     match answer {
-        Answer::Value { value, copy } => put_value(*copy, value.len()),
-        Answer::Framed { span, copy } => put_value(*copy, span.value_bytes()),
+        Answer::Value { value } => put_value(value.len()),
+        Answer::Framed { span } => put_value(span.value_bytes()),
         Answer::Present => head.put_u8(PRESENT),
         Answer::NotAString => head.put_u8(NOT_A_STRING),
-        Answer::Told { exists, told, copy } => {
-            if let (true, [Told::Reply(reply)], CopyOffer::None) = (exists, &told[..], copy) {
+        Answer::Told { exists, told } => {
+            if let (true, [Told::Reply(reply)]) = (exists, &told[..]) {
                 head.put_u8(TOLD_ONCE);
                 head.put_u32_le(reply.len() as u32);
                 return head.extend_from_slice(reply);
             }
             head.put_u8(TOLD);
-            put_postcard(head, &(exists, told, copy));
+            put_postcard(head, &(exists, told));
         }
         Answer::Absent => head.put_u8(ABSENT),
         Answer::Redirect(redirect) => {
@@ -311,7 +281,7 @@ fn take_other_answer(head: &mut Cursor) -> Result<Answer, Malformed> {
     match head.byte()? {
         PRESENT => Ok(Answer::Present),
         NOT_A_STRING => Ok(Answer::NotAString),
-        TOLD => head.postcard().map(|(exists, told, copy)| Answer::Told { exists, told, copy }),
+        TOLD => head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
         ABSENT => Ok(Answer::Absent),
         REDIRECT => head.postcard().map(Answer::Redirect),
         UNCHANGED => Ok(Answer::Unchanged),

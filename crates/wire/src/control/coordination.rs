@@ -12,6 +12,7 @@ use crate::enrolment::{RosterReport, Turnover};
 use crate::generation::Generation;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
+use crate::rolling::{Mark, Mismatch, Program, Run, Stop, Wave};
 use crate::usage::{Accounts, Usage};
 use crate::version::FormatVersion;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
@@ -25,8 +26,10 @@ pub struct Heartbeat {
     pub incarnation: u64,
     /// The version of its map, or of the one before while that is being synced; zero if it has none.
     pub map_version: u64,
-    /// The newest format version that its build supports.
-    pub newest_version: FormatVersion,
+    /// What it runs.
+    pub program: Program,
+    /// Some of the latest of its replica of a cell, in order. Its peers' have some of the same indexes.
+    pub marks: Vec<Mark>,
     /// The groups in which it has caught up, each with the generation of the seats that it knows. A
     /// spare names the cell of which it has a current copy.
     pub ready: Vec<(Group, u64)>,
@@ -45,6 +48,19 @@ pub struct Heartbeat {
     pub disk: Option<DiskUse>,
     /// Its reads and its bundles since its last heartbeat, if it has a seat in a cell.
     pub shelf: Option<ShelfReport>,
+    /// How it fares in its cell, if it has joined one and knows its leader.
+    pub health: Option<Health>,
+}
+
+/// How a server fares in its cell, at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It keeps up, and could do more.
+    Sound,
+    /// It is given all the work that it can do, so another server would do no better.
+    Full,
+    /// Its disk is slow, or it lags though it isn't full.
+    Slow,
 }
 
 /// Bytes of a disk, counting the room that a table needs for checkpoints and for a copy of itself.
@@ -75,6 +91,8 @@ pub struct HeartbeatReply {
     pub vacate: bool,
     /// Disks that it no longer needs, because the present holders have all caught up.
     pub discard: Vec<Group>,
+    /// Its process is to end.
+    pub stop: Option<Stop>,
 }
 
 /// A cell's leader sends this once a second, and sooner when it needs permits. It describes the
@@ -87,6 +105,8 @@ pub struct Report {
     pub applied: u64,
     /// Whether the cell has taken up its founding slots. It does so once the map calls it active.
     pub founded: bool,
+    /// The format in its log.
+    pub format: FormatVersion,
     /// Bytes that count toward capacity.
     pub bytes: u64,
     /// The most bytes that it has ever held.
@@ -116,6 +136,10 @@ pub struct Report {
     pub returned_total: u64,
     /// Permits wanted now for moves that no ledger chose: operators', tombstones', and growth.
     pub permits_needed: u32,
+    /// Whether it knows that moves are paused. It then needs permits only for guests whose room a write waits for.
+    pub is_paused: bool,
+    /// Since its leader began to lead.
+    pub removed: Removed,
     /// Permits that the ledger wants, and the cell's load.
     pub demand: Demand,
     /// The slots that it is home to, each with its handover count: how often it has had a new home.
@@ -126,6 +150,29 @@ pub struct Report {
     pub routers: RosterReport,
     /// Of its disk with the least room. The coordinator fills this in, from heartbeats.
     pub disk: Option<DiskUse>,
+}
+
+/// A count of keys that no client has deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removed {
+    /// For lack of room.
+    pub evicted: u64,
+    /// At the end of their lives.
+    pub expired: u64,
+}
+
+impl Removed {
+    /// What has been added to an `earlier` count. None if this one can't have gone on from that.
+    pub fn since(self, earlier: Self) -> Option<Self> {
+        let evicted = self.evicted.checked_sub(earlier.evicted)?;
+        Some(Self { evicted, expired: self.expired.checked_sub(earlier.expired)? })
+    }
+
+    /// Counts those too.
+    pub fn add(&mut self, more: Self) {
+        self.evicted = self.evicted.saturating_add(more.evicted);
+        self.expired = self.expired.saturating_add(more.expired);
+    }
 }
 
 impl Report {
@@ -224,6 +271,10 @@ pub enum Order {
     AcceptClocks,
     /// Sets the most memory for one cell's evidence.
     SetEvidenceBytes(u64),
+    /// Admits a wave. It is pending until its servers are back, and must be repeated meanwhile.
+    Restart(Wave),
+    /// Takes the cluster to the format that all its programs speak, for good.
+    Finalize,
 }
 
 /// What became of an order that wasn't refused.
@@ -242,6 +293,8 @@ pub enum Effect {
 /// What the coordinator knows of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
+    /// As far as cells have told this leader.
+    pub removed: Removed,
     /// Items moved, ever, as far as cells have reported.
     pub moved_total: u64,
     /// Items moved whose permits can't be used again yet: those of the last minute.
@@ -256,6 +309,8 @@ pub struct Overview {
     pub reports: Vec<Report>,
     /// The servers that haven't been heard from lately.
     pub silent: Vec<ServerId>,
-    /// During an upgrade, the servers that are down or still on the older build.
-    pub upgrade_awaits: Vec<ServerId>,
+    /// What the others run, in order of id.
+    pub programs: Vec<(Run, Program)>,
+    /// The last that this leader has seen, even if its replica has been rebuilt since.
+    pub mismatch: Option<Mismatch>,
 }

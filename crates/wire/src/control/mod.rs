@@ -6,6 +6,7 @@ pub mod channels;
 pub mod coordination;
 pub mod enrolment;
 pub mod founding;
+pub mod rolling;
 pub mod seeding;
 pub mod survey;
 pub mod waits;
@@ -18,10 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use self::survey::{RecoverRequest, Survey};
 use crate::backup::{BackupId, BackupReply, BackupRequest};
-use crate::bundles::{BundleCounts, CopyHolders};
+use crate::bundles::BundleCounts;
 use crate::channels::{FromHub, ToHub};
 use crate::coordination::{Effect, Order, OrderTicket, Overview, Question};
-use crate::copies::{ToGrantor, ToHolder};
 use crate::enrolment::{FromRouter, Named, ToRouter};
 use crate::feed::News;
 use crate::flush::{FlushId, FlushReply, FlushRequest};
@@ -53,8 +53,6 @@ pub enum Control {
     GetHints { from: KeyHash },
     /// Asks any replica of that server's cell for some of its [`Notice::Signs`].
     GetSigns(SignRequest),
-    /// From a router that holds copies. `history` is as in a request.
-    Copies { history: u64, message: ToGrantor },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
     /// needs one. The leader may then hand over. There is no reply.
     LeaderUnreachable { leader: ServerId, silent_for: Duration },
@@ -143,8 +141,6 @@ pub enum Notice {
     Hints { cell: CellId, owned: Vec<KeyHash>, next: Option<KeyHash> },
     /// The answer to [`Control::GetSigns`].
     Signs(SignNews),
-    /// To a router that holds copies.
-    Copies(ToHolder),
     /// How many items a [`Control::Move`] moved or a [`Control::Copy`] paid for, and which keys this cell didn't own.
     Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
     /// In visits: the rent that an item has paid toward other cells, what moving it is expected to
@@ -173,7 +169,7 @@ pub enum Notice {
     /// This server doesn't lead the group that was asked. `id` is the request's, if it had one.
     NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
     /// Who holds copies of an item.
-    CopyHolders { id: RequestId, holders: CopyHolders },
+    CopyHolders { id: RequestId, holders: Vec<ServerId> },
     /// How many routers subscribe to this replica's feed, or have left it for a relay.
     Subscribers(u32),
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
@@ -233,12 +229,16 @@ pub struct CellStatus {
     pub moved: u64,
     /// This server's copies of other cells' items.
     pub bundles: BundleCounts,
+    /// The cell's keys that this process has seen removed.
+    pub removed: crate::coordination::Removed,
     /// Moves that have begun here and not ended.
     pub open_moves: u32,
     /// Items that this process has served.
     pub items_served: u64,
     /// Routers' questions without keys that it has answered.
     pub pings: u64,
+    /// Other servers' [looks](crate::looks) at its hot items that it has answered.
+    pub looks: u64,
     /// The questions and answers of checks that it has sent.
     pub check_messages: u64,
     /// How far this server's time of day is ahead of the one on which its cell agrees.

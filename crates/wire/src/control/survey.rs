@@ -16,7 +16,6 @@ use crate::founding::ClusterId;
 use crate::generation::Generation;
 use crate::own_limits::OwnLimits;
 use crate::seeding::{DiskSurvey, Seed};
-use crate::version::WIRE_VERSION;
 use crate::{CellId, Group, Map, RouterId, ServerEntry, ServerId};
 
 /// Far below the highest term and index that a replica accepts. Derived from that limit.
@@ -205,7 +204,7 @@ impl Charter {
                     && seed.term.max(seed.floor.index) < NUMBER_MAX
             })
         };
-        self.map.format_version <= WIRE_VERSION && cells.chain([Group::Coordinator]).all(is_seeded)
+        self.map.formats.minimum.is_readable() && cells.chain([Group::Coordinator]).all(is_seeded)
     }
 }
 

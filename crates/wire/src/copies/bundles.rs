@@ -3,12 +3,15 @@
 //! A *bundle* is read-only copies of one set, on one server. That server is their *holder*. It answers an
 //! ordinary read from them and from its own cell's items together, if the read asks to [`Borrow`].
 
+use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::ServerId;
 use crate::copies::Session;
+use crate::looks::Looked;
+use crate::policy::Terms;
 use crate::snapshot::Origin;
+use crate::{CellId, RouterId};
 
 /// So many copies take one permit of the move budget. Measured at about eight: `journal/holding-bundles.md`.
 pub const COPIES_PER_PERMIT: u32 = 10;
@@ -22,6 +25,11 @@ pub struct Borrow {
     /// Empty unless the query has had an answer for each key. Then it says, by cell, how far the logs had been
     /// applied before the query began.
     pub heard: Vec<u64>,
+    /// The positions of the keys that are [hot](crate::looks), each with the cell that is taken to own it.
+    pub hot: Vec<(u16, CellId)>,
+    /// What the server has since found for those.
+    #[serde(skip)]
+    pub looked: Option<Box<Looked>>,
 }
 
 impl Borrow {
@@ -36,10 +44,16 @@ impl Borrow {
 /// Which of a reply's values are copies. The reply's dates say nothing of those.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lent {
-    /// A peer has vouched for it. They count unless their owner has banned it.
+    /// They count once a peer has vouched for it, unless their owner has banned it.
     pub session: Session,
+    /// None if a peer has done so in a check. Otherwise the router must hear one of these processes.
+    pub witnesses: Option<[Option<RouterId>; 2]>,
     /// Which answers were the latest at one instant of the read.
     pub together: Together,
+    /// The positions of those that this leaves out, in rising order.
+    pub apart: Vec<u16>,
+    /// The latest time of day that the holder or its peer had. One that was frozen can't tell alone what has expired.
+    pub time: UnixMillis,
     /// The soonest expiry among them.
     pub expires_at: UnixMillis,
     /// Each one's position in the read, in rising order, with its owner and how new it is.
@@ -81,11 +95,59 @@ pub struct BundleCounts {
     pub full_memory_bytes: Option<u64>,
 }
 
-/// Who may hold a copy of one item.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct CopyHolders {
-    /// How many routers.
-    pub routers: u32,
-    /// Which servers.
-    pub servers: Vec<ServerId>,
+/// Between the servers of a cell, while one hands bundles to another. `handing` tells one such time from the next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum GiftMessage {
+    /// Copies to ask their owners for. Pages count from zero, and the first is empty. They are all that the sender has,
+    /// unless it `is_return` of those which it has kept for the receiver. The last is repeated until it is announced.
+    Page { handing: u64, page: u32, is_return: bool, is_last: bool, gifts: Vec<Gift> },
+    /// The sender has all up to this page. If they are `is_announced`, routers have been told of all that came.
+    Taken { handing: u64, page: u32, is_announced: bool },
+    /// It takes none now.
+    Declined { handing: u64 },
+}
+
+/// A copy that changes hands, without its value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gift {
+    /// The cell that granted it.
+    pub owner: CellId,
+    /// Its key.
+    pub key: Bytes,
+    /// How it has been read.
+    pub terms: Terms,
+    /// The seats that it was bought for.
+    pub homes: SeatSet,
+}
+
+/// Some of a cell's three seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatSet(u8);
+
+impl SeatSet {
+    /// Only this one.
+    pub fn of(seat: usize) -> Self {
+        Self(1 << seat)
+    }
+
+    /// Whether it has this one.
+    pub fn contains(self, seat: usize) -> bool {
+        self.0 >> seat & 1 == 1
+    }
+
+    /// Those of both.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// These, and `seat` too if it `is_wanted`.
+    pub fn with_if(self, seat: usize, is_wanted: bool) -> Self {
+        Self(self.0 | u8::from(is_wanted) << seat)
+    }
+
+    /// The others, and whether it has this one.
+    pub fn split(self, seat: usize) -> (Self, bool) {
+        (Self(self.0 & !(1 << seat)), self.contains(seat))
+    }
 }

@@ -3,6 +3,7 @@
 //! Any of these messages may be lost, repeated or reordered.
 
 pub mod bundles;
+pub mod looks;
 pub mod vouching;
 
 use bytes::Bytes;
@@ -53,17 +54,6 @@ impl Fence {
     }
 }
 
-/// What each reply to a read says, so that its router can tell which copies may be used.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FenceNews {
-    /// The fences that the router may not know of, whether or not they have been applied.
-    pub fences: Vec<Fence>,
-    /// It now knows of all that were applied up to this entry.
-    pub through: u64,
-    /// The cell's time of day. A holder that was frozen can't tell what has expired.
-    pub wall_time: UnixMillis,
-}
-
 /// A place in the order of all that a cell's leaders say to holders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -80,7 +70,7 @@ pub struct ToGrantor {
     pub cell: CellId,
     /// The holder's present session. It has closed all earlier ones.
     pub session: Session,
-    /// A server's present naming. A router has none.
+    /// The holder's present naming, which it adds as it sends. A leader ignores a message without one.
     pub naming: Option<Naming>,
     /// What is said.
     pub body: HolderSays,
@@ -100,8 +90,8 @@ pub enum HolderSays {
     Hello,
     /// It wants copies, each as soon as no change to the item is on its way.
     Fill(Vec<Wanted>),
-    /// It has carried out the revocation that had this place.
-    Dropped(Place),
+    /// It has carried out the revocation that had this place, and wants the new values of these.
+    Dropped(Place, Vec<Wanted>),
     /// A page of its list, as of the request that had this place.
     Listed(Place, ListPage),
     /// It holds this server's bundles, and takes copies that it hasn't asked for.
@@ -189,6 +179,6 @@ pub struct Granted {
     pub expires_at: UnixMillis,
     /// Its recent changes since [`Wanted::revoked`], oldest first, if the cell takes stamps.
     pub changes: Vec<Change>,
-    /// The revision of the session's naming that the log has. Zero for a router.
+    /// The revision of the session's naming that the log has.
     pub revision: u32,
 }

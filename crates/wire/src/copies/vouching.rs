@@ -48,4 +48,6 @@ pub enum Finding {
     Fenced { by: RouterId, through: u32 },
     /// A peer has stopped hearing it. That proves nothing.
     Missing,
+    /// The sender has heard the owner's doubt. So somebody in the holder's cell is alive, and will judge.
+    Watched,
 }

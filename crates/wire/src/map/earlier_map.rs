@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use crate::generation::Ancestry;
 use crate::recovery::Losses;
-use crate::version::FormatVersion;
+use crate::version::{FormatVersion, Formats};
 use crate::{CellEntry, Homes, Map, Promised, Seats, ServerEntry, Settings};
 
 /// A [`Map`] without what format 8 added.
@@ -28,7 +28,7 @@ impl From<EarlierMap> for Map {
         let is_budget_ordered = map.cells.iter().any(|cell| cell.seats.change.is_some());
         Self {
             version: map.version,
-            format_version: map.format_version,
+            formats: Formats::at(map.format_version),
             servers: map.servers,
             cells: map.cells,
             coordinator: map.coordinator,

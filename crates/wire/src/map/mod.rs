@@ -26,7 +26,7 @@ use crate::recovery::Losses;
 use crate::replica::Position;
 use crate::seating::Seating;
 use crate::service::Service;
-use crate::version::FormatVersion;
+use crate::version::Formats;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 use crate::{MoveBudget, MovePrice, ReadLimit};
 
@@ -35,8 +35,8 @@ use crate::{MoveBudget, MovePrice, ReadLimit};
 pub struct Map {
     /// Rises with every change.
     pub version: u64,
-    /// The cluster's active format version: see [`crate::version`].
-    pub format_version: FormatVersion,
+    /// See [`crate::version`].
+    pub formats: Formats,
     /// Every server, spares included, sorted by id.
     pub servers: Vec<ServerEntry>,
     /// Every cell that there has ever been, indexed by id.

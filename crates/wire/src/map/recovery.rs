@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::seeding::SEED_TERM_GAP;
@@ -21,6 +22,9 @@ pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 
 /// A router that counts fewer cells has no guard. Derived: of two, each must serve while the other is down.
 pub const GUARDED_CELLS_MIN: usize = 3;
+/// A roll call does without one cell in this many. Derived: if 2% of 399 machines stay down after a power cut, one cell
+/// in 850 lacks two.
+const CELLS_PER_SPARED: usize = 10;
 
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +111,7 @@ pub struct Progress {
     pub finished: RecoveryStep,
 }
 
-/// Between an owner and a home, from the step [`RecoveryStep::Announce`] on.
+/// Between two cells, during a mend.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum RecoveryMessage {
@@ -119,6 +123,10 @@ pub enum RecoveryMessage {
     Verify { serial: u32, keys: Vec<(Bytes, u64)> },
     /// Home to owner: it does for all but those that are `outdone`.
     Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
+    /// Salvaged source to target, in place of `Settle`: was the Release of this move ever committed?
+    Recall { serial: u32, number: u64 },
+    /// Target to source: whether it has adopted anything of that move, which only a committed Release allows.
+    Recalled { number: u64, has_adopted: bool },
 }
 
 /// What a log entry of format 7 tells a cell that went on from an old disk.
@@ -198,6 +206,27 @@ impl Map {
         }
     }
 
+    /// How many cells a roll call does without, so that one which lacks two servers after a power cut doesn't stop all.
+    /// Each drained cell is one of them, since a recovery that has missed its removal counts on its silence.
+    pub fn cells_spared_by_roll_call(&self) -> usize {
+        let active = self.cells.iter().filter(|it| it.stage == CellStage::Active).count();
+        let drained =
+            self.drained_cells().filter(|_| !planted::is_on(Bug::SpareBesideDrainedCells));
+        (active / CELLS_PER_SPARED).saturating_sub(drained.count())
+    }
+
+    /// The removed cells that weren't written off. Their servers may have missed that.
+    fn drained_cells(&self) -> impl Iterator<Item = CellId> {
+        let removed =
+            (0..).map(CellId).zip(&self.cells).filter(|it| it.1.stage == CellStage::Removed);
+        removed.map(|(cell, _)| cell).filter(|cell| !self.losses.cells.contains(cell))
+    }
+
+    /// The most that it does without by *any* map of this generation, since a server may have missed a drain.
+    pub fn cells_ever_spared_by_roll_call(&self) -> usize {
+        self.cells.len() / CELLS_PER_SPARED
+    }
+
     /// Whether the live cells in `strays`, running on by themselves, could be half of the cells for a router that
     /// has *any* map of this generation. The router counts by its own, which may be older or newer.
     ///
@@ -207,20 +236,14 @@ impl Map {
         if strays.is_empty() {
             return false;
         }
-        let mut always_counted = BTreeSet::new();
-        for (cell, entry) in (0..).map(CellId).zip(&self.cells) {
-            let is_founding = entry.founding_slots.is_some_and(|it| it.first <= it.last);
-            match entry.stage {
-                CellStage::New | CellStage::Active if is_founding => {
-                    always_counted.insert(cell);
-                }
-                // One that was written off answers only routers of an earlier history.
-                CellStage::Removed if !self.losses.cells.contains(&cell) => {
-                    strays.insert(cell);
-                }
-                _ => {}
-            }
-        }
+        // One that was written off answers only routers of an earlier history.
+        strays.extend(self.drained_cells());
+        let is_always_counted = |(_, entry): &(_, &CellEntry)| {
+            entry.stage != CellStage::Draining
+                && entry.founding_slots.is_some_and(|it| it.first <= it.last)
+        };
+        let always_counted =
+            BTreeSet::from_iter(self.live_cells().filter(is_always_counted).map(|(cell, _)| cell));
         always_counted.len() < GUARDED_CELLS_MIN
             || 2 * strays.len() >= always_counted.union(&strays).count()
     }
@@ -230,7 +253,7 @@ impl Map {
     pub fn has_same_essentials(&self, other: &Self) -> bool {
         fn essentials(map: &Map) -> impl PartialEq {
             let Map {
-                format_version,
+                formats,
                 cells,
                 settings,
                 capacity_serial,
@@ -249,7 +272,7 @@ impl Map {
                 seating: _,
             } = map;
             let limits = (settings, capacity_serial, promised, is_budget_ordered);
-            let history = (format_version, cells.len(), &losses.cells, ancestry);
+            let history = (formats, cells.len(), &losses.cells, ancestry);
             (limits, history, places_by_tag, ordered, service)
         }
         essentials(self) == essentials(other)
@@ -288,7 +311,7 @@ impl Map {
     pub fn may_have_started(&self, entry: &CellEntry) -> bool {
         let is_doubted = match entry.founding_slots {
             Some(slots) => slots == CellEntry::IN_DOUBT || self.is_rebuilt(),
-            None => self.is_rebuilt() && self.format_version.0 < 7,
+            None => self.is_rebuilt() && self.formats.active.0 < 7,
         };
         entry.stage == CellStage::New && is_doubted
     }

@@ -11,8 +11,8 @@ use crate::{CellId, Group, Map, ServerId};
 pub struct Seating {
     /// The cells in which a running server is to give up its seat.
     pub successions: BTreeMap<CellId, Succession>,
-    /// The servers whose seats an operator has taken, each with the incarnation that it had then. That one
-    /// may be about to be switched off, so it gets no seat merely to spread a group.
+    /// The servers whose seats an operator has taken, or that were slow, each with the incarnation that it had then.
+    /// That one may be about to be switched off, so it gets no seat that a running server has.
     pub dismissed: BTreeMap<ServerId, u64>,
 }
 
@@ -23,7 +23,7 @@ pub struct Succession {
     pub leaver: ServerId,
     /// The spare that is copying the cell. None while the one that was chosen has failed, and no other is left.
     pub successor: Option<ServerId>,
-    /// Whether an operator asked for it. If not, it spreads a cell over more domains.
+    /// Whether an operator asked for it. If not, it spreads a cell over more domains, or rids it of a slow server.
     pub is_ordered: bool,
 }
 
@@ -57,7 +57,13 @@ impl Map {
         self.holders().filter(move |it| is_named && self.domains_of(it.1).len() < 3).map(|it| it.0)
     }
 
-    fn holders(&self) -> impl Iterator<Item = (Group, [ServerId; 3])> {
+    /// The holder of every seat, in cells and in the coordinator.
+    pub fn seated(&self) -> impl Iterator<Item = ServerId> {
+        self.holders().flat_map(|(_, servers)| servers)
+    }
+
+    /// Every group, with the holders of its seats.
+    pub fn holders(&self) -> impl Iterator<Item = (Group, [ServerId; 3])> {
         let cells = self.live_cells().map(|(id, cell)| (Group::Cell(id), cell.seats.servers));
         cells.chain([(Group::Coordinator, self.coordinator.servers)])
     }

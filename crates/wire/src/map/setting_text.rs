@@ -34,3 +34,27 @@ macro_rules! stored_as_text {
     };
 }
 pub(super) use stored_as_text;
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::{Debug, Display};
+
+    use super::*;
+    use crate::{MoveBudget, MovePrice, ReadLimit};
+
+    /// A setting that was taken, but whose own text isn't, would be a log entry that no server can read.
+    #[test]
+    fn fuzz_settings() {
+        fn is_taken<T: FromStr + Display + Debug + PartialEq>(text: &str) -> bool {
+            let taken = text.parse::<T>().ok();
+            taken.inspect(|it| assert_eq!(it.to_string().parse().ok().as_ref(), Some(it))).is_some()
+        }
+        let examples = ["auto", "off", "50000", "1.1x", "599.995x", "0.25", "1e-3", "1e3"];
+        huddle_fuzz::fuzz("settings", &examples, |bytes| {
+            let text = String::from_utf8_lossy(bytes);
+            is_taken::<ReadLimit>(&text)
+                | is_taken::<MovePrice>(&text)
+                | is_taken::<MoveBudget>(&text)
+        });
+    }
+}

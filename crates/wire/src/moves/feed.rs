@@ -24,8 +24,8 @@ pub struct News {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum FeedMessage {
     /// The relay wants the news of `cell` for the next few seconds. A replica that isn't sending it
-    /// yet begins after the log index `after`, or else now.
-    Ask { cell: CellId, after: Option<u64> },
+    /// yet begins after the log index `after`, or else now. A relay that `is_full` wants it in fewer messages.
+    Ask { cell: CellId, after: Option<u64>, is_full: bool },
     /// Sent at once for each `Ask`, and then as items arrive. If the sender `leads`, the relay had
     /// better ask another replica.
     Tell { news: News, leads: bool },

@@ -71,10 +71,6 @@ pub enum MoveMessage {
     GivenUp(Session),
     /// Nor this: it is about a flush.
     Flush(crate::flush::FlushId, crate::flush::FlushMessage),
-    /// Salvaged source to target, in place of `Settle`: its Release may never have been committed.
-    Recall { number: u64 },
-    /// Target to source: the items of that move which it hasn't adopted.
-    Recalled { number: u64, items: Vec<OfferedItem> },
 }
 
 impl MoveMessage {
@@ -82,7 +78,6 @@ impl MoveMessage {
     pub fn rough_bytes(&self) -> usize {
         match self {
             Self::Offer { payload, .. } => payload.rough_bytes(),
-            Self::Recalled { items, .. } => items_bytes(items),
             Self::Staged { contents: StagedContents::Items(keys), .. }
             | Self::Repointed { keys } => keys_bytes(keys),
             Self::Settle { decision: Decision::Slots(directory), .. } => {

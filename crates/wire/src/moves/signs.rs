@@ -30,6 +30,8 @@ pub enum SignKind {
     Owned,
     /// The sign is withdrawn.
     Gone,
+    /// The item is [hot](crate::looks) for the next seconds. This replaces no other sign, and is in no page.
+    Hot,
 }
 
 /// The announcements of one server whose numbers are `after + 1 ..= through`.

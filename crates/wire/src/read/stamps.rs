@@ -10,6 +10,8 @@
 //!
 //! No clock is involved, and nothing is stored. A missing stamp costs a query a round, and never makes it wrong.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
@@ -17,18 +19,23 @@ use serde::{Deserialize, Serialize};
 use crate::snapshot::Entry;
 pub use crate::stamp::{Effect, Stamp, StampNews, StampedEntries};
 
-/// From a leader to a counter.
+/// How long servers remember a change. Derived: a query's default deadline.
+pub const CHANGES_KEPT_FOR: Duration = Duration::from_secs(3);
+
+/// From a leader or a collector to a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskStamps {
     /// Echoed in the answer. No earlier request of any process has had it.
     pub number: u64,
     /// How many it wants.
     pub count: u32,
+    /// How many leaders' requests it stands for.
+    pub leaders: u16,
 }
 
 impl AskStamps {
     /// Asks only whether the counter answers.
-    pub const CALL: Self = Self { number: 0, count: 0 };
+    pub const CALL: Self = Self { number: 0, count: 0, leaders: 0 };
 }
 
 /// The answer.
@@ -38,6 +45,8 @@ pub struct Issued {
     pub number: u64,
     /// The others follow it. None if the counter's server is stopping.
     pub first: Option<Stamp>,
+    /// Whether the counter has so many requests that leaders should ask by way of collectors.
+    pub is_crowded: bool,
 }
 
 /// What one entry did to one key.

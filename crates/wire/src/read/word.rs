@@ -16,13 +16,17 @@
 //! Each must speak for all that its *seat* has ever acknowledged. So they must share a *bond*, which they have
 //! under just the conditions of a check: both have rejoined, and neither has fenced or excluded the other's
 //! process. No clock is involved, and it doesn't matter which spoke first.
+//!
+//! A witness speaks for the answerer's copies too, by the [`Vouchers`] that it would add to a check. A write that was seen
+//! before the query began, and passed a copy, had that session fenced by every peer that the reply lists.
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{UnixMillis, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::KeyHash;
+use crate::bundles::Lent;
 use crate::replica::Position;
+use crate::{KeyHash, RouterId, ServerId};
 
 /// Guessed: several times what a cell changes between two replies.
 const CHANGES_MAX: usize = 12;
@@ -46,6 +50,17 @@ pub struct Word {
     pub changes: LastChanges,
     /// The time of day is no earlier. A server that was frozen with its clocks may not know that.
     pub time: UnixMillis,
+    /// What it says of its peers' copies.
+    pub vouchers: Option<Vouchers>,
+}
+
+/// A server's [`Voucher`](crate::replica::Voucher) for each of its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouchers {
+    /// The id of its process.
+    pub process: RouterId,
+    /// It has fenced each one's sessions up to that number.
+    pub fenced: [(ServerId, u32); 2],
 }
 
 /// A witness may have taken entries since the answer was given. Few of them touch its keys, and this shows which.
@@ -112,6 +127,16 @@ impl Word {
         } else {
             !self.leads && !answer.leads && covers_own && self.is_covered(answer.covers, keys)
         }
+    }
+
+    /// Whether the holder's copies were the latest when this word was asked for, or became so later.
+    pub fn vouches_for(&self, holder: ServerId, lent: &Lent) -> bool {
+        let Some(witnesses) = lent.witnesses else { return true };
+        let Some(Vouchers { process, fenced }) = self.vouchers else { return false };
+        let is_open =
+            |through| through < lent.session.number || planted::is_on(Bug::IgnoreWitnessFence);
+        (witnesses.contains(&Some(process)) || planted::is_on(Bug::CountUnnamedWitness))
+            && fenced.iter().any(|&(server, through)| server == holder && is_open(through))
     }
 
     fn outranks(&self, other: &Self) -> bool {

@@ -11,8 +11,8 @@
 //! late a mark comes, it deletes no write that began after the hold.
 //!
 //! One cell *decides*. It marks first, or gives its hold up once the caller is silent. The others ask it what it has
-//! done, and do the same, so they need no caller. Only if it is silent too do they give up unasked, since it may be
-//! down for good. No cell holds one flush twice. Every request may be repeated, or come late.
+//! done, and do the same, so they need no caller. They wait for it for as long as it is in the map, since it may have
+//! marked. No cell holds one flush twice. Every request may be repeated, or come late.
 
 use std::time::Duration;
 
@@ -21,8 +21,6 @@ use serde::{Deserialize, Serialize};
 use crate::CellId;
 use crate::keyspace::Database;
 
-/// A cell gives up a hold once it has asked the deciding cell in vain for this long. Derived: four elections.
-pub const HOLD_SPAN: Duration = Duration::from_secs(8);
 /// The deciding cell gives up a hold that it hasn't been asked for in this long. Derived: commits wait for it as for
 /// a lock.
 pub const CALLER_SILENCE_MAX: Duration = crate::commit::shares::SILENCE_MAX;
@@ -70,7 +68,7 @@ pub enum FlushReply {
 pub enum FlushMessage {
     /// What has become of the flush?
     Ask,
-    /// Nothing yet. A cell that is trying to end its hold doesn't say this, since that may take any time.
+    /// Nothing yet.
     Undecided,
     /// It has been marked.
     Marked,

@@ -1,5 +1,5 @@
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
 use huddle_base::UnixMillis;
@@ -116,6 +116,36 @@ fn fuzz_pages() {
         let page = Page::parse(COMPRESSED_FRAME, Bytes::copy_from_slice(bytes));
         page.is_some_and(|page| page.entries().is_ok())
     });
+}
+
+/// Damage is always refused. A forger, though, can mend the checksums.
+#[test]
+fn fuzz_streams() {
+    let snapshot = serde_json::from_str(r#"{"id": 1, "cells": [0]}"#).ok();
+    let shard = Origin { snapshot, shard: "1/2".parse().ok(), ..origin("a", &[4], 1) };
+    let examples = [origin("a", &[], 1), shard].map(|it| backup(&it));
+    let is_received = |bytes: &[u8]| {
+        let (file, mut copy) = (tempfile::tempfile().unwrap(), Vec::new());
+        file.write_all_at(bytes, 0).unwrap();
+        stream::receive(&file, &mut copy).inspect(|_| assert_eq!(copy, bytes)).is_ok()
+    };
+    huddle_fuzz::fuzz("backup streams", &examples, |bytes| {
+        let mended = with_mended_checksums(bytes);
+        assert!(mended == bytes || read(bytes).is_err());
+        is_received(&mended)
+    });
+}
+
+fn with_mended_checksums(bytes: &[u8]) -> Vec<u8> {
+    let (preamble, mut rest) = bytes.split_at(bytes.len().min(MAGIC.len() + 4));
+    let mut writer = Writer::resume(preamble.to_vec(), Position::after_preamble(preamble));
+    while let Some((&[kind, length @ ..], body)) = rest.split_first_chunk::<5>()
+        && let Some((frame, after)) = body.split_at_checked(u32::from_le_bytes(length) as usize + 8)
+    {
+        writer.write_frame(kind, &frame[..frame.len() - 8]).unwrap();
+        rest = after;
+    }
+    [&writer.output, rest].concat()
 }
 
 #[test]

@@ -7,11 +7,10 @@ use huddle_base::Time;
 use huddle_placement::{Bid, Ledger, Market, Plan, Supply};
 use huddle_wire::policy::{ClusterPrices, Demand, Purchase, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
-use huddle_workload::Item;
 
 use super::Policy;
 use crate::Config;
-use crate::cluster::{Cluster, Ended, Move, Place};
+use crate::cluster::{Cluster, Ended, Move};
 use crate::policies::Round;
 
 /// How often a cell reports unprompted, and a router fetches the prices.
@@ -185,14 +184,6 @@ impl Policy for Adaptive {
 
     fn written(&mut self, _now: Time, owner: CellId, hash: KeyHash) {
         self.leader(owner).ledger.written(hash);
-    }
-
-    fn copied(&mut self, place: Place) {
-        self.leader(place.owner).ledger.copied(place.hash);
-    }
-
-    fn is_shared(&self, _item: Item, place: Place) -> bool {
-        self.leaders[usize::from(place.owner.0)].ledger.is_shared(place.hash)
     }
 
     fn utilized(&mut self, utilizations: Vec<f32>) {

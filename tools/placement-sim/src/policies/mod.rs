@@ -11,14 +11,13 @@ use clap::ValueEnum;
 use huddle_base::Time;
 use huddle_wire::policy::{ClusterPrices, Purchase, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
-use huddle_workload::Item;
 use serde::Serialize;
 
 pub use self::rivals::Hashing;
 use self::rivals::{Periodic, Rival, SkiRental};
 pub use self::round::Round;
 use crate::Config;
-use crate::cluster::{Cluster, Ended, Place};
+use crate::cluster::{Cluster, Ended};
 
 /// The policies that can be replayed. The hidden ones are rivals, which journal/runs/placement.md compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -72,12 +71,6 @@ pub trait Policy {
 
     /// An item was written at its owner.
     fn written(&mut self, _now: Time, _owner: CellId, _hash: KeyHash) {}
-
-    /// A router was granted a copy.
-    fn copied(&mut self, _place: Place) {}
-
-    /// Whether an item's owner advises routers to copy it.
-    fn is_shared(&self, item: Item, place: Place) -> bool;
 
     /// How busy each cell is, from 0 to 1, if CPU is modelled.
     fn utilized(&mut self, _utilizations: Vec<f32>) {}

@@ -15,7 +15,7 @@ use huddle_placement_sim::{Config, Outcome, replay};
 use huddle_workload::Trace;
 
 const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 32768 \
-                     --copies 0 --routers 8 --slack 0.25 --move-price 10";
+                     --routers 8 --slack 0.25 --move-price 10";
 const LIMITED: &str = "--read-limit 200";
 
 struct Run {

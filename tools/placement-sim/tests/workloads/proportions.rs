@@ -17,10 +17,11 @@ fn each_limit_on_memory_shrinks_with_the_catalogue() {
     }
 }
 
-/// A live cluster of 24 servers had 1.3. Gateways that took it for busy would copy whole sets, and touch 0.6.
+/// A live cluster of 24 servers had 1.3.
 #[test]
-fn gateways_copy_no_sets_from_a_quiet_cluster() {
-    let options = "--servers 24 --rate 300 --routers 1 --copies 10000 --move-budget auto --slack 100 --evidence-bytes 2MiB";
+fn a_quiet_cluster_gathers_as_a_live_one_does() {
+    let options =
+        "--servers 24 --rate 300 --routers 1 --move-budget auto --slack 100 --evidence-bytes 2MiB";
     let trace = huddle_workload::Trace::open("builtin:tallow,scale=0.03,hours=1,seed=5").unwrap();
     let fanout = crate::run_trace(&trace, options).outcome.fanout;
     assert!((1.15..1.45).contains(&fanout), "{fanout}");

@@ -19,17 +19,12 @@ fn best_sellers_do_not_ping_pong() {
 
 #[test]
 fn best_sellers_are_served_from_copies() {
-    run("popular", "--read-limit 200 --copies 2000").touches_at_most(1.15).keeps_the_read_limit();
+    run("popular", "--read-limit 200").touches_at_most(1.15).keeps_the_read_limit();
 }
 
 #[test]
-fn the_whole_shop_gathers_without_copies() {
-    run("tallow", LIMITED).touches_at_most(3.0).keeps_the_read_limit();
-}
-
-#[test]
-fn the_whole_shop_gathers_with_copies() {
-    run("tallow", "--read-limit 200 --copies 2000")
+fn the_whole_shop_gathers() {
+    run("tallow", "--read-limit 200")
         .touches_at_most(1.65)
         .moves_at_most(0.09)
         .keeps_the_read_limit();
@@ -37,9 +32,7 @@ fn the_whole_shop_gathers_with_copies() {
 
 #[test]
 fn a_quarter_of_the_budget_goes_to_the_best_moves() {
-    run("tallow", "--read-limit 200 --copies 2000 --move-budget 75")
-        .touches_at_most(6.0)
-        .keeps_the_read_limit();
+    run("tallow", "--read-limit 200 --move-budget 75").touches_at_most(6.0).keeps_the_read_limit();
 }
 
 #[test]

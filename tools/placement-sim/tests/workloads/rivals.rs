@@ -21,6 +21,6 @@ fn hashing_touches_what_every_run_says_that_it_would() {
 
 #[test]
 fn a_replay_repeats_exactly() {
-    let [first, second] = [(); 2].map(|()| run("tiny", "--copies 10").outcome);
+    let [first, second] = [(); 2].map(|()| run("tiny", "").outcome);
     assert_eq!(first, second);
 }

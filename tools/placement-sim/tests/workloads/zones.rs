@@ -51,3 +51,10 @@ fn hashing_crosses_no_zone() {
     assert_eq!(outcome.crossing_share, 0.0);
     assert!((outcome.fanout_without_a_zone.unwrap() / outcome.fanout - 1.0).abs() < 0.02);
 }
+
+#[test]
+fn sets_that_overlap_keep_their_signs_and_outlive_a_zone() {
+    let run = in_zones("feed", "--move-price 5").touches_at_most(2.05);
+    let holds = run.outcome.fanout_without_a_zone.unwrap() <= 2.0 * run.outcome.fanout;
+    run.check(holds, "a zone's death scatters it");
+}

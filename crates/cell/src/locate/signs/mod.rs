@@ -22,6 +22,8 @@ pub(crate) use heard::HeardSigns;
 
 /// News waits at most this long, to share a message. Derived: a set that lives for a second loses 1% of its gain.
 pub(crate) const BATCH_INTERVAL: Duration = Duration::from_millis(5);
+/// The same at a server that is full, and for this long afterwards. Guessed.
+const FULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Without news, the peers are told this often how far it has got, since they may have restarted. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Beyond this many, the oldest is withdrawn. Derived: a quarter of 7.5 GB of copies of 2 KB. They take 60 MB.
@@ -38,6 +40,7 @@ pub(crate) struct OwnSigns {
     /// The latest announcements, of which the last has that number.
     unsent: Vec<Sign>,
     sent_at: Time,
+    full_until: Time,
 }
 
 impl OwnSigns {
@@ -47,12 +50,7 @@ impl OwnSigns {
             return;
         }
         self.numbers.remove(&sign.hash).and_then(|number| self.standing.remove(&number));
-        self.last_number += 1;
-        if self.unsent.len() == PAGE_SIGNS_MAX {
-            // Routers will see the gap.
-            self.unsent.clear();
-        }
-        self.unsent.push(sign);
+        self.add_news(sign);
         if sign.kind != SignKind::Gone {
             self.numbers.insert(sign.hash, self.last_number);
             self.standing.insert(self.last_number, sign);
@@ -62,6 +60,24 @@ impl OwnSigns {
         {
             self.announce(Sign { kind: SignKind::Gone, ..oldest });
         }
+    }
+
+    /// Routers that miss this hear it again, if it still holds.
+    pub fn announce_hot(&mut self, hash: KeyHash) {
+        self.add_news(Sign { hash, kind: SignKind::Hot });
+    }
+
+    fn add_news(&mut self, sign: Sign) {
+        self.last_number += 1;
+        if self.unsent.len() == PAGE_SIGNS_MAX {
+            // Routers will see the gap.
+            self.unsent.clear();
+        }
+        self.unsent.push(sign);
+    }
+
+    pub fn note_full(&mut self, now: Time) {
+        self.full_until = now + FULL_INTERVAL;
     }
 
     fn kind_of(&self, hash: KeyHash) -> SignKind {
@@ -86,6 +102,7 @@ impl OwnSigns {
 
     pub fn poll_timeout(&self) -> Time {
         match (self.unsent.is_empty(), self.last_number) {
+            (false, _) if self.sent_at < self.full_until => self.sent_at + FULL_INTERVAL,
             (false, _) => self.sent_at + BATCH_INTERVAL,
             (true, 0) => Time::NEVER,
             (true, _) => self.sent_at + IDLE_INTERVAL,

@@ -127,8 +127,8 @@ impl Leader {
             offered_items.retain(|offered| !is_outdone(context, offered));
             sought_bytes = offered_items.iter().map(super::sought_bytes).sum();
             if sought_bytes > 0 && sought_bytes > self.sought_room_bytes(context) {
-                // A drain must not wait for its placeholders to expire, so they arrive as tombstones.
-                if context.stage_of(source) == Some(CellStage::Draining) {
+                // Neither a drain nor a write must wait for placeholders to expire, so those arrive as tombstones.
+                if matches!(reason, Reason::Homing | Reason::GiveBack) {
                     let is_spent = |it: &&mut OfferedItem| {
                         let expiry = it.value.as_deref().and_then(expiry_behind);
                         super::sought_bytes(it) > 0

@@ -264,16 +264,6 @@ fn confirm_if_settled(context: &mut Context, source: CellId, number: u64) {
     }
 }
 
-/// Sends a salvaged source what is still staged of its move. That stays here until the source has cancelled it.
-pub(super) fn give_back(context: &mut Context, source: CellId, number: u64) {
-    let Some(incoming) = context.state.incoming.get(&number) else {
-        return confirm_if_settled(context, source, number);
-    };
-    // If this cell was salvaged too, the number may once have named a move from another.
-    let items = incoming.offered_items().filter(|_| incoming.source == source).cloned().collect();
-    context.outbox.send(source, MoveMessage::Recalled { number, items });
-}
-
 /// Items are served as soon as they are released, so placeholders wait for this cell's `clocks` here.
 fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Retry) {
     let values =

@@ -79,9 +79,16 @@ impl Allowance {
 impl Leader {
     /// What may begin to move now.
     pub(in crate::moves) fn allowance(&self, context: &Context) -> Allowance {
+        let allowance = self.allowance_despite_pause(context);
+        let items = if context.map.settings.moves_paused { 0 } else { allowance.items };
+        Allowance { items, ..allowance }
+    }
+
+    /// The same for guests whose room a write waits for, which no pause holds back.
+    pub(in crate::moves) fn allowance_despite_pause(&self, context: &Context) -> Allowance {
         let bytes = self.in_flight.room_bytes();
         // Permits that are on their way back to the coordinator would be gone by the Release.
-        let may_spend = bytes > 0 && !self.maintenance.is_proposing && may_begin(self, context);
+        let may_spend = bytes > 0 && !self.maintenance.is_proposing && can_begin(self, context);
         let permits = if may_spend { self.free_permits(context) } else { 0 };
         let places = OPEN_MOVES_MAX.saturating_sub(self.open_moves(context));
         Allowance { items: self.turn_items_max.min(places).min(permits as usize), bytes }
@@ -203,8 +210,11 @@ impl Leader {
 }
 
 pub(in crate::moves) fn may_begin(leader: &Leader, context: &Context) -> bool {
-    !context.map.settings.moves_paused
-        && !context.state.totals.recovery.is_under_way()
+    !context.map.settings.moves_paused && can_begin(leader, context)
+}
+
+fn can_begin(leader: &Leader, context: &Context) -> bool {
+    !context.state.totals.recovery.is_under_way()
         && !context.is_reconciling()
         && leader.open_moves(context) < OPEN_MOVES_MAX
         && context.may_add_steps()

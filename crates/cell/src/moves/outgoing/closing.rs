@@ -59,6 +59,10 @@ impl Closing {
 
     /// The target has confirmed the decision.
     pub fn settled(&mut self, now: Time, context: &mut Context, id: MoveId) {
+        // It may be confirming a later leader's cancellation.
+        if context.state.doubts.releases.contains_key(&id) {
+            return;
+        }
         let Some((_, order)) = self.unsettled.remove(&id) else { return };
         self.orders_settled.extend(order);
         if context.state.outgoing[&id].is_handover() {
@@ -93,6 +97,7 @@ impl Closing {
             // A cell is removed only once it has sealed itself with nothing staged.
             if context.stage_of(id.target) == Some(CellStage::Removed) {
                 without_target.push(id);
+                note_sent(now, context, id, retry);
                 continue;
             }
             context.outbox.try_next_seat(&context.map, id.target, retry.sent);

@@ -176,15 +176,10 @@ impl Deciding {
 }
 
 pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decision) {
-    // The entry of a salvage is about to cancel it.
-    if context.is_marked() && matches!(decision, Decision::SlotsInParts { .. }) {
+    // The entry of a salvage is about to cancel a handover in parts.
+    let is_ending = context.is_marked() && matches!(decision, Decision::SlotsInParts { .. });
+    if is_ending || context.state.doubts.releases.contains_key(&id) {
         return;
-    }
-    if context.is_reconciling()
-        && decision != Decision::CANCELLED
-        && !planted::is_on(Bug::TrustSalvagedRelease)
-    {
-        return context.outbox.send(id.target, MoveMessage::Recall { number: id.number });
     }
     let has_slots = !matches!(decision, Decision::Items(_));
     let used = if has_slots { context.state.used_times() } else { Default::default() };

@@ -32,6 +32,8 @@ pub(in crate::moves) struct Repointing {
 #[derive(Debug)]
 struct PendingRepoint {
     id: MoveId,
+    /// Its key's. Each turn looks at all that are pending, and a drain may have tens of thousands.
+    hash: KeyHash,
     retry: Retry,
     /// Where a former home said that the slot went. It is tried once, ahead of the map.
     new_home: Option<CellId>,
@@ -42,8 +44,9 @@ impl Repointing {
     pub(super) fn add(&mut self, state: &State, id: MoveId) {
         for (key, epoch) in &state.outgoing[&id].released {
             // Where this cell is the home, the Release itself wrote the pointer.
-            if !state.slots.is_home(KeyHash::of(key).slot()) {
-                let pending = PendingRepoint { id, retry: Retry::default(), new_home: None };
+            let hash = KeyHash::of(key);
+            if !state.slots.is_home(hash.slot()) {
+                let pending = PendingRepoint { id, hash, retry: Retry::default(), new_home: None };
                 self.unconfirmed.insert((key.clone(), *epoch), pending);
                 *self.counts.entry(id).or_default() += 1;
             }
@@ -75,8 +78,8 @@ impl Repointing {
 
     pub fn homes_moved(&mut self, homes: &[(KeyHash, CellId)]) {
         let homes: SeededMap<_, _> = homes.iter().copied().collect();
-        for ((key, _), pending) in &mut self.unconfirmed {
-            if let Some(&home) = homes.get(&KeyHash::of(key)) {
+        for pending in self.unconfirmed.values_mut() {
+            if let Some(&home) = homes.get(&pending.hash) {
                 (pending.new_home, pending.retry.at) = (Some(home), Time::ZERO);
             }
         }
@@ -86,7 +89,7 @@ impl Repointing {
         let mut own = Vec::new();
         let mut batches: BTreeMap<CellId, (u32, Vec<_>)> = BTreeMap::new();
         for ((key, epoch), pending) in &mut self.unconfirmed {
-            let hash = KeyHash::of(key);
+            let hash = pending.hash;
             if context.state.slots.is_home(hash.slot()) {
                 own.push((key.clone(), *epoch));
                 continue;

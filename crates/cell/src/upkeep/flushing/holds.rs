@@ -1,6 +1,6 @@
 //! Ends the holds whose caller sends no mark: the deciding cell gives its own up, and the others ask that one.
 //!
-//! Invariant: a cell that doesn't decide gives a hold up unasked only after [`HOLD_SPAN`] of unanswered questions.
+//! Invariant: a cell that doesn't decide gives a hold up unasked only once the deciding one is removed. A silent one may have marked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_state::FlushCommand;
-use huddle_wire::CellId;
-use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushMessage, HOLD_SPAN};
+use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushMessage};
 use huddle_wire::moves::MoveMessage;
+use huddle_wire::{CellId, CellStage};
 
 use crate::log::context::Context;
 
@@ -26,7 +26,7 @@ struct Hold {
     /// When this leader last heard the caller, or else came upon it.
     heard_at: Time,
     asked_at: Time,
-    /// The questions since the last answer. They are counted, so that a cell which was paused asks too.
+    /// The questions since the last answer.
     unanswered: u32,
 }
 
@@ -51,14 +51,13 @@ impl Holds {
         self.note(now, id).into_iter().for_each(|hold| hold.heard_at = now);
     }
 
-    /// Gives the entry that the message calls for. `is_in_log` says whether one for this flush is yet to be applied.
+    /// Gives the entry that the message calls for.
     pub fn handle(
         &mut self,
         now: Time,
         context: &mut Context,
         from: CellId,
         (id, message): (FlushId, FlushMessage),
-        is_in_log: bool,
     ) -> Option<FlushCommand> {
         let flushes = &context.state.flushes;
         let answer = match message {
@@ -66,11 +65,8 @@ impl Holds {
             FlushMessage::Ask if flushes.has_lapsed(id) => FlushMessage::Lapsed,
             FlushMessage::Ask => {
                 // Its own hold may never come.
-                let is_ending = self.note(now, id)?.has_silent_caller(now)
-                    || is_in_log && flushes.open.contains_key(&id);
-                let is_undecided = context.replica.may_read(now)
-                    && (!is_ending || planted::is_on(Bug::UndecidedBesideMark));
-                is_undecided.then_some(FlushMessage::Undecided)?
+                self.note(now, id)?;
+                context.replica.may_read(now).then_some(FlushMessage::Undecided)?
             }
             _ if flushes.deciders().get(&id) != Some(&from) => return None,
             FlushMessage::Marked if !planted::is_on(Bug::IgnoreDecidingMark) => {
@@ -93,17 +89,22 @@ impl Holds {
             self.note(now, id);
         }
         self.0.retain(|&id, _| !flushes.is_marked(id) && !flushes.has_lapsed(id));
+        let is_removed =
+            |cell| context.map.cell(cell).is_some_and(|it| it.stage == CellStage::Removed);
         for (&id, hold) in &mut self.0 {
             match flushes.deciders().get(&id).filter(|&&it| it != context.state.id) {
                 None if hold.has_silent_caller(now) => lapsing.push(id),
-                Some(_) if ASK_INTERVAL * hold.unanswered >= HOLD_SPAN => lapsing.push(id),
+                Some(&decider) if is_removed(decider) => lapsing.push(id),
+                Some(_) if hold.unanswered >= 80 && planted::is_on(Bug::GiveUpHoldUnasked) => {
+                    lapsing.push(id);
+                }
                 Some(&decider) if now - hold.asked_at >= ASK_INTERVAL => {
                     // The link between the two leaders may be broken.
                     if hold.unanswered > 0 {
                         context.outbox.add_detour(decider);
                     }
                     context.outbox.send(decider, MoveMessage::Flush(id, FlushMessage::Ask));
-                    (hold.asked_at, hold.unanswered) = (now, hold.unanswered + 1);
+                    (hold.asked_at, hold.unanswered) = (now, hold.unanswered.saturating_add(1));
                 }
                 _ => {}
             }

@@ -80,8 +80,7 @@ impl Flushing {
         from: CellId,
         (id, message): (FlushId, FlushMessage),
     ) {
-        let is_in_log = self.proposed.get(&id).is_some_and(|&it| it > context.replica.applied());
-        if let Some(command) = self.holds.handle(now, context, from, (id, message), is_in_log) {
+        if let Some(command) = self.holds.handle(now, context, from, (id, message)) {
             self.propose(context, id, command);
         }
         self.due = Some(now);

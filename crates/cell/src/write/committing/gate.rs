@@ -3,7 +3,8 @@
 //! They go on in the order of their ranks. One that will hold its keys also waits for every older
 //! waiter that wants any of them, readers included, so nobody starves. Every cell prefers the same
 //! commit, so commits on the same keys mostly follow each other without any being aborted.
-//! A commit of one share takes no time, so it passes the scripts that are waiting for a turn.
+//! A commit of one share takes no time, so it passes the scripts that are waiting for a turn. Once it has waited
+//! long it passes shares too, so a line of those that each await an expiry fails no plain write.
 //! Queries share their locks (`log/read_locks`), but no younger one joins those that a write is waiting for.
 //!
 //! Invariant: nothing that waits here has been proposed, so it can still be refused.
@@ -13,6 +14,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_copies::Counts;
 use huddle_state::{Sharing, State};
@@ -30,6 +32,9 @@ use crate::log::proposal::{Requester, Role, ShareWrite};
 /// After this long a waiter is refused, and its router sends it again if there is time. Derived: half
 /// of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
+/// After this long a commit of one share passes all who would hold its keys. Derived: well before it would be refused. If it passed
+/// sooner, its client would soon add to the line for which queries wait.
+const PATIENCE: Duration = Duration::from_secs(1);
 /// Any more are refused. Guessed: each is looked at whenever a key comes free.
 const WAITERS_MAX: usize = 4096;
 /// The same for their memory. Guessed: the windows of eight routers.
@@ -263,6 +268,7 @@ impl Gate {
     /// taken, so that it has its keys by then.
     pub fn take_next(
         &mut self,
+        now: Time,
         after: &mut Option<Place>,
         holders: &Holders,
         context: &Context,
@@ -270,8 +276,14 @@ impl Gate {
         let mut later = self.waiters.range((after.map_or(Unbounded, Excluded), Unbounded));
         let may_go = |waiter: &Waiter| !self.must_wait(&waiter.wish, holders, context);
         let (&first, waiter) = later.find(|(_, it)| may_go(it))?;
-        let passer = matches!(waiter.wish, Wish::Lock(_))
-            .then(|| later.find(|(_, it)| it.wish.is_whole_commit() && may_go(it)));
+        let is_lock = matches!(waiter.wish, Wish::Lock(_));
+        let may_pass = |it: &Waiter| {
+            it.wish.is_whole_commit()
+                && (is_lock
+                    || now - it.since >= PATIENCE && !planted::is_on(Bug::KeepPlainWriteInLine))
+        };
+        let passer = (is_lock || waiter.wish.holding().is_some())
+            .then(|| later.find(|(_, it)| may_pass(it) && may_go(it)));
         let place = passer.flatten().map_or_else(|| *after.insert(first), |(&place, _)| place);
         let has_changed = self.has_changed;
         let next = self.remove(place);

@@ -1,19 +1,23 @@
 //! By stamps, a query ends in a few rounds however often its keys are written, and a lost counter stops no write.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_commands::{Reply, ask};
-use huddle_node::counter_candidates;
+use huddle_node::{Crowding, counter_candidates};
 use huddle_router::{
     Answered, Found, Options, Output, QueryRequest, Reads, Ticket, Uncommitted, Want,
 };
-use huddle_wire::ConnectionId;
 use huddle_wire::commit::Commit;
 use huddle_wire::cutoff::{Cutoffs, Rank};
 use huddle_wire::data::{ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::stamps::StampedEntries;
 use huddle_wire::step::Action;
+use huddle_wire::{CellId, ConnectionId};
 
 use super::{is_decide, is_settle, on_all, replies, request_in, step};
 use crate::harness::{Cluster, Packet};
@@ -57,13 +61,15 @@ fn query_beside(
 }
 
 /// Begins each of the commits in every step, up to 48 at a time, while it makes `count` slow queries one after another.
+/// Those that have a rank are begun every 130 ms instead.
 fn run_side_by_side(
     shop: &mut Shop,
     commits: &[Commit],
     (query, count): (impl Fn() -> QueryRequest, usize),
 ) -> (Vec<Answered>, Vec<Uncommitted>) {
     let (mut writes, mut open, mut all) = (Vec::<Ticket>::new(), None, Vec::new());
-    let (start, mut next) = (shop.now, commits.iter().cycle());
+    let (ranked, commits): (Vec<_>, Vec<_>) = commits.iter().partition(|it| it.rank.is_some());
+    let (start, mut next) = (shop.now, commits.iter().copied().cycle());
     let (mut delayed, mut failures) = (Vec::new(), Vec::new());
     while all.len() < count {
         writes.retain(|it| match shop.finished.remove(it) {
@@ -73,8 +79,11 @@ fn run_side_by_side(
             }
             _ => true,
         });
-        for commit in next.by_ref().take(commits.len().min(48 - writes.len())) {
+        for commit in next.by_ref().take(commits.len().min(48_usize.saturating_sub(writes.len()))) {
             writes.push(shop.begin(commit.clone()));
+        }
+        if (shop.now - start).as_millis().is_multiple_of(130) {
+            writes.extend(ranked.iter().map(|&it| shop.begin(it.clone())));
         }
         let now = shop.now;
         delayed.extend(shop.network.drain(..).map(|it| (now + delay_of(&it), it)));
@@ -212,9 +221,8 @@ fn writes_of_short_lives(keys: &[Bytes], millis: &str) -> Vec<Commit> {
     [both, each("set", &keys[..2], &["0", "px", millis]), each("incr", &keys[2..], &[])].concat()
 }
 
-/// Expected to fail: bug 526. A commit that has to wait for an expiry ranks behind all others.
+/// Bug 526. A commit that had to wait for an expiry ranked behind all others.
 #[test]
-#[should_panic(expected = "commits were starved")]
 fn a_commit_across_cells_that_meets_a_near_expiry_gets_its_turn() {
     let (mut shop, keys) = open(3);
     let writes = writes_of_short_lives(&keys, "30");
@@ -226,15 +234,63 @@ fn a_commit_across_cells_that_meets_a_near_expiry_gets_its_turn() {
     assert!(failures.is_empty(), "{} commits were starved", failures.len());
 }
 
-/// Expected to fail: bug 527. Such a commit comes back with its old rank, and passes a lock in the query's last rounds.
+/// Bug 527. Such a commit came back with its old rank, and passed a lock in the query's last rounds.
 #[test]
-#[should_panic(expected = "queries ran out of rounds")]
 fn a_query_of_its_keys_is_answered_meanwhile() {
     let (mut shop, keys) = open(3);
     let writes = writes_of_short_lives(&keys, "40");
     let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 100)).0;
     let failed = all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count();
     assert!(failed == 0, "{failed} queries ran out of rounds");
+}
+
+/// How many queries fail while commits keep coming that are older than any, as one may be after a long detour.
+fn failures_beside_old_commits() -> usize {
+    let (mut shop, keys) = open(3);
+    let mut writes = writes_of_short_lives(&keys, "40");
+    writes[0].rank = Some(huddle_wire::commit::Rank { clock: 0, tie: 1 });
+    let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 40)).0;
+    all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count()
+}
+
+#[test]
+fn a_query_whose_locks_are_passed_takes_them_again() {
+    assert_eq!(failures_beside_old_commits(), 0);
+}
+
+/// For 2 s, far more commits across cells meet a near expiry than can wait for it. Says how many of those take effect, and
+/// how many writes of one key fail.
+fn overload_short_lives() -> (usize, usize) {
+    let ((mut shop, keys), mut tickets) = (open(2), Vec::new());
+    for _ in 0..200 {
+        let both = shop.begin(on_all("incr", &keys, &[]));
+        let sets = each("set", &keys, &["0", "px", "45"]);
+        tickets.push((both, Vec::from_iter(sets.into_iter().map(|it| shop.begin(it)))));
+        shop.run(Duration::from_millis(10));
+    }
+    let (across, plain): (Vec<_>, Vec<_>) = tickets.into_iter().unzip();
+    let taken = across.into_iter().filter(|&it| shop.end(it).is_ok()).count();
+    (taken, plain.into_iter().flatten().filter(|&it| shop.end(it).is_err()).count())
+}
+
+#[test]
+fn a_long_line_of_commits_that_await_expiries_fails_no_plain_write() {
+    let (taken, failed) = overload_short_lives();
+    assert!(taken >= 40 && failed == 0, "{taken} took effect, and {failed} failed");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn planted_bugs_in_the_line_for_busy_keys_are_caught() {
+    use huddle_base::planted::{self, Bug};
+    planted::plant(Some(Bug::GiveUpWhenPassed));
+    assert!(failures_beside_old_commits() > 0);
+    planted::plant(Some(Bug::KeepPlainWriteInLine));
+    assert!(overload_short_lives().1 > 0);
+    planted::plant(Some(Bug::YieldForUsualWait));
+    let (mut shop, keys) = open(3);
+    let writes = writes_of_short_lives(&keys, "30");
+    assert!(!run_side_by_side(&mut shop, &writes, (values_of(&keys[2..]), 200)).1.is_empty());
 }
 
 /// Twenty clients repeat the `writes`, and others read the lists. Each connection has its own delays, so the cells let queries
@@ -369,6 +425,49 @@ fn is_of_stamps(packet: &Packet) -> bool {
     }
 }
 
+/// Nine cells, whose writes have crowded their counter. Its requests are counted from now on.
+fn open_crowded() -> (Shop, Vec<Bytes>, Rc<Cell<usize>>) {
+    let mut cluster = Cluster::new(27, 27, hashed());
+    cluster.crowding = Crowding { requests_per_second: 400, cells_min: 2 };
+    (0..27).for_each(|server| cluster.kill(server));
+    (0..27).for_each(|server| cluster.start(server));
+    cluster.wait_until_ready();
+    let mut shop = Shop::empty(cluster);
+    // Leads return to the first seats.
+    shop.run(seconds(10));
+    let (keys, requests) = (shop.spread_keys(), Rc::new(Cell::new(0)));
+    slowest_write(&mut shop, &keys);
+    let counted = requests.clone();
+    shop.loses = Box::new(move |it| {
+        counted.set(counted.get() + usize::from(is_request_for_stamps(it)));
+        false
+    });
+    (shop, keys, requests)
+}
+
+#[test]
+fn a_crowded_counter_gets_no_more_requests_than_it_may_and_queries_still_end() {
+    let (mut shop, keys, requests) = open_crowded();
+    assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(40));
+    assert!((100..=420).contains(&requests.get()), "{requests:?}");
+    let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys[..3]));
+    assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
+}
+
+#[test]
+fn the_death_of_a_collector_delays_no_write_by_100_ms() {
+    let (mut shop, keys, requests) = open_crowded();
+    let collector_in = |cell| shop.map().cell(CellId(cell)).unwrap().seats.servers[2].0;
+    let follows = |&cell: &u16| shop.leader_of(CellId(cell)) != Some(collector_in(cell));
+    let collector = [3, 6, 0].into_iter().find(follows).map(collector_in).unwrap();
+    shop.kill(collector);
+    let slowest = slowest_write(&mut shop, &keys);
+    assert!(
+        (60..100).contains(&slowest.as_millis()) && requests.get() < 440,
+        "{slowest:?}, {requests:?}"
+    );
+}
+
 #[test]
 fn the_only_cell_asks_no_counter() {
     let (mut shop, keys) = open(1);
@@ -452,7 +551,7 @@ fn without_any_counter_writes_go_on_and_a_query_that_they_overtake_ends_after_si
 /// Whether all queries wait for a write whose stamp has been issued, and is still on its way to the leader.
 fn queries_wait_for_a_stamped_write(reads: Reads) -> bool {
     let (mut shop, keys) = open(2);
-    shop.restart_router(Options { reads, copies: 0, ..Options::default() });
+    shop.restart_router(Options { reads, ..Options::default() });
     shop.commit(on_all("set", &keys[1..], &["0"])).unwrap();
     shop.run(seconds(1));
     shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Issued(_), .. }));
@@ -479,6 +578,59 @@ fn leaders_and_followers_that_do_not_are_caught() {
     assert!(!queries_wait_for_a_stamped_write(Reads::Leader));
     planted::plant(Some(Bug::WordOmitsStamp));
     assert!(!queries_wait_for_a_stamped_write(Reads::AnyReplica));
+}
+
+/// A leader freezes with a request for stamps, which is answered only once its successor has applied the entry.
+#[test]
+fn nobody_takes_the_stamps_of_a_deposed_leader() {
+    let (mut shop, keys) = open(2);
+    shop.commit(on_all("set", &keys[1..], &["0"])).unwrap();
+    shop.run(seconds(1));
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.begin(on_all("set", &keys[1..], &["1"]));
+    shop.wait_until("it asks", |it| it.network.iter().any(is_request_for_stamps));
+    let request = shop.network.iter().position(is_request_for_stamps).unwrap();
+    let request = shop.network.remove(request).unwrap();
+    let entry = shop.node(leader).cell().unwrap().replica().in_effect();
+    // A replica ignores stamps that are behind its last, so no later entry may get one.
+    shop.loses = Box::new(is_request_for_stamps);
+    shop.freeze_router();
+    let (frozen, frozen_at) = (shop.servers[leader as usize].node.take(), shop.now);
+    shop.wait_until("the others have applied it", |it| {
+        let mut peers = it.nodes().filter(|it| (3..6).contains(&it.0));
+        peers.all(|it| it.1.cell().unwrap().replica().applied() > entry)
+    });
+
+    shop.servers[leader as usize].clock_lag = shop.now - frozen_at;
+    shop.servers[leader as usize].node = frozen;
+    let has_told = Rc::new(Cell::new(false));
+    let told = has_told.clone();
+    shop.loses = Box::new(move |packet| {
+        let Packet::Peer { to, message, .. } = packet else { return false };
+        if let PeerMessage::Cell { message: CellMessage::Replica(message), .. } = message
+            && let ReplicaMessage::Linked { body: Body::Applied(_, Some(news)), .. } = message
+        {
+            told.set(told.get() || news.entries.iter().any(|it| it.last_index == entry));
+        }
+        to.0 == leader && !matches!(message, PeerMessage::Issued(_))
+    });
+    shop.network.retain(|it| !is_request_for_stamps(it));
+    shop.network.push_back(request);
+    shop.run(Duration::from_millis(10));
+    assert!(has_told.get(), "set-up: it sent no stamp");
+    for server in 3..6 {
+        let stamps = shop.node(server).cell().unwrap().last_stamps(usize::MAX);
+        let is_of_entry = |it: &StampedEntries| (it.first_index..=it.last_index).contains(&entry);
+        assert!(!stamps.iter().any(is_of_entry), "it was stamped after it had been applied");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it was stamped after it had been applied")]
+fn a_follower_that_takes_them_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::TakeDeposedStamps));
+    nobody_takes_the_stamps_of_a_deposed_leader();
 }
 
 /// Packets that have been taken off the network.

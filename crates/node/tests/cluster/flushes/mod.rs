@@ -6,7 +6,7 @@ mod whole_writes;
 use bytes::Bytes;
 use huddle_commands::Reply;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::flush::{FlushId, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::flush::{FlushId, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -200,7 +200,7 @@ fn a_mark_that_comes_after_its_hold_has_ended_deletes_nothing() {
     {
         assert_eq!(ask(&mut shop, cell, request), FlushReply::Lapsed);
     }
-    shop.run(HOLD_SPAN + seconds(1));
+    shop.run(seconds(9));
     assert!(moves(&mut shop, &keys[1], CELLS[1], CELLS[2]));
     for (cell, held_at) in holds {
         assert_eq!(ask(&mut shop, cell, holding(None)), FlushReply::Lapsed);

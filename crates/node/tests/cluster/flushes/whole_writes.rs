@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest, HOLD_SPAN};
+use huddle_wire::coordination::Order;
+use huddle_wire::flush::{FlushId, FlushMessage, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -13,8 +14,10 @@ use huddle_wire::{CellId, Group, RequestId};
 use super::{CELLS, ask, call, count_left, end, hold, hold_for, holding, insist, mark, moves};
 use crate::commits::{is_decide, on_all, step};
 use crate::harness::Packet;
+use crate::recovery::order;
 use crate::seconds;
 use crate::shop::{Shop, hashed};
+use crate::tool::{try_recover, wait_until_mended};
 
 #[track_caller]
 fn assert_whole(shop: &mut Shop, keys: &[Bytes]) {
@@ -137,7 +140,7 @@ fn the_cells_finish_a_flush_whose_caller_died_after_the_first_mark() {
         let holds = hold(&mut shop);
         mark(&mut shop, &holds[..1]);
         fault(&mut shop);
-        shop.run(HOLD_SPAN + seconds(5));
+        shop.run(seconds(13));
         assert_eq!(count_left(&mut shop, &keys), 0, "a write was left in part");
     }
 }
@@ -165,7 +168,7 @@ fn a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one() {
     let holds = hold(&mut shop);
     (3..6).for_each(|server| shop.kill(server));
     mark(&mut shop, &[holds[0], holds[2]]);
-    shop.run(2 * HOLD_SPAN);
+    shop.run(seconds(16));
     (3..6).for_each(|server| shop.start(server));
     let tickets = Vec::from_iter(new.chunks(1).map(|key| {
         shop.run(seconds(1) / 25);
@@ -209,11 +212,10 @@ fn a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write() {
         }
         shop.run(seconds(2));
         let confirmed = keep_writing(&mut shop, writes);
-        let last = (writes == 50).then(|| shop.commit(on_all("set", &spread, &["1"])));
         set_syncs(&shop, true);
         shop.run(seconds(3));
         assert_eq!(count_left(&mut shop, &confirmed), confirmed.len(), "it deleted a new key");
-        assert!(last.is_none_or(|it| it.is_ok() && !confirmed.is_empty()), "they never gave up");
+        shop.commit(on_all("set", &spread, &["1"])).expect("the holds have ended");
     }
 }
 
@@ -253,14 +255,71 @@ fn nor_does_a_late_word_that_the_flush_is_undecided() {
     }
 }
 
-#[test]
-fn a_deciding_cell_that_stays_down_stops_the_others_only_for_a_while() {
-    let mut shop = Shop::open(9, 9);
-    let keys = shop.spread_keys().split_off(1);
-    hold(&mut shop);
-    (0..2).for_each(|server| shop.kill(server));
-    shop.run(HOLD_SPAN + seconds(2));
+/// A write on all cells is confirmed. A flush then loses its caller, and for 20 s its deciding cell.
+fn lose_the_deciding_cell(has_marked: bool) -> (Shop, Vec<Bytes>) {
+    let mut shop = Shop::open(11, 9);
+    let keys = shop.spread_keys();
     shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    let holds = hold(&mut shop);
+    let is_news = |it: &MoveMessage| matches!(it, MoveMessage::Flush(..));
+    shop.loses = Box::new(move |it| {
+        matches!(it, Packet::Peer { message: PeerMessage::Cell { message, .. }, .. }
+            if matches!(message, CellMessage::Move { messages, .. } if messages.iter().any(is_news)))
+    });
+    mark(&mut shop, &holds[..usize::from(has_marked)]);
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(1));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(19));
+    (shop, keys)
+}
+
+/// Bug 545.
+#[test]
+fn the_others_wait_for_a_deciding_cell_that_is_down_and_then_do_as_it_did() {
+    for (has_marked, left) in [(true, 0), (false, 3)] {
+        let (mut shop, keys) = lose_the_deciding_cell(has_marked);
+        assert_eq!(count_left(&mut shop, &keys[1..]), 2, "reads go on");
+        (0..3).for_each(|server| shop.start(server));
+        shop.run(seconds(10));
+        assert_eq!(count_left(&mut shop, &keys), left, "a write was left in part");
+        shop.commit(on_all("set", &keys, &["2"])).unwrap();
+    }
+}
+
+#[test]
+fn a_recovery_ends_that_wait_whether_it_salvages_the_cell_or_gives_it_up() {
+    for (has_marked, is_salvaged) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (mut shop, keys) = lose_the_deciding_cell(has_marked);
+        if is_salvaged {
+            shop.start(0);
+        }
+        try_recover(&mut shop, &[]).unwrap();
+        wait_until_mended(&mut shop);
+        shop.restart_router(Default::default());
+        shop.run(seconds(3));
+        if is_salvaged {
+            assert_whole(&mut shop, &keys);
+        }
+        shop.commit(on_all("set", &keys, &["2"])).unwrap();
+    }
+}
+
+/// What is left of bug 545: its removal takes its word away.
+#[test]
+#[should_panic(expected = "a write was left in part")]
+fn a_deciding_cell_may_be_drained_while_a_cell_that_holds_is_down() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    let holds = hold(&mut shop);
+    (6..9).for_each(|server| shop.kill(server));
+    mark(&mut shop, &holds[..2]);
+    _ = order(&mut shop, Order::DrainCell(CELLS[0]));
+    shop.run(seconds(60));
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    assert_eq!(count_left(&mut shop, &keys), 0, "a write was left in part");
 }
 
 #[test]
@@ -336,10 +395,10 @@ mod planted_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "they never gave up")]
-    fn a_cell_that_overlooks_the_mark_in_its_log_is_caught() {
-        planted::plant(Some(Bug::UndecidedBesideMark));
-        a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write();
+    #[should_panic(expected = "a write was left in part")]
+    fn a_cell_that_gives_up_unasked_is_caught() {
+        planted::plant(Some(Bug::GiveUpHoldUnasked));
+        the_others_wait_for_a_deciding_cell_that_is_down_and_then_do_as_it_did();
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! One peer connection to each cell, which searches for the leader and then stays with it.
 //!
 //! It finds leaders without adding to any query's fan-out, and carries the cell's feed, pages of
-//! hints, leases and revocations. While a cell is healthy, its feed serves as a heartbeat and the
+//! hints, and enrolments. While a cell is healthy, its feed serves as a heartbeat and the
 //! subscription sends nothing. A *miss* is an attempt that didn't find the leader.
 
 mod subscription;
@@ -215,8 +215,10 @@ impl Subscriptions {
             if elsewhere || subscription.misses % MISSES_PER_SEAT == 0 {
                 subscription.close(now, cluster);
             } else {
-                (subscription.phase, subscription.due) =
-                    (Phase::Following, now + subscription.pause());
+                // A former leader has yet to be asked who leads.
+                let has_just_led = subscription.subscribed && subscription.misses == 1;
+                let pause = if has_just_led { Duration::ZERO } else { subscription.pause() };
+                (subscription.phase, subscription.due) = (Phase::Following, now + pause);
             }
         });
     }
@@ -259,26 +261,6 @@ impl Subscriptions {
 
     fn silence_max(&self) -> Duration {
         if self.is_relayed { RELAYED_SILENCE_MAX } else { SILENCE_MAX }
-    }
-
-    /// Calls the leader at once, if that is known to be another server. Its writes wait for holders of copies.
-    pub fn go_to_leader(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
-        self.change(cell, |subscription| {
-            if subscription
-                .live_leader(now, cell, cluster)
-                .is_some_and(|leader| leader != subscription.server)
-            {
-                subscription.close(now, cluster);
-                subscription.due = now;
-            }
-        });
-    }
-
-    /// The same, unless it is searching already.
-    pub fn leave_former_leader(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
-        if self.subscriptions.get(usize::from(cell.0)).is_some_and(|it| it.subscribed) {
-            self.go_to_leader(now, cell, cluster);
-        }
     }
 
     /// Asks soon whether the cell's leader still leads.

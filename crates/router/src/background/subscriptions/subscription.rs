@@ -95,9 +95,12 @@ impl Subscription {
     }
 
     pub fn ask(&mut self, now: Time, timeout: Duration, cluster: &mut Cluster) {
-        self.send(cluster, Control::GetMap { known_version: cluster.map().version });
-        // A follower answers this by naming its leader, before it gives its status.
-        self.send(cluster, Control::GetClusterPrices);
+        // Every router asks a slow leader whether it still leads, so that question goes alone.
+        if self.phase != Phase::Leading {
+            self.send(cluster, Control::GetMap { known_version: cluster.map().version });
+            // A follower answers this by naming its leader, before it gives its status.
+            self.send(cluster, Control::GetClusterPrices);
+        }
         self.send(cluster, Control::GetStatus { id: RequestId(0) });
         (self.phase, self.due, self.asked_at) = (Phase::Asking, now + timeout, now);
         self.has_turn = false;

@@ -13,7 +13,7 @@
 //! With two cells there is no guard, since each must serve while the other is down. The cells are those of the router's
 //! own map, however old, and [`Map::could_fool_a_router`] must allow for every such count. `journal/the-guard.md` has the reasons.
 //!
-//! An operation may also [want](Guard::want) word from a cell that it names.
+//! An operation may also want word from a cell that it names.
 
 mod pings;
 mod wants;
@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, shrunk};
-use huddle_copies::Signal;
 use huddle_wire::recovery::{GUARD_SPAN, GUARDED_CELLS_MIN};
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, Map, RequestId, ServerId};
@@ -34,6 +33,7 @@ use crate::Ticket;
 use crate::fresh::contacts::{Answers, Contact, Contacts, Heard, Mark};
 use crate::fresh::enrolment::{Enrolment, reached_by_half};
 use crate::health::in_flight::SentRequest;
+use crate::signal::Signal;
 
 /// A process is busy if it takes so many marks during one operation. Guessed: they can share witnesses.
 const BUSY_MARKS_MIN: u64 = 8;
@@ -73,7 +73,6 @@ pub(crate) struct Guard {
 #[derive(Default)]
 struct Guarded {
     mark: Mark,
-    wants: Vec<(CellId, Mark)>,
     /// When it first had nothing else to wait for.
     idle_since: Option<Time>,
 }
@@ -159,8 +158,7 @@ impl Guard {
     }
 
     pub fn end(&mut self, ticket: Ticket) {
-        if let Some(Guarded { mark, wants, .. }) = self.by_ticket.remove(&ticket) {
-            let mark = wants.first().map_or(mark, |it| it.1.max(mark));
+        if let Some(Guarded { mark, .. }) = self.by_ticket.remove(&ticket) {
             self.is_busy = self.contacts.latest.get().count_since(mark) >= BUSY_MARKS_MIN;
         }
         self.insisting.retain(|&it| it != ticket);
@@ -221,7 +219,7 @@ impl Guard {
         now < self.down_until
     }
 
-    /// A read has been answered. Its news of fences must be known already.
+    /// A read has been answered.
     pub fn note_answer(&mut self, now: Time, sent: &SentRequest, word: &Word, is_lone: bool) {
         let Some(record) = self.cells.get(&sent.cell) else { return };
         let &SentRequest { stamp, sent_at, server, .. } = sent;

@@ -212,7 +212,7 @@ impl Pinging<'_> {
         let is_asked = |server| {
             Some(server) == siblings
                 || record.requests.iter().any(|it| it.0 == server && is_prompt(it.1))
-                || record.contact.has_heard(mark, |it| it.server == server)
+                || record.contact.find_word(mark, |it| it.server == server).is_some()
         };
         let Some(seats) = self.cluster.seats(cell) else { return };
         let seats = seats.map(|server| (server, is_asked(server)));

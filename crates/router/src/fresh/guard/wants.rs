@@ -1,12 +1,12 @@
-//! Word that an operation wants from a cell that it names: for a loan, or as the witness of an answer.
+//! Word that an operation wants from a cell that it names: the witness of an answer.
 
 use std::time::Duration;
 
-use huddle_base::Time;
+use huddle_base::{Time, UnixMillis};
 use huddle_wire::CellId;
 use huddle_wire::word::Word;
 
-use super::{Guard, Guarded, Idle, Record};
+use super::{Guard, Idle, Record};
 use crate::Ticket;
 use crate::fresh::contacts::Mark;
 use crate::health::cluster::Cluster;
@@ -27,27 +27,6 @@ impl Guard {
         self.cells.get(&cell).is_some_and(|it| it.answered >= mark)
     }
 
-    /// Sees to it that the cell is asked.
-    pub fn want(&mut self, ticket: Ticket, cell: CellId, mark: Mark) {
-        let Some(record) = self.cells.get_mut(&cell) else { return };
-        record.want(mark, || self.wanted.push(cell));
-        self.by_ticket.entry(ticket).or_default().wants.push((cell, mark));
-    }
-
-    /// The operation awaits no reply of its own. It is woken when a cell that it wants has answered.
-    pub fn await_wanted(&mut self, now: Time, ticket: Ticket) {
-        let Some(Guarded { wants, idle_since, .. }) = self.by_ticket.get_mut(&ticket) else {
-            return;
-        };
-        for &(cell, mark) in &*wants {
-            let Some(record) = self.cells.get_mut(&cell).filter(|it| it.answered < mark) else {
-                continue;
-            };
-            record.want(mark, || self.wanted.push(cell));
-            record.add_idle(Idle { ticket, mark, since: *idle_since.get_or_insert(now) });
-        }
-    }
-
     /// Has the operation woken when two of the cell's servers have answered from `mark` on.
     pub fn await_cell(&mut self, now: Time, ticket: Ticket, cell: CellId, mark: Mark) {
         let Some(record) = self.cells.get_mut(&cell) else { return };
@@ -56,9 +35,14 @@ impl Guard {
         record.add_idle(Idle { ticket, mark, since });
     }
 
-    /// Whether any of the cell's words from `mark` on will do.
-    pub fn has_witness(&self, cell: CellId, mark: Mark, will_do: impl Fn(&Word) -> bool) -> bool {
-        self.cells.get(&cell).is_some_and(|it| it.contact.has_heard(mark, |it| will_do(&it.word)))
+    /// The time of day in one of the cell's words from `mark` on that will do.
+    pub fn time_of_witness(
+        &self,
+        cell: CellId,
+        mark: Mark,
+        will_do: impl Fn(&Word) -> bool,
+    ) -> Option<UnixMillis> {
+        self.cells.get(&cell)?.contact.find_word(mark, |it| will_do(&it.word)).map(|it| it.time)
     }
 
     /// Whether a read should do without its server's check.

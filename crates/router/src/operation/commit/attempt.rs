@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, TimeSpan, UnixMillis, probe};
 use huddle_wire::commit::shares::{
     CommitId, CommitRequest, Manner, Prepared, SILENCE_MAX, Share, ShareId,
 };
 use huddle_wire::commit::{Committed, Times};
 use huddle_wire::policy::Summary;
-use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX, UNHEARD_LEAD_MILLIS};
 use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
@@ -30,6 +31,9 @@ use crate::shared::Shared;
 const BYTES_PER_SECOND: f64 = 16e6;
 /// A slow commit's cells hear from its router this often. Derived: two may be late.
 const REMINDER_INTERVAL: Duration = SILENCE_MAX.checked_div(3).unwrap();
+/// While clocks agree, no commit waits longer for an expiry. It keeps its rank for such a wait, since one behind all
+/// others never gets a busy key. Derived: the lead that it allows for, from a cell that is a tolerance ahead.
+const USUAL_WAIT_MILLIS_MAX: i64 = UNHEARD_LEAD_MILLIS + CLOCK_TOLERANCE_MILLIS;
 
 pub(super) enum Progress {
     Open,
@@ -320,7 +324,9 @@ impl Attempt {
                 let ready_at = heard_at + times.wait_for(time, clock.earliest).max(doubted);
                 self.is_far_ahead |= ready_at - now > CLOCK_WAIT_MAX;
                 let wait_millis = (ready_at - now).as_millis() as i64;
-                self.should_yield |= clock.doubt_millis().max(wait_millis) > CLOCK_TOLERANCE_MILLIS;
+                self.should_yield |= clock.doubt_millis() > CLOCK_TOLERANCE_MILLIS
+                    || wait_millis > USUAL_WAIT_MILLIS_MAX
+                    || planted::is_on(Bug::YieldForUsualWait);
                 share.call.repeat(ready_at);
                 (share.progress, share.is_repeated) = (Progress::Open, true);
             }

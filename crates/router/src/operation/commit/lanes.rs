@@ -46,6 +46,12 @@ impl Lanes {
         Rank { clock: self.clock, tie: router.0.wrapping_add(sibling) }
     }
 
+    /// A rank of its own for a query that began when this was the [clock](Self::clock).
+    pub fn rank_at(&mut self, clock: u64) -> Rank {
+        let next = self.next_rank();
+        Rank { clock, tie: next.tie ^ next.clock.rotate_left(32) }
+    }
+
     /// The highest clock of any rank that this router has heard of.
     pub fn clock(&self) -> u64 {
         self.clock

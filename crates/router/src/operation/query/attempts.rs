@@ -1,4 +1,4 @@
-//! How a query ends within six rounds. `lifetimes` says when it has.
+//! How a query ends within a few rounds. `lifetimes` says when it has.
 //!
 //! Answers that may not go with the others are asked for again as of the highest [stamp](huddle_wire::stamps), so two
 //! rounds usually do. A server that can't tell gives its latest answer instead, and the next round makes the others go
@@ -9,14 +9,16 @@
 //! time, the next has all cells reach it, and the last confirms that.
 //!
 //! If stamps are lacking, all queries meet that at once, and their locks would stop the writers of every hot key. So they
-//! make a fourth round, and then pause while leaders find another counter.
+//! make a fourth round, and then pause while leaders find another counter. So do those whose hot keys are moving.
 //!
-//! What is still in doubt after the sixth round has no answer.
+//! An older commit may pass those locks, so that nothing deadlocks. The query then makes that attempt again, with the same
+//! rank, and so with fewer commits ahead of it. Otherwise what is still in doubt after the sixth round has no answer.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::ServerId;
 use huddle_wire::commit::{Lock, Rank};
@@ -28,11 +30,13 @@ use crate::operation::key_search::Stage;
 use crate::operation::locking::Locking;
 use crate::shared::Shared;
 
-/// The round at which it takes its rank, those before which it may lock and pause, and the first that is never made.
-const RANKING_ROUND: Round = 1;
+/// The rounds before which it may lock and pause, and the first that is never made unless its locks were passed.
 const LOCKING_ROUND: Round = 3;
 const PAUSING_ROUND: Round = 4;
 const ROUNDS_MAX: Round = 6;
+/// What a query gets for each time that its locks were passed, and how often. Guessed: few commits are older than it by then.
+const LOCKED_ROUNDS: Round = ROUNDS_MAX - LOCKING_ROUND;
+const RELOCKS_MAX: u32 = 3;
 /// Derived: leaders give a counter up after 0.2 s, and then call the others.
 const PAUSE: Duration = Duration::from_millis(500);
 /// After this long, the keys that have answers are judged without the others, which takes a round. Derived: longer
@@ -43,10 +47,11 @@ const LOCK_SPAN: Duration = ROUND_PATIENCE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Attempts {
-    /// For its locks. It is taken two rounds before them, so that few commits which are older are still under way.
-    rank: Option<Rank>,
     /// What the last attempt has waited for, and its first round.
     last: Option<(Preparation, Round)>,
+    /// When that round began, and how often it has begun again.
+    last_began_at: Time,
+    relocks: u32,
 }
 
 enum Preparation {
@@ -60,7 +65,14 @@ enum Preparation {
 impl Attempts {
     /// The rank of its locks, if it has asked for any.
     pub fn lock(&self) -> Option<Rank> {
-        self.rank.filter(|_| matches!(self.last, Some((Preparation::Locks(..), _))))
+        match &self.last {
+            Some((Preparation::Locks(locking, _), _)) => Some(locking.rank),
+            _ => None,
+        }
+    }
+
+    fn is_beyond_last(&self, round: Round) -> bool {
+        round >= ROUNDS_MAX + self.relocks * LOCKED_ROUNDS
     }
 }
 
@@ -70,6 +82,9 @@ impl Query {
         let round = self.rounds.latest() + 1;
         if self.attempts.last.is_none() && [LOCKING_ROUND, PAUSING_ROUND].contains(&round) {
             self.attempts.last = self.choose_preparation(now, round, shared).map(|it| (it, round));
+        }
+        if self.attempts.is_beyond_last(round) {
+            self.lock_again_if_passed(now, round, shared);
         }
         match self.attempts.last.as_mut().filter(|it| it.1 == round) {
             None => false,
@@ -85,6 +100,25 @@ impl Query {
         }
     }
 
+    /// Locks that have run out weren't passed. The cluster is then too slow, and gets no more work.
+    fn lock_again_if_passed(&mut self, now: Time, round: Round, shared: &mut Shared) {
+        if self.attempts.lock().is_none()
+            || self.attempts.relocks == RELOCKS_MAX
+            || now - self.attempts.last_began_at >= LOCK_SPAN
+            || self.rounds.outrun().is_empty()
+            || planted::is_on(Bug::GiveUpWhenPassed)
+        {
+            return;
+        }
+        probe::hit("router: a query's locks were passed");
+        self.unlock(now, shared);
+        self.attempts.relocks += 1;
+        if let Some((Preparation::Locks(locking, _), first)) = &mut self.attempts.last {
+            locking.begin_again(now);
+            *first = round;
+        }
+    }
+
     fn choose_preparation(
         &self,
         now: Time,
@@ -92,7 +126,7 @@ impl Query {
         shared: &mut Shared,
     ) -> Option<Preparation> {
         let outrun = Some(self.rounds.outrun()).filter(|it| !it.is_empty())?;
-        if self.rounds.lacks_stamps(&outrun) {
+        if self.rounds.lacks_stamps(&outrun) || self.are_mostly_hot(&outrun) {
             probe::hit("router: a query lacked stamps");
             let until = now + PAUSE.min((self.search.deadline - now) / 2);
             return (round == PAUSING_ROUND).then_some(Preparation::Pause { until });
@@ -100,7 +134,9 @@ impl Query {
         probe::hit("router: a query locked its keys");
         shared.counters.queries_held += 1;
         let keys = self.standing().map(|at| Bytes::copy_from_slice(&self.keys[at])).collect();
-        let lock = Lock { keys, rank: self.attempts.rank, hold: LOCK_SPAN, is_bare: true };
+        // Its reads have already waited for most of the commits that are older than that.
+        let rank = Some(shared.lanes.rank_at(self.repeating.rank_clock));
+        let lock = Lock { keys, rank, hold: LOCK_SPAN, is_bare: true };
         let locking = Locking::for_query(now, self.search.ticket, lock, shared);
         Some(Preparation::Locks(locking.into(), BTreeSet::new()))
     }
@@ -125,21 +161,18 @@ impl Query {
         shared: &mut Shared,
     ) {
         let round = self.rounds.latest() + 1;
-        if round >= ROUNDS_MAX {
+        if self.attempts.is_beyond_last(round) {
             probe::hit("router: a query had had all its rounds");
             return outrun.into_iter().for_each(|position| self.give_up(position));
-        }
-        if round == RANKING_ROUND {
-            self.attempts.rank = Some(shared.lanes.next_rank());
         }
         // After a wait, its answers are too old to build on.
         let begins_anew = self.attempts.last.as_ref().is_some_and(|it| it.1 == round);
         if begins_anew {
-            outrun = self.standing().collect();
+            (outrun, self.attempts.last_began_at) = (self.standing().collect(), now);
         }
         self.rounds.choose_target(&outrun, !begins_anew);
         // One that is to find the latest cell's time needs no cell to have reached an earlier.
-        let finds_time = begins_anew && round == LOCKING_ROUND;
+        let finds_time = begins_anew && round != PAUSING_ROUND;
         let waiting = outrun.iter().filter(|_| !finds_time);
         let waits = Vec::from_iter(waiting.map(|&at| self.rounds.clock_wait(at)));
         self.begin_round(now, &outrun, shared);

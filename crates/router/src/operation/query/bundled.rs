@@ -2,24 +2,73 @@
 //!
 //! `planning` chooses them. A key that a holder lacks goes on, and so does every key if the holder fails or is late.
 //!
-//! A holder answers for its own cell's keys as any replica does. Its peer has vouched for its copies (`loans`).
+//! A holder answers for its own cell's keys as any replica does. Its peer has vouched for its copies.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::RequestId;
+use huddle_copies::Grantor;
+use huddle_wire::ask::Told;
 use huddle_wire::bundles::{self, Borrow};
 use huddle_wire::data::{Answer, Read, RequestBody};
-use huddle_wire::stamps::ReplyStamps;
+use huddle_wire::snapshot::{Age, Origin};
+use huddle_wire::stamps::{Past, ReplyStamps, Stamp};
+use huddle_wire::{CellId, RequestId};
 
-use super::loans::{Lent, Loan, Value, Vouched};
 use super::planning::Visit;
 use super::rounds::Round;
 use super::{Query, asks_of};
+use crate::Found;
 use crate::fresh::enrolment::Lender;
 use crate::health::holders::Fitness;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{Reason, Stage};
 use crate::operation::search::SubRequest;
 use crate::shared::Shared;
+
+/// The copies in one reply, until the reply's part has begun.
+pub(super) struct Loan {
+    /// As in [`bundles::Lent`].
+    time: UnixMillis,
+    expires_at: UnixMillis,
+    copies: Vec<Lent>,
+}
+
+struct Lent {
+    position: usize,
+    value: Value,
+    origin: Origin,
+    /// As in [`Rounds::take_copy`](super::rounds::Rounds::take_copy).
+    instant: Option<u32>,
+    /// The latest version's, if it has one, and whether the value is an earlier one.
+    stamps: Option<Box<(Option<Stamp>, Option<Past>)>>,
+}
+
+/// What a copy has answered.
+struct Value {
+    found: Found,
+    /// One for each ask. None if the query has them already.
+    told: Vec<Told>,
+    /// The memory that the query needs for it.
+    bytes: usize,
+}
+
+impl Value {
+    /// None unless a copy can give that answer to so many asks. A framed one lies in `block`.
+    #[inline]
+    fn of(answer: Answer, asks: usize, owner: CellId, block: u32) -> Option<Self> {
+        let (found, told) = match answer {
+            Answer::Framed { span } if asks == 0 => (Found::Framed { block, span }, Vec::new()),
+            Answer::Value { value } if asks == 0 => (Found::Value(value), Vec::new()),
+            Answer::NotAString if asks == 0 => (Found::NotAString, Vec::new()),
+            Answer::Told { exists: true, told } if asks > 0 && told.len() == asks => {
+                (Found::Present(owner), told)
+            }
+            _ => return None,
+        };
+        let bytes = found.value_bytes() + told.iter().map(Told::size_bytes).sum::<usize>();
+        Some(Self { found, told, bytes })
+    }
+}
 
 impl Query {
     pub(super) fn ask_holder(&mut self, now: Time, (seat, positions): Visit, shared: &mut Shared) {
@@ -29,6 +78,7 @@ impl Query {
             Some((server, fitness)) => (server, fitness == Fitness::OnTrial),
         };
         let cell = seat.cell();
+        self.leave_own_hot_keys(cell, &positions);
         if is_trial {
             probe::hit("router: a slow holder had a trial");
             shared.holders.begin_trial(now, server);
@@ -47,7 +97,11 @@ impl Query {
             .filter(|_| self.rounds.latest() == 0 && !is_trial && !self.is_medley);
         self.summarized_to.extend(summary.is_some().then_some(cell));
         let purpose = Purpose::Read { carries_summary: summary.is_some(), borrows: true };
-        let borrow = Some(Box::new(Borrow { heard: self.rounds.heard_before(&positions).into() }));
+        let borrow = Some(Box::new(Borrow {
+            heard: self.rounds.heard_before(&positions).into(),
+            hot: self.hot_among(&positions),
+            looked: None,
+        }));
         let read = Read { summary, borrow, ..self.read_of(&positions) };
         let unawaited = if is_trial { positions.clone() } else { Vec::new() };
         let part = SubRequest { cell, server, positions };
@@ -73,21 +127,22 @@ impl Query {
     pub(super) fn take_lent(
         &mut self,
         (id, sent, asked): (RequestId, &SentRequest, Round),
-        (lent, time, answers): (Option<Box<bundles::Lent>>, UnixMillis, &mut [Answer]),
+        (lent, answers): (Option<Box<bundles::Lent>>, &mut [Answer]),
         stamps: Option<&ReplyStamps>,
         shared: &mut Shared,
     ) -> Option<Loan> {
         shared.counters.bundle_visits += 1;
+        self.forget_unfit_keys(&sent.positions, answers, shared);
         let revoked =
             sent.positions.iter().zip(&*answers).filter(|it| matches!(it.1, Answer::AskLeader));
         for (&position, _) in revoked {
             let key_search = &mut self.search.per_key[position as usize];
             key_search.is_being_written |= key_search.stage == Stage::AtHolder;
         }
-        let bundles::Lent { session, together, expires_at, copies } = *lent?;
-        let (mut loan, mut positions) = (Loan::new(session), Vec::with_capacity(copies.len()));
-        loan.vouched = Some(Vouched { time, instant: self.rounds.instant_of_copies(together) });
-        loan.reserve(copies.len());
+        let bundles::Lent { together, apart, time, expires_at, copies, .. } = *lent?;
+        let (instant, count) = (self.rounds.instant_of_copies(together), copies.len());
+        let mut loan = Loan { time, expires_at, copies: Vec::with_capacity(count) };
+        let mut positions = Vec::with_capacity(count);
         for (at, origin) in copies {
             let Some(answer) = answers.get_mut(usize::from(at)) else { continue };
             let position = sent.positions[usize::from(at)] as usize;
@@ -108,18 +163,63 @@ impl Query {
                 key_search.stage = Stage::AtHolder;
             }
             if key_search.stage != Stage::Done && self.rounds.wants(position, asked) {
-                if !self.rounds.has_heard(origin.changed()) {
+                let is_news = !self.rounds.has_heard(origin.changed());
+                if is_news {
                     shared.common.progress.note(origin.changed());
                 }
                 positions.push(position as u32);
-                let stamps = stamps.map(|it| (it.of_copy(at), it.past_at(at)));
+                // A version that is older than the query needs no stamp.
+                let of_copy = |it: &ReplyStamps| is_news.then(|| it.of_copy(at)).flatten();
+                let stamps = stamps.map(|it| (of_copy(it), it.past_at(at)));
                 let stamps = stamps.filter(|it| *it != (None, None)).map(Box::new);
-                loan.add(key_search, Lent { position, value, origin, expires_at, stamps });
+                // After a slow holder, the owner may have been asked as well.
+                if !matches!(key_search.stage, Stage::Sent(_)) {
+                    key_search.direct_to(origin.cell, Reason::Copy);
+                }
+                let instant = instant.filter(|_| apart.binary_search(&at).is_err());
+                loan.copies.push(Lent { position, value, origin, instant, stamps });
             }
         }
         shared.counters.bundle_hits += positions.len() as u64;
         self.plan.lenders.extend(shared.cluster.seat_of(sent.server).map(|it| (it, positions)));
         Some(loan)
+    }
+
+    /// Takes the values, unless one may have expired. Its keys then go to their owners.
+    pub(super) fn settle(&mut self, loan: Loan, round: Round, shared: &mut Shared) {
+        let Loan { time, expires_at, copies } = loan;
+        // Its leader would have revoked it a second before its expiry, unless that was frozen too.
+        let is_alive = Grantor::may_copy(0, expires_at, time);
+        for Lent { position, value, origin, instant, stamps } in copies {
+            let key_search = &mut self.search.per_key[position];
+            if key_search.stage == Stage::Done {
+                continue;
+            }
+            if !is_alive {
+                probe::hit("router: a copy may have expired");
+                if key_search.reason == Reason::Copy && key_search.stage == Stage::NOW {
+                    key_search.direct_to(origin.cell, Reason::Hint);
+                }
+                continue;
+            }
+            self.rounds.note_vouching(time);
+            (key_search.stage, key_search.reason, key_search.cell) =
+                (Stage::Done, Reason::Copy, origin.cell);
+            let age =
+                if planted::is_on(Bug::MixBundledCopies) { Age::default() } else { origin.age };
+            let ((stamp, past), former) =
+                (stamps.map_or((None, None), |it| *it), self.rounds.known(position));
+            let origin = Origin { age, ..origin };
+            self.rounds.take_copy(position, round, (origin, stamp), (expires_at, instant));
+            past.into_iter()
+                .for_each(|it| self.rounds.take_past(position, former, (origin.cell, it)));
+            self.unanswered -= 1;
+            if let Some(asks) = self.asks.as_mut().filter(|_| !value.told.is_empty()) {
+                asks.keep(position, value.told);
+            }
+            self.keep(position, value.bytes, value.found, shared);
+        }
+        self.check_size(shared);
     }
 
     /// The holder has answered. If it lacked a copy that it was said to have, that sign may be out of date.

@@ -1,8 +1,7 @@
 //! What a query costs beyond its fan-out: its requests, and the servers that it waits for.
 //!
 //! `docs/concepts.md` defines both. Whatever goes through `Search::send` is counted by itself. Code that sends
-//! anything else for a query calls [`Cost::add_requests`]. Code that makes a query wait for a cell to which it sends
-//! no keys calls [`Cost::await_cell`].
+//! anything else for a query calls [`Cost::add_requests`].
 
 use huddle_wire::{CellId, ServerId};
 use smallvec::SmallVec;
@@ -16,8 +15,6 @@ const SERVERS_PER_WORD: usize = 2;
 pub(crate) struct Cost {
     /// Those that its search doesn't list.
     other_requests: u32,
-    /// The cells whose word it needs, whether or not they get keys. Sorted.
-    named_cells: SmallVec<[CellId; 16]>,
     /// It needs the word of so many cells in all, and any will do.
     cells_min: usize,
 }
@@ -25,12 +22,6 @@ pub(crate) struct Cost {
 impl Cost {
     pub fn add_requests(&mut self, count: u32) {
         self.other_requests += count;
-    }
-
-    pub fn await_cell(&mut self, cell: CellId) {
-        if let Err(place) = self.named_cells.binary_search(&cell) {
-            self.named_cells.insert(place, cell);
-        }
     }
 
     pub fn await_any_cells(&mut self, count: usize) {
@@ -56,8 +47,7 @@ impl Cost {
         let by_cell = visited.chunk_by(CellId::eq);
         let in_visited_cells: usize =
             by_cell.clone().map(|it| it.len().max(SERVERS_PER_WORD)).sum();
-        let only_named = self.named_cells.iter().filter(|it| visited.binary_search(it).is_err());
-        let other_cells = only_named.count().max(self.cells_min.saturating_sub(by_cell.count()));
+        let other_cells = self.cells_min.saturating_sub(by_cell.count());
         in_visited_cells + other_cells * SERVERS_PER_WORD
     }
 }
@@ -66,25 +56,23 @@ impl Cost {
 mod tests {
     use super::*;
 
-    fn servers(visited: &[u16], named: &[u16], cells_min: usize) -> usize {
+    fn servers(visited: &[u16], cells_min: usize) -> usize {
         let mut cost = Cost::default();
-        named.iter().for_each(|&cell| cost.await_cell(CellId(cell)));
         cost.await_any_cells(cells_min);
         cost.servers_of(&mut Vec::from_iter(visited.iter().copied().map(CellId)))
     }
 
     #[test]
     fn a_cell_is_two_servers_unless_all_three_were_visited() {
-        assert_eq!(servers(&[], &[], 0), 0);
-        assert_eq!(servers(&[4], &[], 0), 2);
-        assert_eq!(servers(&[4, 7, 4], &[], 0), 4);
-        assert_eq!(servers(&[4, 7, 4, 4], &[], 0), 5);
+        assert_eq!(servers(&[], 0), 0);
+        assert_eq!(servers(&[4], 0), 2);
+        assert_eq!(servers(&[4, 7, 4], 0), 4);
+        assert_eq!(servers(&[4, 7, 4, 4], 0), 5);
     }
 
     #[test]
-    fn a_cell_counts_once_however_many_reasons_there_are_to_wait_for_it() {
-        assert_eq!(servers(&[4], &[2, 4, 2], 0), 4);
-        assert_eq!(servers(&[4], &[2], 4), 8);
-        assert_eq!(servers(&[4], &[0, 1, 2, 3], 4), 10);
+    fn a_visited_cell_counts_toward_those_that_the_guard_needs() {
+        assert_eq!(servers(&[4], 4), 8);
+        assert_eq!(servers(&[4, 7, 4], 1), 4);
     }
 }

@@ -4,15 +4,14 @@
 //! be dropped silently. The answers that it ends with go together (`lifetimes`, `rounds`), for which it
 //! may ask again (`repeating`, `attempts`). A cell is sent the query's summary at most once for each key.
 //!
-//! The router's own copies answer first (`copied`), and then holders of bundles may (`bundled`), both by `loans`. The rest is
+//! Holders of bundles may answer first (`bundled`). The rest is
 //! asked of cells, in `sending` and `receiving`.
 
 mod attempts;
 mod bundled;
-mod copied;
 mod cost;
+mod hot;
 mod lifetimes;
-mod loans;
 mod planning;
 mod ranking;
 mod receiving;
@@ -31,7 +30,6 @@ use huddle_wire::{CellId, KeyHash, ServerId};
 
 use self::attempts::Attempts;
 use self::cost::Cost;
-use self::loans::OpenLoan;
 use self::planning::Plan;
 use self::repeating::Repeating;
 use self::rounds::Rounds;
@@ -68,15 +66,11 @@ pub(crate) struct Query {
     /// Those of them that are no longer searched for.
     given_up: usize,
     has_given_way: bool,
-    /// The positions of those that wait for their copy to be refilled.
-    awaiting_refills: Vec<u32>,
-    loans: Vec<OpenLoan>,
-    /// The start of its latest round, or a later moment. None until a copy needs it.
+    /// The start of its latest round, or a later moment. None until a witness needs it.
     mark: Option<Mark>,
     rounds: Rounds,
     repeating: Repeating,
     attempts: Attempts,
-    has_awaited_refill: bool,
     pub ranking: Ranking,
     hashed_fanout: u32,
     /// The memory of its values.
@@ -128,13 +122,10 @@ impl Query {
             unanswered: 0,
             given_up: 0,
             has_given_way: false,
-            awaiting_refills: Vec::new(),
-            loans: Vec::new(),
             mark: None,
             rounds,
             repeating: Repeating::new(now, shared.lanes.clock()),
             attempts: Attempts::default(),
-            has_awaited_refill: false,
             ranking: Ranking::default(),
             hashed_fanout,
             value_bytes: 0,
@@ -150,7 +141,6 @@ impl Query {
             slow,
         };
         query.cost.await_any_cells(shared.guard.cells_needed(now));
-        query.read_copies(now, shared);
         let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
         query.consult_signs(shared);
@@ -159,6 +149,10 @@ impl Query {
 
     pub fn len(&self) -> usize {
         self.keys.len()
+    }
+
+    pub fn round_mark(&mut self, shared: &Shared) -> Mark {
+        *self.mark.get_or_insert_with(|| shared.guard.mark_of(self.search.ticket))
     }
 
     pub fn hash_at(&self, position: u32) -> KeyHash {
@@ -176,9 +170,9 @@ impl Query {
         self.search.deadline = Search::deadline_after(arrived_at, shared);
     }
 
-    /// None if it failed, needed no server, or waited for a copy: it then says nothing of the load.
+    /// None if it failed, or needed no server: it then says nothing of the load.
     pub fn sample(&self) -> Option<Sample> {
-        let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
+        let shows_load = self.unanswered == 0;
         let (latency, waited) = self.fastest.filter(|_| shows_load)?;
         Some(Sample { latency, waited, mean_value_bytes: self.value_bytes / self.keys.len() })
     }

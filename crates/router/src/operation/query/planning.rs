@@ -14,6 +14,7 @@ use huddle_wire::signs::SignKind;
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::Rng;
 
+use super::hot::HotPart;
 use super::{Query, needs_leader, ranking};
 use crate::health::cluster::Cluster;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
@@ -37,6 +38,7 @@ pub(super) struct Plan {
     pub signs: Vec<SignAt>,
     /// Those of gathered sets, each after its position.
     owned_signs: Vec<(u32, SeatId)>,
+    pub hot: HotPart,
     pub unsent: Vec<Visit>,
     /// That of the latest step, if there has been any holder.
     pub summary: Option<Summary>,
@@ -92,11 +94,12 @@ impl Query {
             && self.keys.len() <= REQUEST_KEYS_MAX
             && shared.options.reads == Reads::AnyReplica
             && shared.options.sign_bytes_max > 0;
-        let Plan { route, lacks_hints, signs, owned_signs, .. } = &mut self.plan;
+        let Plan { route, lacks_hints, signs, owned_signs, hot, .. } = &mut self.plan;
         *route = may_borrow.then(|| Route::new(shared.cluster.random.random()));
         *lacks_hints = shared.common.hints_are_lacking.load(Relaxed);
         let (table, hashes) =
             (shared.common.signs.read(), self.search.per_key.iter().map(|it| it.hash));
+        hot.may_look = may_borrow;
         if may_borrow || *lacks_hints {
             table.find_sets(hashes, |item, seat, kind| match kind {
                 SignKind::Owned => owned_signs.extend(lacks_hints.then_some((item, seat))),
@@ -132,15 +135,21 @@ impl Query {
                 self.ask_holder(now, visit, shared);
             }
             let is_probing = || self.search.per_key.iter().any(|it| it.stage == Stage::AtHolder);
-            if self.plan.is_complete || is_probing() {
+            if self.plan.is_complete {
+                if !self.plan.unsent.is_empty() || !self.draw_for_hot_keys(now, shared) {
+                    return;
+                }
+            } else if is_probing() {
                 return;
+            } else {
+                self.plan_step(now, shared);
             }
-            self.plan_step(now, shared);
         }
     }
 
     pub(super) fn plan_step(&mut self, now: Time, shared: &mut Shared) {
-        if !self.choose_holders(now, Step::Probe, shared) {
+        if !self.probe_for_hot_group(now, shared) && !self.choose_holders(now, Step::Probe, shared)
+        {
             self.plan.is_complete = true;
             if self.plan.route.is_some() {
                 self.consult_signs_of_items(shared);
@@ -154,7 +163,9 @@ impl Query {
                 shared.counters.queries_sampled +=
                     self.sampling.as_ref().map_or(0, |it| u64::from(it.samples));
             }
-            self.choose_holders(now, Step::Cover, shared);
+            self.cover_with_hot_keys(now, shared, |query, shared| {
+                query.choose_holders(now, Step::Cover, shared)
+            });
         }
     }
 
@@ -182,7 +193,7 @@ impl Query {
                 Step::Probe => {
                     let queue = |seat: SeatId| {
                         let id = cluster.seats(seat.cell()).map(|seats| seats[seat.seat()]);
-                        id.map_or(0, |id| cluster.server(id).reads_awaited.into())
+                        id.map_or(0, |id| cluster.likely_queue(now, id).into())
                     };
                     Vec::from_iter(planner.probe(&mut route, &keys, signs, queue).map(everything))
                 }

@@ -105,8 +105,9 @@ impl Query {
     ) -> bool {
         let owners = sent.positions.iter().map(|&at| self.search.per_key[at as usize].cell);
         cluster.known(sent.server).is_some_and(|it| holders.may_be_busy(now, sent.server, it))
-            && (cluster.is_in_crowd()
-                && cluster.known(sent.server).is_some_and(|it| !it.is_silent())
+            && (self.is_patient_with_looks(&sent.positions)
+                || cluster.is_in_crowd()
+                    && cluster.known(sent.server).is_some_and(|it| !it.is_silent())
                 || !has_room_for_detour(now, owners, self.ranking, cluster))
     }
 

@@ -1,4 +1,4 @@
-//! What becomes of a query's requests: answers, redirects, advice on copies, and failures.
+//! What becomes of a query's requests: answers, redirects and failures.
 //!
 //! Replies may come in any order, and a key may be in several. The first answer of its latest
 //! round counts.
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::RequestId;
 use huddle_wire::ask::Told;
-use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
+use huddle_wire::data::{Answer, Reply, ReplyBody};
 use huddle_wire::item::unshare;
 use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, Entry, Origin};
 use huddle_wire::stamps::ReplyStamps;
@@ -18,7 +18,7 @@ use crate::fresh::enrolment::Lender;
 use crate::health::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::asks::Asks;
-use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::operation::key_search::{Reason, Stage};
 use crate::shared::Shared;
 use crate::{Found, Want};
 
@@ -42,7 +42,7 @@ impl Query {
         shared.counters.read_bytes_from_other_domains +=
             bytes * u64::from(shared.cluster.server(sent.server).is_remote);
         let round = self.rounds.round_of(reply.id);
-        let ReplyBody::Read { mut answers, framed, news, dates, mut lent, stamps, .. } = reply.body
+        let ReplyBody::Read { mut answers, framed, dates, mut lent, stamps, .. } = reply.body
         else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
@@ -58,18 +58,17 @@ impl Query {
                 }
                 let loan = borrows.then(|| {
                     let (request, stamps) = ((reply.id, &sent, round), stamps.as_deref());
-                    self.take_lent(request, (lent, news.wall_time, &mut answers), stamps, shared)
+                    self.take_lent(request, (lent, &mut answers), stamps, shared)
                 });
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
-                self.take_advice(&sent, &answers, shared);
                 shared.lanes.hear_clock(dates.rank_clock);
                 self.repeating.note_answerer(sent.cell, sent.server);
                 self.rounds.begin_reply(round, origin, applied, dates, stamps.as_deref());
                 self.take_answers(now, (&sent, round), answers, stamps.as_deref(), shared);
                 if let Some(loan) = loan {
                     self.note_lacks(&sent, shared);
-                    loan.into_iter().for_each(|it| self.borrow(now, it, round, shared));
+                    loan.into_iter().for_each(|it| self.settle(it, round, shared));
                 }
             }
             _ => {
@@ -86,31 +85,6 @@ impl Query {
         let tells_time = |at| needs_leader(&self.asks, at);
         witnessed.since(own.plus(2 * CLOCK_TOLERANCE_MILLIS)) <= now - self.search.began_at
             || !(0..self.keys.len()).any(tells_time)
-    }
-
-    /// Takes the advice that came with some answers.
-    fn take_advice(&self, sent: &SentRequest, answers: &[Answer], shared: &mut Shared) {
-        let mut copies = None;
-        for (&position, answer) in sent.positions.iter().zip(answers) {
-            let (Answer::Value { copy: CopyOffer::Advised, .. }
-            | Answer::Framed { copy: CopyOffer::Advised, .. }
-            | Answer::Told { copy: CopyOffer::Advised, .. }) = answer
-            else {
-                continue;
-            };
-            let position = position as usize;
-            let KeySearch { hash, stage, .. } = self.search.per_key[position];
-            if self.want != Want::Values
-                || stage == Stage::Done
-                || needs_leader(&self.asks, position)
-            {
-                continue;
-            }
-            // Advice that is left out is soon given again.
-            if let Some(copies) = copies.get_or_insert_with(|| shared.common.copies_if_free()) {
-                copies.advised(sent.cell, hash);
-            }
-        }
     }
 
     fn take_answers(
@@ -218,9 +192,8 @@ impl Query {
         self.blocks.len().saturating_sub(1) as u32
     }
 
-    /// A loan needs its block until it is settled, which takes a moment at most.
     pub fn unshare(&mut self, now: Time) {
-        if self.search.should_unshare(now) && self.loans.is_empty() {
+        if self.search.should_unshare(now) {
             self.unframe(unshare);
             self.asks.iter_mut().for_each(Asks::unshare);
         }

@@ -1,14 +1,12 @@
-//! The requests of a query: which replica each goes to, and whether it asks for copies and carries
+//! The requests of a query: which replica each goes to, and whether it carries
 //! the query's summary. `receiving` takes the replies.
 
 use huddle_base::{Time, probe};
-use huddle_copies::Copies;
 use huddle_wire::ask::Ask;
 use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::{Bundling, Summary};
 use huddle_wire::{CellId, Placement};
-use rand::Rng;
 
 use crate::health::in_flight::Purpose;
 use crate::health::outages::Service;
@@ -25,15 +23,11 @@ use super::{Query, asks_of};
 /// take their share of the load from narrow queries. Measured: `journal/loud-copies.md`.
 /// But a busy process gains more by keeping to one replica of each cell.
 const WIDE_CELLS_MIN: usize = 4;
-/// One in this many may use leaders all the same, since only they advise what to copy. Guessed.
-const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.unshare(now);
-        self.read_refilled_copies(now, shared);
-        self.settle_loans(now, shared);
         self.review_answers(now, shared);
         self.follow_signs(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
@@ -49,8 +43,7 @@ impl Query {
         let mut ready = self.search.ready(now, shared);
         self.sampling.iter_mut().for_each(|it| it.add_guesses(&self.search.per_key, &mut ready));
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
-        let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN
-            && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
+        let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN;
         for keys in by_cell {
             for keys in keys.chunks(REQUEST_KEYS_MAX) {
                 self.ask(now, keys, is_wide, &mut summary, shared);
@@ -69,26 +62,8 @@ impl Query {
     ) {
         let cell = keys[0].0;
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
-        let may_fill =
-            self.want == Want::Values && shared.options.copies > 0 && self.rounds.latest() == 0;
-        // No read goes to a slow leader for advice. But fills do: reads may be what makes it slow.
-        let may_seek_advice = may_fill
-            && slow.is_none()
-            && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
-        // An item that is worth a copy will soon be read again, so it can be asked for then.
-        let mut copies = may_fill.then(|| shared.common.copies_if_free()).flatten();
-        // Reads would hold up the copies that are to replace them.
-        let spares_leader =
-            is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
-        if let Some(copies) = &mut copies {
-            self.ask_for_copies(now, cell, &positions, copies);
-        }
-        drop(copies);
-        let needs_leader = self.attempts.lock().is_some()
-            || self.has_key_for_leader(&positions)
-            || may_seek_advice
-                && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
+        let needs_leader = self.attempts.lock().is_some() || self.has_key_for_leader(&positions);
         let summary = if self.should_send_summary(cell, &positions, slow.is_some(), shared) {
             summary.get_or_insert_with(|| self.summarize(shared)).clone()
         } else {
@@ -103,7 +78,7 @@ impl Query {
             Reads::AnyReplica if !needs_leader && is_wide && shared.guard.is_busy() => {
                 Need::Favourite
             }
-            Reads::AnyReplica if !needs_leader && spares_leader => Need::Follower,
+            Reads::AnyReplica if !needs_leader && is_wide => Need::Follower,
             Reads::AnyReplica if !needs_leader => Need::Any,
             Reads::AnyReplica | Reads::Leader => Need::Leader,
         };
@@ -194,19 +169,6 @@ impl Query {
         let to_slow = SubRequest { positions: part.positions.clone(), ..*part };
         self.send_read(now, to_slow, Read { summary: None, ..read.clone() }, shared);
         part.server = other;
-    }
-
-    /// Has the copies that the router wants fetched in the background.
-    fn ask_for_copies(&self, now: Time, cell: CellId, positions: &[u32], copies: &mut Copies) {
-        for position in positions.iter().map(|&position| position as usize) {
-            let key_search = &self.search.per_key[position];
-            if key_search.reason != Reason::Guess
-                && !super::needs_leader(&self.asks, position)
-                && copies.wants(now, cell, key_search.hash)
-            {
-                copies.fill(now, cell, key_search.hash, &self.keys[position]);
-            }
-        }
     }
 
     /// Whether a follower has sent one of the keys to the leader or would.

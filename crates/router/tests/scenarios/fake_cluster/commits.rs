@@ -72,7 +72,7 @@ impl FakeCluster {
         for (key, stored) in changes {
             let value = stored.map(|stored| Bytes::copy_from_slice(Stored::parse(&stored).payload));
             match value {
-                Some(value) => self.items.insert(key, Item { value, cell, offer: CopyOffer::None }),
+                Some(value) => self.items.insert(key, Item { value, cell }),
                 None => self.items.remove(&key),
             };
         }

@@ -11,6 +11,7 @@ pub struct Holder {
     pub copies: BTreeMap<Bytes, (Bytes, Age)>,
     pub session: Session,
     pub expires_at: Option<UnixMillis>,
+    pub time: UnixMillis,
     pub together: Together,
     /// All that it has announced.
     signs: Vec<Sign>,
@@ -91,7 +92,7 @@ impl FakeCluster {
             if cell != cell_of(server) {
                 answers[at] = match read.borrow.as_ref()?.has(Origin { cell, age }) {
                     true => Answer::Unchanged,
-                    false => Answer::Value { value, copy: CopyOffer::None },
+                    false => Answer::Value { value },
                 };
                 copies.push((at as u16, Origin { cell, age }));
             }
@@ -99,6 +100,16 @@ impl FakeCluster {
         let (session, expires_at) =
             (holder.session, holder.expires_at.unwrap_or(UnixMillis::NEVER));
         let together = holder.together;
-        (!copies.is_empty()).then(|| Box::new(Lent { session, together, expires_at, copies }))
+        (!copies.is_empty()).then(|| {
+            Box::new(Lent {
+                session,
+                witnesses: None,
+                together,
+                apart: Vec::new(),
+                time: holder.time,
+                expires_at,
+                copies,
+            })
+        })
     }
 }

@@ -45,7 +45,6 @@ fn cell_of(server: ServerId) -> CellId {
 pub struct Item {
     pub value: Bytes,
     pub cell: CellId,
-    pub offer: CopyOffer,
 }
 
 pub struct FakeCluster {
@@ -82,14 +81,6 @@ pub struct FakeCluster {
     pub loads: BTreeMap<ServerId, u32>,
     /// How long a connection takes to open.
     pub handshake: Duration,
-    /// The place of every grant. With none, requests for copies are refused.
-    pub granting: Option<Place>,
-    /// When the copies that it grants expire.
-    pub expires_at: UnixMillis,
-    /// What each cell's replies say of fences.
-    pub news: BTreeMap<CellId, FenceNews>,
-    /// Whether a request for copies is answered at all.
-    pub answers_refills: bool,
     /// Cells that have heard of no recovery. They answer every router, and give it no map.
     pub given_up: BTreeSet<CellId>,
     /// Whether leaders enrol the router. Otherwise it needs its guard.
@@ -136,7 +127,7 @@ impl FakeCluster {
             founding_slots: None,
         };
         let map = Map {
-            format_version: huddle_wire::version::WIRE_VERSION,
+            formats: huddle_wire::version::Formats::at(huddle_wire::version::WIRE_VERSION),
             version: 1,
             servers: (0..u32::from(cells) * 3).map(server_entry).collect(),
             cells: (0..cells).map(entry).collect(),
@@ -177,10 +168,6 @@ impl FakeCluster {
             ahead: BTreeMap::new(),
             loads: BTreeMap::new(),
             handshake: Duration::ZERO,
-            granting: None,
-            expires_at: UnixMillis::NEVER,
-            news: BTreeMap::new(),
-            answers_refills: true,
             given_up: BTreeSet::new(),
             enrols: true,
             floor: 0,
@@ -247,8 +234,7 @@ impl FakeCluster {
     pub fn put(&mut self, keys: &[Bytes], cell: Option<CellId>) {
         for key in keys {
             let cell = cell.unwrap_or(self.home(key));
-            self.items
-                .insert(key.clone(), Item { value: key.clone(), cell, offer: CopyOffer::None });
+            self.items.insert(key.clone(), Item { value: key.clone(), cell });
         }
     }
 
@@ -449,11 +435,6 @@ impl FakeCluster {
                 self.free_at.extend(self.service_times.get(&server).map(|&it| (server, now + it)));
                 let reply = self.serve(server, request);
                 self.router.handle_reply(now, server, reply);
-            }
-            Output::Control(_, Control::Copies { message, .. }) => {
-                for grant in self.grant(server, message) {
-                    self.router.handle_notice(now, server, Notice::Copies(grant));
-                }
             }
             Output::Control(_, control) => {
                 let notice = self.answer(server, control)?;

@@ -64,12 +64,10 @@ impl FakeCluster {
                     let answer = |key| self.look_up(server, key, read.wants_values);
                     let mut answers: Vec<_> = read.keys.iter().map(answer).collect();
                     let lent = self.lend(server, &read, &mut answers);
-                    let news = self.news.get(&cell).cloned().unwrap_or_default();
                     let word = Word { is_checked: mode == ReadMode::Checked, ..self.word(server) };
                     ReplyBody::Read {
                         answers,
                         framed: Default::default(),
-                        news,
                         word,
                         dates: Default::default(),
                         lent,
@@ -119,28 +117,8 @@ impl FakeCluster {
             (None, None) => Answer::Absent,
             _ if self.deposed.contains_key(&server) => Answer::Absent,
             (None, Some(_)) if !wants_value => Answer::Present,
-            (None, Some(item)) => Answer::Value { value: item.value.clone(), copy: item.offer },
+            (None, Some(item)) => Answer::Value { value: item.value.clone() },
         }
-    }
-
-    pub(super) fn grant(&self, server: ServerId, message: ToGrantor) -> Vec<ToHolder> {
-        let ToGrantor { cell, session, body: HolderSays::Fill(wanted), .. } = message else {
-            return Vec::new();
-        };
-        let answers = self.answers_refills && self.view(server).1 == Some(server);
-        let grant = |Wanted { key, .. }| {
-            let value = self.granting.and(self.items.get(&key)).map(|item| item.value.clone());
-            let copy = value.is_some().then(|| Granted {
-                stored: value.map(|it| huddle_commands::Stored::string(&it).encode().into()),
-                age: Default::default(),
-                expires_at: self.expires_at,
-                changes: Vec::new(),
-                revision: 0,
-            });
-            let place = self.granting.unwrap_or_default();
-            ToHolder { cell, session, place, body: GrantorSays::Grant(key, copy) }
-        };
-        wanted.into_iter().filter(|_| answers).map(grant).collect()
     }
 
     fn page(&self, cell: CellId, from: KeyHash) -> Notice {

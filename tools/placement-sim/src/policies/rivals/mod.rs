@@ -1,6 +1,6 @@
 //! The policies that Huddle's own is measured against. None of them runs in a live cluster.
 //!
-//! They keep the same capacity and budget, and their routers get the same copies. They have no
+//! They keep the same capacity and budget. They have no
 //! bundles. In all else they are favoured:
 //! each decides in one place, knows every item's rate of reads and every cell's load at once, and
 //! gets permits without waiting for a round. All keep the read limit the same way, which is
@@ -23,18 +23,13 @@ pub use self::periodic::Periodic;
 use self::shape::Shape;
 pub use self::ski_rental::SkiRental;
 use super::Policy;
-use crate::cluster::{Cluster, Place};
+use crate::cluster::Cluster;
 use crate::policies::Round;
 
 /// Every item stays at home.
 pub struct Hashing;
 
-impl Policy for Hashing {
-    /// Any item is worth copying, so routers keep those that they read most.
-    fn is_shared(&self, _item: Item, _place: Place) -> bool {
-        true
-    }
-}
+impl Policy for Hashing {}
 
 /// The part in which moving rivals differ: what they ask the [`Mover`] for.
 pub trait Rule {
@@ -64,10 +59,6 @@ impl<R: Rule> Policy for Rival<R> {
         self.mover.observe(now, &self.shape);
         self.rule.query(now, &self.shape, &mut self.mover);
         Vec::new()
-    }
-
-    fn is_shared(&self, item: Item, _place: Place) -> bool {
-        self.mover.is_shared(item)
     }
 
     fn tick(&mut self, now: Time, cluster: &mut Cluster) {

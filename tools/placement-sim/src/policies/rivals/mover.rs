@@ -103,10 +103,6 @@ impl Mover {
         }
     }
 
-    pub fn is_shared(&self, item: Item) -> bool {
-        self.usage[item as usize].changes >= 5
-    }
-
     fn cell(&self, cell: CellId) -> Cell {
         self.cells[usize::from(cell.0)]
     }
