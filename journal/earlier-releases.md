@@ -5,7 +5,7 @@ These are the notes as each release had them, with what every fix cost. Much of 
 
 ## 0.7.0 (2027-01-10)
 
-This release only fixes bugs. **The fixes below have exceptions,** which [the known issues](../docs/known-issues.md) list.
+This release only fixes bugs. **The fixes below have exceptions,** which [the known issues](../README.md#known-issues) list.
 
 ### Upgrading
 
@@ -173,7 +173,7 @@ skip](#skipping-releases). Above all, **give each gateway `--cluster-id`.**
 ## 0.5.0 (2027-01-06)
 
 This release only fixes bugs. The numbers are [the journal's](bugs/README.md), where each has its test and its whole cost.
-[The known issues](../docs/known-issues.md) has what is still open, which includes a part of some of these.
+[The known issues](../README.md#known-issues) has what is still open, which includes a part of some of these.
 
 **Lost writes and old values**
 - One old disk beside a `replace`, a restored folder beside former members, a paused server beside its stand-in, or a `replace` during an upgrade no longer loses writes or gives old values (1 to 4, 6, 7, 89, 99, 115, 117, 121).

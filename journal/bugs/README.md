@@ -1,7 +1,7 @@
 # The bugs of 0.4, and those found since
 
 One file for each: how it showed, what caused it, the fix, its test and its cost. Numbers up to 80 were known when work on 0.5 began.
-[The known issues](../../docs/known-issues.md) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
+[The known issues](../../README.md#known-issues) has the open ones in a user's words, and [an earlier list](../bugs.md) those fixed before.
 The cases that the files name are in [checks/faults](../../checks/README.md).
 
 | bug | what happens | state |

@@ -192,7 +192,7 @@ The further scenarios, with seed 15013, kept O18, O19, K4 and R1. **G25 and C3 h
 
 A later tester broke K4 in 2 of 6 runs of `imports`: [bug 155](../bugs/155-restore-writes-a-key-twice.md) is open in part.
 
-The check doesn't reach [the known issues](../../docs/known-issues.md), each of which still breaks a promise.
+The check doesn't reach [the known issues](../../README.md#known-issues), each of which still breaks a promise.
 
 ## 0.5 (`898e048`), five seeds
 
@@ -202,7 +202,7 @@ On a lossy link, one server's fault once stopped its cell for 2.99 s (bug 74).
 **Seed 99137 broke B10, P8 and T1,** by two counts in `fanout`. That is probably the check's fault, but its record is lost. The check dates a packet by reading two clocks, and a stall between those gives the packet to another query.
 Eight more runs of that scenario had no breach. With only the observer stalled, it reported 4 in 10,395 queries, and a judge that uses the kernel's stamps reported none. Both found all 53 planted ones.
 
-**K4 was broken** in `imports`, in 2 of 6 runs by one tester and 1 of 95 imports by another: an import gave up beside a fault and moves, and said so ([bug 155](../../docs/known-issues.md)).
+**K4 was broken** in `imports`, in 2 of 6 runs by one tester and 1 of 95 imports by another: an import gave up beside a fault and moves, and said so ([bug 155](../../README.md#known-issues)).
 G25, C3, P7, O18, O19 and R1 were kept. Testers then broke promises with clients and loads that the check doesn't have, among them B4, B11, P15, P22 and G6. Those are [bugs 182 and up](../bugs/README.md).
 
 ## 0.5.0 (`fc782b6`), seeds 28411, 66029 and 90847
@@ -210,4 +210,4 @@ G25, C3, P7, O18, O19 and R1 were kept. Testers then broke promises with clients
 2027-01-06, on the release's program: `--at-once 8`, on 32 cores at a load average of 51 to 316, which widens the check's allowances. **No promise was broken.** The seeds kept 110, 110 and 111, since only the last exercised P7.
 No fault of one server stopped its cell for more than 1.32 s. The further scenarios, with seed 28411, kept the other six. All 97 cases of 0.4's bugs passed, as they were first written.
 
-None of that reaches [the known issues](../../docs/known-issues.md), each of which still breaks a promise.
+None of that reaches [the known issues](../../README.md#known-issues), each of which still breaks a promise.

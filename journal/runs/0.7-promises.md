@@ -22,7 +22,7 @@ That model overruled three verdicts: two that it put down to the crowded machine
 
 ## The first candidate: `f25214ed`, seed 7040
 
-**149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../docs/known-issues.md),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
+**149 promises were kept, 14 were broken, and 2 were unchecked. Every loss and wrong answer is [a known issue](../../README.md#known-issues),** in 16 million cases of reads and 1.8 million of saved writes. No verdict was overruled.
 
 The run had 22 minutes, nine jobs at a time, and reached 225 of 648 jobs. It finished 84 of the earlier check's 94 scenarios, 10 of 28 upgrades, and only 35 of 435 cases of known bugs.
 Seven of those we started by hand, because they had failed in the earlier run. So the two runs' counts aren't quite comparable, and several known issues had no case.

@@ -39,7 +39,7 @@ Each loss that was known on the way to 0.6, with a link to its runs. A figure is
 
 ## When something fails
 
-No fault below gives a wrong answer, as long as [what the promises assume](../../docs/promises.md#what-the-promises-assume) holds. [The known issues](../../docs/known-issues.md) lists the open bugs.
+No fault below gives a wrong answer, as long as [what the promises assume](../../docs/promises.md#what-the-promises-assume) holds. [The known issues](../../README.md#known-issues) lists the open bugs.
 
 | when | what clients see |
 |---|---|
@@ -65,7 +65,7 @@ No fault below gives a wrong answer, as long as [what the promises assume](../..
   On one machine, [1,000 servers](0.4-scale.md) ran with 40 gateways, but with 400 answered next to nothing. The coordinator's traffic grows with the square of the cells.
   [Earlier releases](0.3-scale.md) ran on 400 machines, and with 9 million items in a cell.
   [The design](../../ARCHITECTURE.md#limits-of-the-design) has further limits, such as 1,024 cells for hints.
-- **Some of the audit's scenarios fail,** for bugs 46, 78 and 80 of [the known issues](../../docs/known-issues.md).
+- **Some of the audit's scenarios fail,** for bugs 46, 78 and 80 of [the known issues](../../README.md#known-issues).
 - **Real traffic.** The benchmarks are models. Our two real traces have 4,000 items each, and no writes.
 - **Distant regions.** No measurement spans regions. If every round trip takes over 170 ms, a router runs [only two queries at a time](../overload.md#wrong-guesses).
 - **`simulate`'s predictions** were within 20% of a live cluster in [eight cases of ten](../verdicts.md#the-result). In the other two, its fan-out was 31% and 44% too low.

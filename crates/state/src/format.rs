@@ -14,7 +14,7 @@ use crate::Applier;
 use crate::layout::{self, Section};
 
 /// That of a log without a `SetFormat`. Its entries say for themselves which earlier format they have.
-const UNLOGGED: FormatVersion = FormatVersion(9);
+const UNLOGGED: FormatVersion = FormatVersion(10);
 /// Marks are kept at the last two multiples of so many powers of four. Two replicas then share one if they are
 /// at most 65,536 entries apart. Derived: more than a cell applies between two heartbeats.
 const MARK_LEVELS: usize = 9;

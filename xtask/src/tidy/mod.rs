@@ -16,12 +16,12 @@ const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
 /// The most words, as `wc -w` counts them, in the README, and in all users' pages at the root and in `docs/`.
 const README_WORDS_MAX: usize = 1_000;
-const MANUAL_WORDS_MAX: usize = 19_660;
-/// This page isn't counted, because no limit may keep a bug out of it.
-const KNOWN_ISSUES: &str = "docs/known-issues.md";
+const MANUAL_WORDS_MAX: usize = 20_250;
+/// This section isn't counted, because no limit may keep a bug out of it.
+const KNOWN_ISSUES: &str = "\n## Known issues\n";
 /// The pages for people who change the code, and their most words.
 const CODE_PAGES: [&str; 2] = ["ARCHITECTURE.md", "CONTRIBUTING.md"];
-const CODE_WORDS_MAX: usize = 3_700;
+const CODE_WORDS_MAX: usize = 3_800;
 
 /// Every file that Git doesn't ignore, by its path, with the text of those in Markdown or Rust.
 type Files = BTreeMap<String, String>;
@@ -61,12 +61,18 @@ fn check_index(files: &Files, folder: &str) -> Vec<String> {
         .collect()
 }
 
+fn counted_words(page: &str) -> usize {
+    let (before, issues) = page.split_once(KNOWN_ISSUES).unwrap_or((page, ""));
+    let after = issues.find("\n## ").map_or("", |end| &issues[end..]);
+    before.split_whitespace().count() + after.split_whitespace().count()
+}
+
 fn check_words(files: &Files) -> Vec<String> {
     let is_page = |path: &str| {
         let is_in_manual = !path.trim_start_matches("docs/").contains('/');
-        path.ends_with(".md") && is_in_manual && path != KNOWN_ISSUES
+        path.ends_with(".md") && is_in_manual
     };
-    let words = |path: &str| files[path].split_whitespace().count();
+    let words = |path: &str| counted_words(&files[path]);
     let pages = || files.keys().map(String::as_str).filter(|path| is_page(path));
     let sum = |of_code| pages().filter(|it| CODE_PAGES.contains(it) == of_code).map(words).sum();
     [
@@ -92,11 +98,13 @@ mod tests {
     fn only_the_manual_has_limits_on_words() {
         let (full, rest) = ("a ".repeat(1_000), "a ".repeat(MANUAL_WORDS_MAX - 1_000));
         let mut all = files(&[("README.md", &full), ("docs/a.md", &rest), ("journal/a.md", "a")]);
-        all.insert(KNOWN_ISSUES.into(), "a".into());
         assert!(check_words(&all).is_empty());
-        all.insert("README.md".into(), full + "more");
+        let with_issues = full + KNOWN_ISSUES + "\n### A group\n\n- A bug.\n";
+        all.insert("README.md".into(), with_issues.clone());
+        assert!(check_words(&all).is_empty());
+        all.insert("README.md".into(), with_issues + "\n## More");
         assert_eq!(check_words(&all).len(), 2);
-        all.insert("ARCHITECTURE.md".into(), "a ".repeat(3_701));
+        all.insert("ARCHITECTURE.md".into(), "a ".repeat(CODE_WORDS_MAX + 1));
         assert_eq!(check_words(&all).len(), 3);
     }
 

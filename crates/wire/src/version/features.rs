@@ -21,7 +21,7 @@ impl Feature {
     #[inline]
     pub const fn format(self) -> FormatVersion {
         match self {
-            Self::HashedChanges => FormatVersion(10),
+            Self::HashedChanges => FormatVersion(11),
             Self::MadeUp => FormatVersion(WIRE_VERSION.0 + 1),
         }
     }

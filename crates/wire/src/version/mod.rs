@@ -30,9 +30,9 @@ pub use self::features::Feature;
 use crate::codec::{Malformed, from_postcard};
 
 /// The newest version that this release speaks.
-pub const WIRE_VERSION: FormatVersion = FormatVersion(10);
+pub const WIRE_VERSION: FormatVersion = FormatVersion(11);
 /// No release speaks an earlier one beside its own.
-const FIRST_ROLLING_VERSION: FormatVersion = FormatVersion(10);
+const FIRST_ROLLING_VERSION: FormatVersion = FormatVersion(11);
 /// The oldest version of stored data that it reads.
 pub const OLDEST_STORED_VERSION: FormatVersion = FormatVersion(5);
 
@@ -55,7 +55,7 @@ impl FormatVersion {
 
 /// A cluster's formats. They differ only between the two steps of finalizing, and never fall.
 ///
-/// They are stored as one number, because formats 5 to 9 had only the active one there.
+/// They are stored as one number, because formats 5 to 10 had only the active one there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u32", into = "u32")]
 pub struct Formats {
