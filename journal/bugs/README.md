@@ -543,3 +543,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [544](544-two-rolls-run-one-command.md) | Two rolls with `--exec` both run the command for one server | fixed |
 | [545](545-flush-gives-up-and-tears.md) | A flush that loses its deciding cell for 8 s leaves half of a confirmed write | **fixed in part** |
 | [546](546-recovery-trusts-an-old-count-of-cells.md) | Given-up servers pass their roll call if the recovery's only disks have missed growth | fixed |
+| [550](550-copy-outlives-its-items-move.md) | With no fault, a bundle gives an overwritten value for good after its item has moved | fixed |
+| [551](551-flush-never-ends-beside-copies.md) | A flush never ends while its keys' copies are being read | fixed |

@@ -512,6 +512,8 @@ fn every_planted_bug_is_caught() {
             | Bug::HideUseOfCopies
             | Bug::EvictBetweenReports
             | Bug::RefillVictims => continue,
+            // `changing_items::` in the node's tests catches these.
+            Bug::GrantBesideRound | Bug::OfferTwice => continue,
             // No run publishes. `lost_turns::` in the node's tests catches these, and `hub::` the last.
             Bug::ForgetLostTurn
             | Bug::ForgetUnknownCommit

@@ -55,6 +55,10 @@ pub enum Bug {
     GrantBeforeRoster,
     /// A leader grants a copy while a change to the item is on its way.
     GrantWhileChanging,
+    /// It does so while the item's Release waits in the round.
+    GrantBesideRound,
+    /// A leader offers an item that is on offer already.
+    OfferTwice,
     /// A holder keeps a grant that a revocation or a later leader has overtaken.
     TakeLateGrant,
     /// A holder's new session uses the copies of the last.
@@ -161,7 +165,7 @@ pub enum Bug {
     HideUseOfCopies,
     /// LRU takes a key for unread since its holder's last report.
     EvictBetweenReports,
-    /// A key that is about to be evicted is copied again, as after a write.
+    /// A key that is about to be evicted or flushed is copied again, as after a write.
     RefillVictims,
     /// Gathering takes all of a cell's room, however much the others have.
     GatherUntilFull,

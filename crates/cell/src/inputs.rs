@@ -59,7 +59,8 @@ impl Cell {
                     }
                 }
                 for (items, step, pace) in leader.deciding.take_new_releases() {
-                    self.writing().change_after_revoking(now, items, Change::Release(step, pace));
+                    let release = Change::Release(step, pace, Default::default());
+                    self.writing().change_after_revoking(now, items, release);
                 }
             }
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {

@@ -343,6 +343,8 @@ impl Cell {
             || self.committing.as_ref().is_some_and(|it| it.gate.has_waiters())
         {
             self.reachability.note_waiting_write(now);
+        } else {
+            debug_assert!(!self.has_stray_claim(), "an item is claimed, though no change waits");
         }
         self.traffic.gathered.news.drain(..).for_each(|sign| self.signs.announce(sign));
         self.signs.advance(now, &mut self.context, &mut self.feed.signs);
@@ -361,6 +363,13 @@ impl Cell {
     /// work. Advance it when that has been done. A table in memory never asks for any.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
         self.context.fetching.poll_fetch()
+    }
+
+    /// For a cell in which no write waits for copies, the log or the gate.
+    fn has_stray_claim(&self) -> bool {
+        self.copies.has_claims_elsewhere()
+            && self.committing.as_ref().is_none_or(|it| it.watches.is_empty())
+            && self.leader.as_ref().is_none_or(|it| it.deciding.len() == 0)
     }
 
     fn advance_routers(&mut self, now: Time) {
@@ -484,7 +493,6 @@ impl Cell {
         Reading {
             context: &mut self.context,
             pending: &self.pending,
-            backlog: &self.backlog,
             unchecked: &mut self.unchecked,
             waiting_reads: &mut self.waiting_reads,
             locked_out: &mut self.locked_out,

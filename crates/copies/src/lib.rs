@@ -46,6 +46,6 @@ mod sharing;
 
 pub use bundles::{BundleConfig, BundleMemory, Bundles, MEMORY_OVERHEAD_BYTES};
 pub use fences::Fences;
-pub use grantor::{Action, Counts, Grantor, IN_USE_FOR, Member, RosterChange, Wish};
+pub use grantor::{Action, Claim, Counts, Grantor, IN_USE_FOR, Member, RosterChange, Wish};
 pub use holder::{Copy, Held};
 pub use sharing::{Lock, POISONED};

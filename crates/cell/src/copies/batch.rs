@@ -80,9 +80,9 @@ impl Copies {
             return false;
         }
         probe::hit("cell: revocations went out in a batch");
-        let writes = self.batch.writes.take();
-        let items: Vec<_> = writes.iter().flat_map(|(items, _)| items).copied().collect();
-        self.revoke(now, context, &items);
+        let mut writes = self.batch.writes.take();
+        writes.iter_mut().for_each(|(items, change)| *change.claim() = self.claim(items));
+        self.revoke(now, context, writes.iter_mut().map(|(_, change)| &*change.claim()));
         writes.into_iter().for_each(|(items, change)| self.waiting.push(items, change));
         true
     }

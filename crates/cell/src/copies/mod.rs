@@ -4,18 +4,19 @@
 //! a copy of it. So whoever leads next may apply it at once.
 //!
 //! Writes and moves wait in `waiting_changes`, and a busy leader revokes for many writes at once (`batch`).
+//! The cell's own `deletes` try again. Each has a [`Claim`] on its items meanwhile, so that none is granted.
 //! An item that expires soon isn't granted, and its copies are revoked, so that its delete seldom waits.
 
 mod batch;
 pub(crate) mod bundles;
+mod deletes;
 pub(crate) mod vouching;
 mod waiting_changes;
 
 use std::time::Duration;
 
-use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededSet, Time, WallClock, probe};
-use huddle_copies::{Action, Grantor, Wish};
+use huddle_base::{Time, WallClock};
+use huddle_copies::{Action, Claim, Grantor, Wish};
 use huddle_state::Command;
 use huddle_wire::copies::{GrantorSays, Place, ToGrantor, ToHolder};
 use huddle_wire::moves::MoveMessage;
@@ -24,13 +25,11 @@ use huddle_wire::{KeyHash, ServerId};
 
 use self::batch::Batch;
 pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
+use self::deletes::Deletes;
 pub(crate) use self::waiting_changes::Change;
 use self::waiting_changes::Waiting;
 use crate::log::context::Context;
 use crate::log::fetching::Awaited;
-
-/// How long a victim of eviction gets no new copies, at most. Derived: longer than a holder waits for one.
-const VICTIMS_KEPT_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Copies {
@@ -40,8 +39,7 @@ pub(crate) struct Copies {
     pub fetching: Vec<(Awaited, Wish)>,
     batch: Batch,
     waiting: Waiting,
-    /// The items whose copies were revoked so that they can be evicted, and when they are forgotten.
-    victims: (SeededSet<KeyHash>, Time),
+    deletes: Deletes,
 }
 
 impl Copies {
@@ -81,16 +79,34 @@ impl Copies {
 
     pub fn advance(&mut self, now: Time, context: &mut Context, wall_clock: WallClock) {
         let Some(grantor) = &mut self.grantor else { return };
+        self.deletes.forget_abandoned(now);
         grantor.revoke_expiring(now, wall_clock.at(now));
         grantor.advance(now, context.replica.hears_promptly(now));
         grantor.propose(|change| context.propose_untracked(&Command::Roster(change)).is_ok());
         self.send(context);
     }
 
-    /// Revokes every copy of the items.
-    fn revoke(&mut self, now: Time, context: &mut Context, items: &[KeyHash]) {
+    fn claim(&self, items: &[KeyHash]) -> Claim {
+        self.grantor.as_ref().map(|grantor| grantor.claim(items)).unwrap_or_default()
+    }
+
+    /// Whether there are claims, though nothing waits here.
+    pub fn has_claims_elsewhere(&self) -> bool {
+        self.waiting.is_empty()
+            && self.batch.writes.is_empty()
+            && self.deletes.is_empty()
+            && self.grantor.as_ref().is_some_and(Grantor::has_claims)
+    }
+
+    /// Revokes every copy of the claimed items.
+    fn revoke<'a>(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        claims: impl IntoIterator<Item = &'a Claim>,
+    ) {
         if let Some(grantor) = &mut self.grantor {
-            self.batch.count_notices(now, grantor.revoke(now, items), grantor.unlisted());
+            self.batch.count_notices(now, grantor.revoke(now, claims), grantor.unlisted());
         }
         self.send(context);
     }
@@ -105,38 +121,6 @@ impl Copies {
 
     pub fn holders(&self, item: KeyHash) -> Vec<ServerId> {
         self.grantor.iter().flat_map(|grantor| grantor.holders(item)).collect()
-    }
-
-    /// Whether an expired item may be deleted now. If not, its copies are revoked, for the next try.
-    pub fn clear_for_expiry(&mut self, now: Time, context: &mut Context, key: &[u8]) -> bool {
-        let item = KeyHash::of(key);
-        if planted::is_on(Bug::ExpireWithoutRevoking) {
-            return true;
-        }
-        if !self.is_revoking(&[item]) && self.is_held(item) {
-            probe::hit("cell: an expired item still had copies");
-            self.revoke(now, context, &[item]);
-        }
-        !self.is_revoking(&[item])
-    }
-
-    /// The same for an item that is to be evicted. Its holders would ask for it again at once, and so keep it for ever.
-    pub fn clear_for_eviction(&mut self, now: Time, context: &mut Context, key: &[u8]) -> bool {
-        let is_clear = self.clear_for_expiry(now, context, key);
-        if !is_clear {
-            if now >= self.victims.1 {
-                self.victims = (SeededSet::default(), now + VICTIMS_KEPT_FOR);
-            }
-            self.victims.0.insert(KeyHash::of(key));
-        }
-        is_clear
-    }
-
-    /// Whether the item is about to be evicted, and so gets no copies.
-    pub fn is_victim(&self, now: Time, item: KeyHash) -> bool {
-        now < self.victims.1
-            && self.victims.0.contains(&item)
-            && !planted::is_on(Bug::RefillVictims)
     }
 
     fn send(&mut self, context: &mut Context) {
@@ -157,6 +141,6 @@ impl Copies {
 
     pub fn poll_timeout(&self, wall_clock: WallClock) -> Time {
         let due = self.grantor.as_ref().map_or(Time::NEVER, |it| it.poll_timeout(wall_clock));
-        due.min(self.batch.poll_timeout())
+        due.min(self.batch.poll_timeout()).min(self.deletes.poll_timeout())
     }
 }

@@ -1,13 +1,13 @@
 //! Writes and Releases wait here, outside the log, until the copies of their items are given up. So
 //! a holder that is paused or dead delays only changes to the items that it holds.
 //!
-//! No copy of an item is granted while a change to it waits, so a change waits for one fence at
+//! No copy of an item is granted once a change has revoked it, so a change waits for one fence at
 //! most. Writes to one item leave in the order in which they came.
 //!
 //! Nothing here has been proposed, so a write that waits can still be refused with certainty.
 
 use huddle_base::{Time, probe};
-use huddle_copies::{Counts, Grantor};
+use huddle_copies::{Claim, Counts, Grantor};
 use huddle_state::Step;
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
@@ -29,7 +29,15 @@ const BYTES_MAX: usize = 16 << 20;
 pub(crate) enum Change {
     Writes(Requester, ShareWrite),
     /// Open offers bound these.
-    Release(Step, Pace),
+    Release(Step, Pace, Claim),
+}
+
+impl Change {
+    pub(super) fn claim(&mut self) -> &mut Claim {
+        match self {
+            Self::Writes(_, ShareWrite { claim, .. }) | Self::Release(.., claim) => claim,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -72,7 +80,7 @@ impl Copies {
         now: Time,
         context: &mut Context,
         items: Vec<KeyHash>,
-        change: Change,
+        mut change: Change,
     ) -> Option<Change> {
         let joins_batch = matches!(change, Change::Writes(..)) && self.must_join_batch(now, &items);
         if let Change::Writes(requester, _) = change
@@ -83,7 +91,8 @@ impl Copies {
             return None;
         }
         if !joins_batch {
-            self.revoke(now, context, &items);
+            *change.claim() = self.claim(&items);
+            self.revoke(now, context, [&*change.claim()]);
             if !self.must_wait(&items) {
                 return Some(change);
             }
@@ -131,6 +140,7 @@ impl Copies {
     pub fn stop_leading(&mut self, context: &mut Context) {
         self.grantor = None;
         self.fetching.clear();
+        self.deletes = Default::default();
         for (_, change) in self.waiting.take().into_iter().chain(self.batch.writes.take()) {
             if let Change::Writes(requester, _) = change {
                 context.refuse(requester, Refusal::NotLeader);
@@ -140,10 +150,6 @@ impl Copies {
 
     pub fn has_waiting_changes(&self) -> bool {
         !self.waiting.is_empty() || !self.batch.writes.is_empty()
-    }
-
-    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
-        self.waiting.written.has_any(&[item])
     }
 
     fn must_wait(&self, items: &[KeyHash]) -> bool {

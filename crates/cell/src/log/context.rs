@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_base::{CellClock, Time, UnixMillis};
+use huddle_copies::Claim;
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_state::{CellTime, Command, ItemKey, Location, SlotRole, State, Step};
 use huddle_wire::control::Notice;
@@ -215,6 +216,11 @@ impl Context {
 
     /// Adds a step of a move to the round.
     pub fn add_step(&mut self, now: Time, step: Step, pace: Pace) {
+        self.add_release(now, (step, Claim::default()), pace);
+    }
+
+    /// The same for one that takes items away. The round keeps its claim until the step is in the log.
+    pub fn add_release(&mut self, now: Time, step: (Step, Claim), pace: Pace) {
         self.round.add(now, step, pace);
         if self.round.is_full() {
             self.end_round_if_due(now, false);

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use huddle_copies::Claim;
 use huddle_state::Sharing;
 use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::{CommitId, Manner, Prepared, Share, ShareId};
@@ -78,6 +79,8 @@ pub(crate) struct ShareWrite {
     /// The work that an earlier entry has found it to be at least.
     pub metered_bytes: usize,
     pub manner: Manner,
+    /// It has one from when its items' copies are revoked.
+    pub claim: Claim,
 }
 
 /// What is to be done with a share.
@@ -88,6 +91,10 @@ pub(crate) enum Role {
 }
 
 impl ShareWrite {
+    pub fn new(role: Role, share: Share, manner: Manner) -> Self {
+        Self { role, share, metered_bytes: 0, manner, claim: Claim::default() }
+    }
+
     pub fn rank(&self) -> Rank {
         self.share.commit.rank.unwrap_or_default()
     }

@@ -17,6 +17,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, TokenBucket};
+use huddle_copies::Claim;
 use huddle_state::{Command, Step};
 use huddle_wire::policy::Reason;
 
@@ -82,6 +83,8 @@ pub(crate) struct Round {
 #[derive(Debug)]
 struct Open {
     steps: Vec<Step>,
+    /// One for each step.
+    claims: Vec<Claim>,
     items: usize,
     bytes: usize,
     due: Time,
@@ -96,6 +99,7 @@ impl Default for Open {
     fn default() -> Self {
         Self {
             steps: Vec::new(),
+            claims: Vec::new(),
             items: 0,
             bytes: 0,
             due: Time::NEVER,
@@ -131,10 +135,11 @@ impl Open {
 }
 
 impl Round {
-    pub fn add(&mut self, now: Time, step: Step, pace: Pace) {
+    pub fn add(&mut self, now: Time, (step, claim): (Step, Claim), pace: Pace) {
         self.open.items += step.items();
         self.open.bytes += step.rough_bytes();
         self.open.steps.push(step);
+        self.open.claims.push(claim);
         let is_quiet = self.syncs.debt(now) < QUIET_CREDIT;
         let after_last = |wait: Duration| self.last_ended_at + wait.min(INTERVAL);
         let due = match pace {
@@ -182,12 +187,14 @@ impl Round {
         match (propose(&command), command) {
             (false, Command::Round(mut steps)) => {
                 steps.extend(later);
-                self.open = Open { steps, due: now + REFUSED_WAIT, was_refused: true, ..self.open };
+                self.open.steps = steps;
+                (self.open.due, self.open.was_refused) = (now + REFUSED_WAIT, true);
             }
             _ => {
+                let later = later.into_iter().zip(self.open.claims.split_off(count));
                 (self.open, self.last_ended_at) = (Open::default(), now);
                 self.last_steps = count as u32;
-                later.into_iter().for_each(|step| self.add(now, step, Pace::Now));
+                later.for_each(|step| self.add(now, step, Pace::Now));
             }
         }
     }

@@ -60,7 +60,6 @@ use crate::moves::Leader;
 use crate::moves::evidence::Evidence;
 use crate::moves::meter::Meter;
 use crate::upkeep::expiry::{Expiry, HeldRead};
-use crate::write::backlog::Backlog;
 use crate::write::committing::Committing;
 
 /// A leader is advanced at least once in this many reads. Derived: half of the number at which
@@ -81,7 +80,6 @@ enum PendingKeys {
 pub(crate) struct Reading<'a> {
     pub context: &'a mut Context,
     pub pending: &'a Pending,
-    pub backlog: &'a Backlog,
     pub unchecked: &'a mut Unchecked,
     pub waiting_reads: &'a mut WaitingReads,
     pub locked_out: &'a mut LockedOut,
@@ -208,7 +206,7 @@ impl Reading<'_> {
         if let Some(leader) = &self.leader {
             let may_delete = |context: &mut Context, key: &[u8]| {
                 !leader.in_flight.is_frozen(now, key)
-                    && self.copies.clear_for_expiry(now, context, key)
+                    && self.copies.clear_for_delete(now, context, key)
             };
             let clock = self.context.clock.earliest;
             self.expiry.sweep_if_due(now, self.context, clock, may_delete);
@@ -329,7 +327,7 @@ impl Reading<'_> {
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
                         && !self.context.read_locks.keeps_alive(key, time.arrived)
-                        && self.copies.clear_for_expiry(now, self.context, key)
+                        && self.copies.clear_for_delete(now, self.context, key)
                 };
                 keys.filter(|key| !may_delete(key)).count() == 0
             })

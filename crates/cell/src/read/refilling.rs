@@ -32,14 +32,14 @@ impl Reading<'_> {
             return;
         }
         let Some(mut grantor) = self.copies.grantor.take() else { return };
-        for wish in grantor.take_wishes(|wish| !self.is_changing(wish)) {
-            if self.is_changing(&wish) {
+        for wish in grantor.take_wishes(|grantor, wish| !self.must_wait(grantor, wish)) {
+            if self.must_wait(&grantor, &wish) {
                 grantor.postpone(wish);
                 continue;
             }
             let found = match self.context.fetching.warm_up(self.context.replica.table(), &wish.key)
             {
-                _ if self.copies.is_victim(now, wish.item) || self.hot.heat.is_hot(wish.item) => {
+                _ if self.copies.is_to_be_deleted(wish.item) || self.hot.heat.is_hot(wish.item) => {
                     None
                 }
                 Ok(()) => self.find_for_copy(now, &wish.key).map(|(stored, expires_at, dates)| {
@@ -62,13 +62,10 @@ impl Reading<'_> {
         self.copies.grantor = Some(grantor);
     }
 
-    /// Whether a write or a Release of the item is on its way.
-    fn is_changing(&self, &Wish { item, ref key, .. }: &Wish) -> bool {
-        let is_awaited = self.pending.index_for(item).is_some()
-            || self.copies.has_waiting_write_to(item)
-            || self.backlog.has_waiting_write_to(item)
-            || self.committing.as_ref().is_some_and(|it| it.gate.has_waiting_write_to(item))
-            || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(item));
+    /// Whether a change to the item is on its way: to the log, in it, or prepared. Nobody need wait for a delete.
+    fn must_wait(&self, grantor: &Grantor, &Wish { item, ref key, .. }: &Wish) -> bool {
+        let is_awaited = grantor.is_changing(item) && !self.copies.is_to_be_deleted(item)
+            || self.pending.index_for(item).is_some();
         is_awaited && !planted::is_on(Bug::GrantWhileChanging)
             || self.context.state.shares.locks().has(key)
     }

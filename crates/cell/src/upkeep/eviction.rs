@@ -238,7 +238,7 @@ impl Eviction {
         let (victims, waiting): (Vec<_>, _) = chosen.into_iter().partition(|it| {
             !context.keeps_still(&it.key)
                 && !leader.in_flight.is_frozen(now, &it.key)
-                && copies.clear_for_eviction(now, context, &it.key)
+                && copies.clear_for_delete(now, context, &it.key)
         });
         self.chosen = if is_second_try { Vec::new() } else { waiting };
         if !victims.is_empty() {

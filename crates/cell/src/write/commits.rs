@@ -65,16 +65,8 @@ impl Writing<'_> {
                 if prepared.len() <= COMMIT_KEYS_MAX =>
             {
                 self.observe_reads(now, summary.as_deref(), &share.commit);
-                self.admit_share(
-                    now,
-                    requester,
-                    ShareWrite {
-                        role: Role::Decide { id, prepared, expiry_seen },
-                        share,
-                        metered_bytes: 0,
-                        manner,
-                    },
-                )?;
+                let role = Role::Decide { id, prepared, expiry_seen };
+                self.admit_share(now, requester, ShareWrite::new(role, share, manner))?;
             }
             (_, CommitRequest::Prepare { id, share, patience, is_pooled, manner, summary }) => {
                 let mut sharing = sharing(id.commit.decider, &share);
@@ -84,11 +76,7 @@ impl Writing<'_> {
                 }
                 self.observe_reads(now, summary.as_deref(), &share.commit);
                 let role = Role::Prepare { id, sharing, patience };
-                self.admit_share(
-                    now,
-                    requester,
-                    ShareWrite { role, share, metered_bytes: 0, manner },
-                )?;
+                self.admit_share(now, requester, ShareWrite::new(role, share, manner))?;
             }
             (_, CommitRequest::Settle { id, verdict, others, effect })
                 if others.len() <= COMMIT_KEYS_MAX =>
@@ -223,11 +211,12 @@ impl Writing<'_> {
         else {
             return;
         };
-        let Some((ShareWrite { role, share, .. }, absences)) =
+        let Some((ShareWrite { role, share, claim, .. }, absences)) =
             committing.judge_absences(now, self.context, self.pending, (requester, write))
         else {
             return;
         };
+        debug_assert_eq!(claim.items(), items, "a share lost its claim on the way to the log");
         setting.absences = absences;
         let (state, bytes) = (&self.context.state, self.eviction.weigh(&share.commit));
         match role {
@@ -373,7 +362,7 @@ impl Writing<'_> {
             keeps_places: setting.absences == Absences::Placeholders,
             era: setting.era,
         };
-        let write = ShareWrite { role, share, metered_bytes, manner };
+        let write = ShareWrite { metered_bytes, ..ShareWrite::new(role, share, manner) };
         if let Err(refusal) = self.admit(now).and_then(|()| self.admit_share(now, requester, write))
         {
             self.context.refuse(requester, refusal);

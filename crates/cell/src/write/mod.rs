@@ -127,7 +127,12 @@ impl Writing<'_> {
                     self.propose_writes(now, request);
                 }
             }
-            Change::Release(step, pace) => self.context.add_step(now, step, pace),
+            Change::Release(step, pace, _) if planted::is_on(Bug::GrantBesideRound) => {
+                self.context.add_step(now, step, pace)
+            }
+            Change::Release(step, pace, claim) => {
+                self.context.add_release(now, (step, claim), pace)
+            }
         }
     }
 

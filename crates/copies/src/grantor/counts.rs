@@ -29,6 +29,11 @@ impl Counts {
         }
     }
 
+    /// Whether all that was added has been removed.
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
     /// Whether it has any of them.
     pub fn has_any(&self, items: &[KeyHash]) -> bool {
         !self.counts.is_empty() && items.iter().any(|item| self.counts.contains_key(item))

@@ -20,8 +20,8 @@ impl Grantor {
     }
 
     /// Takes all wishes, if any `is_ready`. Each must go to [`Self::grant`] or [`Self::postpone`].
-    pub fn take_wishes(&mut self, is_ready: impl Fn(&Wish) -> bool) -> Vec<Wish> {
-        match self.wishes.all.iter().any(is_ready) {
+    pub fn take_wishes(&mut self, is_ready: impl Fn(&Self, &Wish) -> bool) -> Vec<Wish> {
+        match self.wishes.all.iter().any(|wish| is_ready(self, wish)) {
             true => std::mem::take(&mut self.wishes).all,
             false => Vec::new(),
         }
@@ -42,6 +42,10 @@ impl Grantor {
         changes_after: impl Fn(Option<u64>) -> Vec<Change>,
     ) {
         let Wish { item, key, askers } = wish;
+        assert!(
+            found.is_none() || !self.is_changing(item) || planted::is_on(Bug::GrantWhileChanging),
+            "an item that is about to change was granted"
+        );
         for (session, occasion) in askers {
             let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
             else {

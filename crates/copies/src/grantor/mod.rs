@@ -4,10 +4,12 @@
 //! one session, `roster` its way onto the roster and off it, and `fencing` the end of a silent one. `records` has
 //! who holds what, and `pushes` the copies that servers get unasked.
 //!
-//! The cell must keep two rules. It logs a change only once it has called [`Grantor::revoke`], and the items
-//! aren't [being revoked](Grantor::is_revoking). From that call until the change is applied, it grants none of them.
+//! The cell logs a change only once it has called [`Grantor::revoke`], and the items aren't [being revoked](Grantor::is_revoking).
+//! None of them is granted from then on: the change keeps its [`Claim`] until it is in the log, and the cell
+//! grants nothing that an unapplied entry or a prepared share names.
 
 mod actions;
+mod changing;
 mod counts;
 mod fencing;
 mod granting;
@@ -33,6 +35,8 @@ use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
 
 use self::actions::Outbox;
 pub use self::actions::{Action, Member, RosterChange};
+use self::changing::Changing;
+pub use self::changing::Claim;
 pub use self::counts::Counts;
 use self::lateness::Lateness;
 use self::link::Link;
@@ -77,6 +81,7 @@ pub struct Grantor {
     revoked: Vec<(KeyHash, u32)>,
     /// How many unanswered revocations name each item.
     revoking: Counts,
+    changing: Changing,
     wishes: Wishes,
     /// The holders whose sessions are being banned.
     banning: BTreeSet<RouterId>,
@@ -113,6 +118,7 @@ impl Grantor {
             used: Vec::new(),
             revoked: Vec::new(),
             revoking,
+            changing: Changing::default(),
             wishes,
             banning,
             patience,
@@ -194,10 +200,25 @@ impl Grantor {
         links.for_each(|link| link.seems_dead = true);
     }
 
-    /// Revokes every copy of the items, and says how many sessions may have had any.
-    pub fn revoke(&mut self, now: Time, items: &[KeyHash]) -> usize {
+    /// Takes a claim on items that are about to change.
+    pub fn claim(&self, items: &[KeyHash]) -> Claim {
+        self.changing.claim(items)
+    }
+
+    /// Whether anything has a claim on the item.
+    pub fn is_changing(&self, item: KeyHash) -> bool {
+        self.changing.has(item)
+    }
+
+    /// Whether anything has a claim on any item.
+    pub fn has_claims(&self) -> bool {
+        !self.changing.is_empty()
+    }
+
+    /// Revokes every copy of the claimed items, and says how many sessions may have had any.
+    pub fn revoke<'a>(&mut self, now: Time, claims: impl IntoIterator<Item = &'a Claim>) -> usize {
         let mut held = BTreeMap::<_, Vec<_>>::new();
-        for &item in items {
+        for &item in claims.into_iter().flat_map(Claim::items) {
             // An open revocation has gone to all of those. To ask them anew would keep a busy item's writes waiting.
             let unlisted = self.unlisted.iter().take_while(|_| !self.revoking.has_any(&[item]));
             for holder in self.records.holders(item).chain(unlisted.copied()) {
@@ -280,7 +301,8 @@ impl Grantor {
         let limit = wall_time.plus(EXPIRES_SOON_MILLIS + EXPIRY_BATCH_MILLIS);
         let expiring = self.records.expiring().take_while(|&(expires_at, _)| expires_at < limit);
         let items = Vec::from_iter(expiring.take(EXPIRY_BATCH_ITEMS_MAX).map(|(_, item)| item));
-        self.revoke(now, &items);
+        // `may_copy` keeps them from being granted again.
+        self.revoke(now, [&self.claim(&items)]);
     }
 
     fn first_expiry(&self) -> UnixMillis {

@@ -30,7 +30,7 @@ impl Owner {
             true
         });
         changes.into_iter().for_each(|change| self.grantor.handle_applied(now, change));
-        for wish in self.grantor.take_wishes(|_| true) {
+        for wish in self.grantor.take_wishes(|_, _| true) {
             self.grantor.grant(
                 now,
                 wish,
@@ -74,7 +74,10 @@ fn a_late_holder_is_sent_few_repeats_unless_it_has_missed_some() {
         owner.hear(0, fill(key));
         owner.settle();
     }
-    keys.iter().for_each(|it| _ = owner.grantor.revoke(owner.now, &[KeyHash::of(it.as_bytes())]));
+    for key in &keys {
+        let claim = owner.grantor.claim(&[KeyHash::of(key.as_bytes())]);
+        owner.grantor.revoke(owner.now, [&claim]);
+    }
     let all = revocations_within(&mut owner, 1);
     assert_eq!(all.len(), keys.len());
     assert_eq!(revocations_within(&mut owner, 2), [all[0], all[5]]);

@@ -1,10 +1,11 @@
 //! Beginning moves, whoever wants them, and recording how each one ended.
 //!
-//! Invariant: every item that `begin` is given either leaves or is reported as having stayed.
+//! Invariant: every item that `begin` is given either leaves or is reported as having stayed, by its one move.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_state::{ItemKey, Outgoing, State};
 use huddle_wire::moves::{Handover, OfferId, Size};
@@ -99,17 +100,19 @@ impl Leader {
         self.offers.len() + self.deciding.len() + context.state.outgoing.len()
     }
 
-    /// Makes as many offers as `items` need, and returns how many. The items are owned, not in
-    /// flight, and within the allowance.
+    /// Makes as many offers as `items` need, and returns how many. The items are owned, distinct, and within the
+    /// allowance. Those that are on offer already are left to that move.
     pub(in crate::moves) fn begin(
         &mut self,
         now: Time,
         context: &mut Context,
         route: Route,
-        items: Vec<(Bytes, PlacementTag)>,
+        mut items: Vec<(Bytes, PlacementTag)>,
     ) -> u32 {
         let freeze = FREEZE_FIRST.saturating_mul(2_u32.saturating_pow(self.homing.short_freezes));
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
+        // The ledger plans its evictions and its gathering from one view, so both may name an item.
+        items.retain(|(key, _)| !self.in_flight.has_key(key) || planted::is_on(Bug::OfferTwice));
         let mut begun = 0;
         for (items, sizes) in split(context, items) {
             let (hashes, size) = (hashes(&items), Size::of(sizes));
@@ -124,7 +127,7 @@ impl Leader {
             };
             let frozen_until =
                 if blocks_writes { now + freeze.min(FREEZE_MAX) } else { Time::ZERO };
-            self.in_flight.insert(&hashes, size.bytes, frozen_until);
+            self.in_flight.insert(items.iter().map(|it| &it.0), size.bytes, frozen_until);
             let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
             let offer = Offer { route, contents: Contents::Items(items), size };
             if blocks_writes {
@@ -175,7 +178,7 @@ impl Leader {
         } else if matches!(ending, Ending::Decided(_)) && self.in_flight.has_thawed(now, &stayed) {
             self.homing.short_freezes += 1;
         }
-        self.in_flight.remove(&stayed, offer.size.bytes);
+        self.in_flight.remove(offer.items().iter().map(|it| &it.0), offer.size.bytes);
         let released = outgoing.map_or(&[][..], |outgoing| &outgoing.released);
         for hash in released.iter().map(|(key, _)| KeyHash::of(key)) {
             self.ledger.departed(hash);

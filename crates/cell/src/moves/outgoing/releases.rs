@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededSet, Time, probe};
+use huddle_base::{Time, probe};
 use huddle_state::{NO_VERSION, State, Step};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
@@ -29,8 +29,6 @@ const REPEAT_SPAN: Duration = Duration::from_millis(300);
 #[derive(Debug, Default)]
 pub(crate) struct Deciding {
     moves: BTreeMap<MoveId, Option<Offer>>,
-    /// The items of those offers.
-    items: SeededSet<KeyHash>,
     new_releases: Vec<(Vec<KeyHash>, Step, Pace)>,
     /// The last part of a directory whose release it has proposed, and when.
     released_part: Option<((MoveId, u32), Time)>,
@@ -41,25 +39,9 @@ impl Deciding {
         self.moves.len()
     }
 
-    /// Whether the item is about to be released, so that a copy would only have to be revoked.
-    pub fn contains(&self, item: KeyHash) -> bool {
-        self.items.contains(&item)
-    }
-
     /// Each with its items. They join the round once no copy of those is left.
     pub fn take_new_releases(&mut self) -> Vec<(Vec<KeyHash>, Step, Pace)> {
         std::mem::take(&mut self.new_releases)
-    }
-
-    fn insert(&mut self, id: MoveId, offer: Option<Offer>) {
-        self.items.extend(offer.iter().flat_map(hashes));
-        self.moves.insert(id, offer);
-    }
-
-    fn remove(&mut self, id: MoveId) -> Option<Offer> {
-        let offer = self.moves.remove(&id).flatten()?;
-        hashes(&offer).for_each(|item| _ = self.items.remove(&item));
-        Some(offer)
     }
 }
 
@@ -96,7 +78,7 @@ impl Leader {
                         .propose(&self.homing.release(request, handover), Purpose::Moves)
                         .is_ok() =>
             {
-                self.deciding.insert(id, offer);
+                self.deciding.moves.insert(id, offer);
                 return;
             }
             (Some(Contents::Items(offered)), StagedContents::Items(items))
@@ -122,7 +104,7 @@ impl Leader {
         }
         let step = Step::Release { request, items, granted_total: self.granted_total };
         self.deciding.new_releases.push((released, step, pace));
-        self.deciding.insert(id, offer);
+        self.deciding.moves.insert(id, offer);
     }
 
     /// A new set is offered after a few reads, which show only a small part of its rate. By now the
@@ -136,7 +118,7 @@ impl Leader {
     /// The move's decision has just been applied.
     pub(in crate::moves) fn decided(&mut self, now: Time, context: &mut Context, id: MoveId) {
         let decision = context.state.decision(id).expect("it was just decided");
-        let offer = self.deciding.remove(id);
+        let offer = self.deciding.moves.remove(&id).flatten();
         if decision != Decision::CANCELLED {
             self.closing.add(now, context, id, offer.as_ref().and_then(|offer| offer.route.order));
         }

@@ -123,7 +123,7 @@ impl Sweep {
             let Some(item) = self.found.pop_front_if(|_| bytes < ENTRY_BYTES) else { break };
             if context.state.shares.locks().has(&item.key)
                 || context.keeps_still(&item.key) && now - item.found_at < PATIENCE
-                || !copies.clear_for_expiry(now, context, &item.key)
+                || !copies.clear_for_delete(now, context, &item.key)
             {
                 self.found.push_back(item);
             } else {

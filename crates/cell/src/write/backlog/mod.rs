@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_copies::Counts;
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 use huddle_wire::step::Step;
@@ -67,7 +66,6 @@ pub(crate) struct Weighed {
 #[derive(Default)]
 struct Lane {
     waiting: FairQueue<Weighed>,
-    waiting_items: Counts,
     waiting_bytes: usize,
     logged_work_bytes: usize,
 }
@@ -108,7 +106,6 @@ impl Backlog {
             return Some(request);
         }
         probe::hit("cell: a write waited for room in the log");
-        self.lanes[lane].waiting_items.add(&request.items);
         self.lanes[lane].waiting_bytes += request.work.own_bytes;
         self.lanes[lane].waiting.push(now, request.work.heaviest_item, request.work.bytes, request);
         while self.lanes[lane].waiting_bytes > WAITING_BYTES_MAX
@@ -204,10 +201,6 @@ impl Backlog {
         self.sent_ahead.is_some() || self.lanes.iter().any(|lane| !lane.waiting.is_empty())
     }
 
-    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
-        self.lanes.iter().any(|lane| lane.waiting_items.has_any(&[item]))
-    }
-
     pub fn poll_timeout(&self) -> Time {
         let own = if self.has_waiting_writes() { self.retry_at } else { Time::NEVER };
         own.min(self.undated.poll_timeout())
@@ -227,9 +220,7 @@ impl Backlog {
     }
 
     fn note_left(&mut self, request: &Weighed) {
-        let lane = &mut self.lanes[lane_of(&request.work)];
-        lane.waiting_items.remove(&request.items);
-        lane.waiting_bytes -= request.work.own_bytes;
+        self.lanes[lane_of(&request.work)].waiting_bytes -= request.work.own_bytes;
     }
 }
 

@@ -302,7 +302,7 @@ impl Gate {
         (waiter.requester, waiter.wish)
     }
 
-    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
+    fn has_waiting_write_to(&self, item: KeyHash) -> bool {
         self.written.has_any(&[item])
     }
 

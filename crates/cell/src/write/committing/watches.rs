@@ -48,6 +48,10 @@ impl Watches {
         self.waiting.into_iter().map(|it| it.requester)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// No earlier than the last unapplied entry that may change the item.
     fn last_change(&self, pending: &Pending, item: KeyHash) -> Option<u64> {
         pending.index_for(item).filter(|index| self.looks.get(&item) != Some(index))
