@@ -19,13 +19,14 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 from harness.recovering import recover
 from local_cluster import FAILURES, NAME, SILENCE_SECONDS, Cluster, release, wait_until
-from sample import Sample
+from sample import FLUSHED_DATABASE, Sample
 
 FIXTURES = Path(__file__).resolve().parents[2] / "huddle/tests/fixtures"
 # The tests keep these ports silent, since the fixtures' maps name them.
@@ -194,6 +195,12 @@ def open_move(maker: Maker) -> None:
     assert all(it["open_moves"] for it in servers[:3]) and all(it["staged_bytes"] for it in servers[3:6])
 
 
+def send_only(maker: Maker, sockets: contextlib.ExitStack, commands: str) -> socket.socket:
+    connection = sockets.enter_context(socket.create_connection(("127.0.0.1", maker.cluster.gateway_port(0))))
+    connection.sendall(commands.encode())
+    return connection
+
+
 def open_commit(maker: Maker) -> None:
     """Some commits wait for the frozen cell 2, and must be undone. Others were confirmed just before the kill."""
     maker.found(maker.program)
@@ -204,14 +211,8 @@ def open_commit(maker: Maker) -> None:
     # Two cells keep the verdict of a commit that has three.
     maker.sample.write(0, "MSET", [waiting[0][0], waiting[1][0], confirmed[2]], "an item")
     maker.cluster.send([6, 7, 8], signal.SIGSTOP)
-    gateway = ("127.0.0.1", maker.cluster.gateway_port(0))
     with contextlib.ExitStack() as sockets:
-
-        def send(commands: str) -> socket.socket:
-            connection = sockets.enter_context(socket.create_connection(gateway))
-            connection.sendall(commands.encode())
-            return connection
-
+        send = partial(send_only, maker, sockets)
         for number, pair in enumerate(zip(*waiting, strict=True)):
             first, second = pair[:: 1 if number % 2 else -1]
             send(f"MSET {first} undone {second} undone\r\n" * 3)
@@ -228,6 +229,46 @@ def open_commit(maker: Maker) -> None:
     for key in maker.keys:
         if key["key"] in confirmed:
             key["contents"] = values[-1:]
+
+
+def freeze_amid_flush(maker: Maker, sockets: contextlib.ExitStack) -> None:
+    """Freezes cell 2 when the deciding cell has marked a flush, and the flush isn't confirmed."""
+    database = FLUSHED_DATABASE
+    for micros in range(500, 60_000, 250):
+        maker.sample.write(database, "MSET", ITEMS, "flushed")
+        deciding = ITEMS[maker.cluster.call("HUDDLE.LOCATE", *ITEMS, database=database).index(0)]
+        flusher = send_only(maker, sockets, f"SELECT {database}\r\n")
+        flusher.recv(len(b"+OK\r\n"), socket.MSG_WAITALL)
+        flusher.sendall(b"FLUSHDB\r\n")
+        time.sleep(micros / 1e6)
+        maker.cluster.send([6, 7, 8], signal.SIGSTOP)
+        is_confirmed = select.select([flusher], [], [], 0.1)[0]
+        if not is_confirmed and maker.cluster.call("GET", deciding, database=database) is None:
+            return
+        maker.cluster.send([6, 7, 8], signal.SIGCONT)
+        assert flusher.recv(len(b"+OK\r\n"), socket.MSG_WAITALL) == b"+OK\r\n"
+    raise AssertionError("no flush was caught")
+
+
+def open_flush(maker: Maker) -> None:
+    """Cell 2 freezes amid a flush that must be finished. A move, commits and a second flush then wait for it."""
+    maker.found(maker.program)
+    homes = zip(ITEMS[40:], maker.cluster.call("HUDDLE.LOCATE", *ITEMS[40:]), strict=True)
+    released, waiting = [key for key, home in homes if home == 2], [ITEMS[0:8], ITEMS[8:16]]
+    for cell, keys in [(0, released + waiting[0]), (2, waiting[1])]:
+        maker.move(cell, keys)
+    maker.sample.write(FLUSHED_DATABASE, "MSET", ITEMS, "flushed")
+    maker.write_to_logs()
+    with contextlib.ExitStack() as sockets:
+        freeze_amid_flush(maker, sockets)
+        maker.begin_move(1, released)
+        for first, second in zip(*waiting, strict=True):
+            send_only(maker, sockets, f"MSET {first} undone {second} undone\r\n")
+        send_only(maker, sockets, "SELECT 3\r\nFLUSHDB\r\n")
+        time.sleep(0.3)
+        servers = maker.cluster.status()["servers"]
+        maker.cluster.stop_all()
+    assert any(it["open_moves"] for it in servers[:3])
 
 
 def recovered(maker: Maker) -> None:
@@ -323,6 +364,7 @@ STATES: dict[str, tuple[Callable[[Maker], None], int]] = {
     "mixed-formats": (mixed_formats, 6),
     "open-move": (open_move, 9),
     "open-commit": (open_commit, 9),
+    "open-flush": (open_flush, 9),
     "recovered": (recovered, 9),
     "half-recovered": (half_recovered, 6),
     "draining": (draining, 9),
@@ -354,9 +396,10 @@ def main() -> None:
     parser.add_argument("program", type=Path, help="the release's program")
     parser.add_argument("states", nargs="+", choices=STATES)
     parser.add_argument("--earlier", type=Path, help="the release before it, for mid-upgrade and mixed-formats")
+    parser.add_argument("--name", help="the release's name, if it isn't the program's version")
     args = parser.parse_args()
     for state in args.states:
-        archive = FIXTURES / f"{release(args.program)}-{state}.tar.gz"
+        archive = FIXTURES / f"{args.name or release(args.program)}-{state}.tar.gz"
         if archive.exists():
             parser.error(f"{archive} exists, and what a release stored never changes")
         make(state, args.program, args.earlier, archive)
