@@ -3,15 +3,25 @@
 
 The pipeline is an INCR and 70 MB of slow scripts, which take too long to send. With `--late`, it is an INCR and a
 command of 7 s, which a proxy holds back until the INCR has been answered. With `--no-disk`, the gateway has no folder
-for temporary files. With `--async`, the client is `redis.asyncio`. The control has no timeout.
+for temporary files. With `--async`, the client is `redis.asyncio`. With `--hiredis`, it has that parser, which
+gives the gateway's reason only in its log. The control has no timeout.
 """
 
 import asyncio
 import contextlib
+import io
+import logging
 import os
 import socket
 import sys
 import threading
+from pathlib import Path
+
+# redis-py takes hiredis if it can import it.
+if "--hiredis" in sys.argv:
+    sys.path.append(str(Path(__file__).parents[3] / "target/stock/hiredis"))
+else:
+    sys.modules["hiredis"] = None
 
 import redis
 import redis.asyncio
@@ -55,14 +65,16 @@ def call(port, ends):
     else:
         for _ in range(7000):
             pipeline.eval("for i = 1, 2e7 do end return redis.call('INCR', KEYS[1])", 1, "n", "x" * 10_000)
+    logging.basicConfig(stream=(log := io.StringIO()))
     try:
         replies = pipeline.execute()
         ends.append(f"gave {(asyncio.run(replies) if library is redis.asyncio else replies)[0]}")
     except redis.RedisError as error:
-        ends.append(f"raised {error}")
+        ends.append(f"raised {error}" + (f" and logged {log.getvalue()!r}" if "--hiredis" in sys.argv else ""))
 
 
 def case(cluster):
+    assert ("--hiredis" in sys.argv) == redis.utils.HIREDIS_AVAILABLE
     client, ends = cluster.found(3), []
     if "--no-disk" in sys.argv:
         os.environ["TMPDIR"] = f"{FOLDER}/absent"

@@ -18,7 +18,15 @@ impl Outbox {
     }
 
     /// Stands for all further replies. It is no valid reply, so the client raises it, and doesn't try again.
+    ///
+    /// With hiredis, what it raises has only the line's first byte. So the text goes ahead in a notice that lacks a
+    /// field, which the client logs whole, as an error.
     pub fn fail_call(&mut self, reason: &str) {
-        self.line(b' ', format!("UNKNOWN only the first part of this pipeline has run: {reason}"));
+        let text = format!("UNKNOWN only the first part of this pipeline has run: {reason}");
+        if self.protocol == Protocol::Resp3 {
+            let notice = vec![Reply::bulk("MIGRATING"), Reply::Bulk(text.clone().into())];
+            self.reply(Reply::Push(notice));
+        }
+        self.line(b' ', text);
     }
 }
