@@ -75,7 +75,11 @@ fn the_cluster_measures_its_price_and_says_what_it_saved() {
     });
     let status = cluster.status();
     assert_eq!(status["move_price"], status["measured_costs"]["price_visits"]);
-    assert!(status["cells"][0]["utilization"].as_f64() > Some(0.0));
+    // The price may rest on other servers' samples. A cell's own show only with its next report.
+    wait_until("every cell shows how busy it is", || {
+        let cells = cluster.status()["cells"].take();
+        cells.as_array().unwrap().iter().all(|cell| cell["utilization"].as_f64() > Some(0.0))
+    });
 }
 
 #[test]
