@@ -484,7 +484,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [480](480-watches-empty-the-cache.md) | Watches of absent keys evict the real ones | fixed |
 | [481](481-one-node-misses-a-resharding.md) | `import --one-node` misses a resharding, and exits with 0 | fixed |
 | [482](482-younger-writes-starve-a-script.md) | On slow disks, younger transactions overtake a script until it fails | **open** |
-| [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | **open** |
+| [483](483-backup-holds-one-of-two-twins.md) | A backup's file can hold only some of the keys that expire together | fixed |
 | [484](484-no-gateway-hides-a-recovery.md) | A tool misses a recovery if no gateway answers at its end | fixed |
 | [488](488-restore-waits-out-a-recovery.md) | A restore waits out a recovery, and exits with 0 | fixed |
 | [489](489-paused-gateway-hides-a-recovery.md) | A paused gateway hides a recovery from `verify` | fixed |
@@ -545,3 +545,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [546](546-recovery-trusts-an-old-count-of-cells.md) | Given-up servers pass their roll call if the recovery's only disks have missed growth | fixed |
 | [550](550-copy-outlives-its-items-move.md) | With no fault, a bundle gives an overwritten value for good after its item has moved | fixed |
 | [551](551-flush-never-ends-beside-copies.md) | A flush never ends while its keys' copies are being read | fixed |
+| [560](560-key-outlives-its-time-to-live.md) | A time to live runs from up to 50 ms after its transaction's reply | fixed |
+| [561](561-read-after-expiry-misses-a-seen-write.md) | A read after an expiry misses a write that a transaction had seen before it | fixed |
+| [562](562-scan-after-expiry-misses-a-commit.md) | `KEYS`, `SCAN` and `DBSIZE` after an expiry miss a transaction from before it | fixed |
+| [563](563-snapshot-goes-back-past-a-seen-write.md) | A snapshot goes back past a write that a transaction had seen before an expiry | fixed |
+| [564](564-snapshot-goes-back-past-a-script.md) | A snapshot goes back past a script that found its own expiry still to come | fixed |

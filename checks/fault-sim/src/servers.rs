@@ -175,8 +175,8 @@ impl World {
             Some(commands.wall_clocks.of(server, self.now, now))
         } else if let Some(races) = &self.races {
             Some(races.offers.wall_clock(server, self.now, now))
-        } else if let Some(lives) = self.transactions.as_ref().and_then(|it| it.lives.as_ref()) {
-            Some(lives.wrong_clock.of(server, self.now, now))
+        } else if let Some(clock) = self.transactions.as_ref().and_then(|it| it.wrong_clock()) {
+            Some(clock.of(server, self.now, now))
         } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
             Some(crate::transactions::wall_clock(all.seed, server, self.now, now))
         } else {

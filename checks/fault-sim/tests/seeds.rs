@@ -421,6 +421,8 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreReadLock => continue,
             // These cost only answers. `stamps::` in the node's tests catches them.
             Bug::YieldForUsualWait | Bug::GiveUpWhenPassed | Bug::KeepPlainWriteInLine => continue,
+            // `commits::seen_writes` and `commits::expiry` in the node's tests catch these.
+            Bug::OverlookFollowedEntries | Bug::LiveFromForemostTime => continue,
             // `fence_storms` catches it. It only costs time.
             Bug::TrustSilenceBehindQueue => continue,
             // `stamps.rs` catches these, or `stamps::` in the tests of the node and of the cell.

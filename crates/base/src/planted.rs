@@ -243,6 +243,10 @@ pub enum Bug {
     TrustUnheardCells,
     /// So does a read, which then misses a transaction that is still in the log.
     ReadPastUnheardLead,
+    /// A commit that has waited for an expiry takes a time that no clock has shown, and its times to live run from that.
+    LiveFromForemostTime,
+    /// An entry that relies on an expiry holds up only the readers of its own keys, and not of the entries that it follows.
+    OverlookFollowedEntries,
     /// A seat's new holder answers as if its former holder had saved nothing.
     ForgetFormerHolder,
     /// An emptied server is invited by anybody, and takes its seat without a confirmation.

@@ -66,6 +66,8 @@ pub struct StampedEntries {
 pub struct StampNews {
     /// Those that have got stamps since its last news.
     pub entries: Vec<StampedEntries>,
+    /// Those of them that later entries had followed by then, each with the first expiry that those rely on.
+    pub followed: Vec<(u64, UnixMillis)>,
     /// The decisions that it has heard of since then. Entries are about to settle their shares.
     pub decisions: Vec<(CommitId, Effect)>,
 }
@@ -75,6 +77,6 @@ pub struct StampNews {
 pub struct Effect {
     /// That of its entry, or of its decision's.
     pub stamp: Stamp,
-    /// Its commit relies on nothing that expires before this.
+    /// Its commit relies on nothing that expires before this. Nor does one that had followed it by the time of its stamp.
     pub relied: UnixMillis,
 }

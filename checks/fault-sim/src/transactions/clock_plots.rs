@@ -60,9 +60,12 @@ impl World {
         to: usize,
         message: &PeerMessage,
     ) -> Option<Micros> {
-        let lives = self.transactions.as_ref().and_then(|it| it.lives.as_ref());
-        let Some(lives) = lives.filter(|_| self.is_fault_phase) else { return Some(0) };
-        let victim = (lives.wrong_clock.server + 1) % 3;
+        let all = self.transactions.as_ref().filter(|_| self.is_fault_phase);
+        let Some((lives, clock)) = all.and_then(|it| it.lives.as_ref().zip(it.wrong_clock()))
+        else {
+            return Some(0);
+        };
+        let victim = (clock.server + 1) % 3;
         match (lives.plot, message) {
             (Some(Plot::Restarts), PeerMessage::TimeOfDay(_)) if from == victim => {
                 self.random.random_bool(0.1).then_some(0)

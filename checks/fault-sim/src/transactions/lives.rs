@@ -1,4 +1,5 @@
-//! Judges the twins' lives by the true time, while one server's time of day is hours off, steps or drifts.
+//! Judges the twins' lives by the true time, while one server's time of day is hours off, steps or drifts. If cells'
+//! clocks only differ by fixed amounts, no life may end later than the fastest allows.
 //!
 //! A time to live runs from some instant of the transaction that gave it. So whatever a client finds must
 //! fit one that was given, and that no other had surely replaced.
@@ -74,9 +75,15 @@ enum Sight {
     ExpiringAt(i64),
 }
 
+#[derive(Default)]
 pub(crate) struct Lives {
-    pub wrong_clock: WrongClock,
+    pub wrong_clock: Option<WrongClock>,
     pub(super) plot: Option<Plot>,
+    /// The true time at which right clocks showed zero.
+    epoch_millis: i64,
+    /// How much sooner and later than by the true time a life may end.
+    early_millis: i64,
+    late_millis: i64,
     /// When each call began.
     starts: BTreeMap<usize, i64>,
     given: BTreeMap<usize, Given>,
@@ -86,7 +93,15 @@ impl Lives {
     pub fn plan(scenario: &mut Scenario, seed: u64) -> Self {
         let (mut wrong_clock, plot) = (WrongClock::new(seed), Plot::of(seed));
         plot.inspect(|it| it.plan(scenario, &mut wrong_clock));
-        Self { wrong_clock, plot, starts: BTreeMap::new(), given: BTreeMap::new() }
+        let (early_millis, late_millis) = (SLACK_MILLIS, SLACK_MILLIS);
+        Self { wrong_clock: Some(wrong_clock), plot, early_millis, late_millis, ..Self::default() }
+    }
+
+    /// For the clocks of [`twins::wall_clock`].
+    pub fn of_steady_clocks(seed: u64) -> Self {
+        let late_millis = twins::lead_millis_max(seed);
+        let early_millis = late_millis + SLACK_MILLIS;
+        Self { epoch_millis: START_UNIX_MILLIS, early_millis, late_millis, ..Self::default() }
     }
 
     pub(super) fn begin(&mut self, call: usize, start: i64, life_millis: Option<i64>) {
@@ -100,7 +115,7 @@ impl Lives {
     /// Takes one twin's replies: to `PEXPIRETIME`, and then to what may have changed it.
     fn committed(&mut self, call: usize, end: i64, replies: [Reply; 2]) -> Result<(), String> {
         let sight = match replies[0] {
-            Reply::Integer(at @ 0..) => Sight::ExpiringAt(at),
+            Reply::Integer(at @ 0..) => Sight::ExpiringAt(self.epoch_millis + at),
             _ => Sight::Gone,
         };
         let given = self.given.remove(&call);
@@ -109,7 +124,7 @@ impl Lives {
             (Some(_), _, Reply::Null | Reply::Integer(0)) => {}
             (Some(given), ..) => _ = self.given.insert(call, Given { end: Some(end), ..given }),
             (None, Sight::ExpiringAt(at), Reply::Integer(left))
-                if !(self.starts[&call] - SLACK_MILLIS..=end + SLACK_MILLIS)
+                if !(self.starts[&call] - self.early_millis..=end + self.late_millis)
                     .contains(&(at - left)) =>
             {
                 return Err(format!(
@@ -127,8 +142,8 @@ impl Lives {
         let last_start = earlier.map(|it| it.start).max();
         let expiries =
             self.given.values().filter(|it| it.end.is_none() || it.end >= last_start).map(|it| {
-                it.start + it.life_millis - SLACK_MILLIS
-                    ..=it.end.unwrap_or(end) + it.life_millis + SLACK_MILLIS
+                it.start + it.life_millis - self.early_millis
+                    ..=it.end.unwrap_or(end) + it.life_millis + self.late_millis
             });
         let fits = expiries.clone().any(|expiries| match sight {
             Sight::Gone => *expiries.start() <= end,

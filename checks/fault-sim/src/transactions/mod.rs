@@ -6,9 +6,8 @@
 //! | seats | takes one, and deletes the others | exactly one exists |
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
-//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and that of clocks
-//! judges their `lives` through `clock_plots`, and
-//! that of `overwrites` uses those keys in its own way.
+//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`, and judges their
+//! `lives`. That of clocks does so through `clock_plots`, and that of `overwrites` uses those keys in its own way.
 
 mod clock_plots;
 mod cycles;
@@ -34,8 +33,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use self::cycles::Call;
-pub(crate) use self::lives::Lives;
-use self::lives::true_millis;
+use self::lives::{Lives, WrongClock, true_millis};
 pub(crate) use self::twins::wall_clock;
 use crate::Workload;
 use crate::checks::{Checked, Promise, Violation, ensure};
@@ -53,7 +51,7 @@ pub(crate) struct Transactions {
     pub has_twins: bool,
     overwrites: bool,
     pub seed: u64,
-    pub lives: Option<Lives>,
+    lives: Option<Lives>,
     calls: Vec<Call>,
     /// Each with its call, and the keys that it reads.
     queries: BTreeMap<(usize, Ticket), (usize, Vec<usize>)>,
@@ -89,8 +87,15 @@ impl Transactions {
         scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
         scenario.write_odds = if overwrites { 0.7 } else { scenario.write_odds / 2.0 };
-        let lives = (workload == Workload::Clocks).then(|| Lives::plan(scenario, seed));
+        let lives = has_twins.then(|| match workload {
+            Workload::Clocks => Lives::plan(scenario, seed),
+            _ => Lives::of_steady_clocks(seed),
+        });
         Self { has_twins, overwrites, seed, lives, ..Self::default() }
+    }
+
+    pub fn wrong_clock(&self) -> Option<&WrongClock> {
+        self.lives.as_ref()?.wrong_clock.as_ref()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -270,7 +275,7 @@ impl World {
             return self.commit_steps(router, steps, Default::default(), false);
         }
         let has_twins = self.transactions().has_twins;
-        let life_scale = if self.transactions().lives.is_some() { 10 } else { 1 };
+        let life_scale = if self.transactions().wrong_clock().is_some() { 10 } else { 1 };
         let (keys, random) = (&self.clients.keys, &mut self.random);
         let mut some_lists = |counts: &[usize]| {
             let count = pick(random, counts);

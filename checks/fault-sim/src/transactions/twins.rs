@@ -51,8 +51,11 @@ pub(super) fn judge(replies: &[Bytes]) -> Result<(), String> {
 /// The first servers of each cell agree, and cells differ by more than an entry takes. No clock is set
 /// back, since one twin may have gone by then.
 pub(crate) fn wall_clock(seed: u64, server: usize, now: Micros, reading: Time) -> WallClock {
-    // Each hundred seeds have one width.
-    let step_millis = [15, 75, 400][(seed / 100 % 3) as usize];
-    let ahead = [1, 0, 2][server / 3 % 3] * step_millis * MILLISECOND;
+    let ahead = [1, 0, 2][server / 3 % 3] * lead_millis_max(seed) as u64 / 2 * MILLISECOND;
     WallClock { offset_micros: (now + ahead) as i64 - reading.micros as i64 }
+}
+
+/// How far the fastest of those clocks is ahead. Each hundred seeds have one width.
+pub(super) fn lead_millis_max(seed: u64) -> i64 {
+    [30, 150, 800][(seed / 100 % 3) as usize]
 }

@@ -19,7 +19,7 @@ use huddle_wire::enrolment::Floor;
 use huddle_wire::word::Word;
 
 use crate::log::last_changes::ChangeLog;
-use crate::log::reliances::Reliances;
+use crate::log::reliances::{Reliances, Touch, relied_by};
 use crate::stamps::needs_stamp;
 
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
@@ -39,7 +39,7 @@ pub(crate) struct Pending {
     /// The last unapplied entry that touches each item.
     last_index: SeededMap<KeyHash, u64>,
     /// The same, in the order of the log, for forgetting.
-    in_order: VecDeque<(u64, KeyHash)>,
+    in_order: VecDeque<Touch>,
     /// The last of them that may set its expiry.
     last_expiry_index: SeededMap<KeyHash, u64>,
     /// The unapplied entries that need no stamp, in order.
@@ -73,12 +73,7 @@ impl Pending {
                 self.last_expiry_index.contains_key(&KeyHash::of(key))
                     || state.shares.sets_expiry(key)
             };
-            self.reliances.track(
-                state,
-                replica.table(),
-                (entry.index, &command),
-                is_getting_expiry,
-            );
+            let relied = relied_by(state, replica.table(), &command, is_getting_expiry);
             match &command {
                 Command::SetCapacity(capacity) => {
                     self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
@@ -104,9 +99,14 @@ impl Pending {
             match &touched {
                 Touched::Slots => self.slots_index = Some(entry.index),
                 Touched::Items(items) => {
-                    self.last_index.extend(items.iter().map(|&hash| (hash, entry.index)));
-                    self.in_order.extend(items.iter().map(|&hash| (entry.index, hash)));
+                    self.in_order.extend(items.iter().map(|&item| {
+                        let follows = self.last_index.insert(item, entry.index).unwrap_or(0);
+                        Touch { index: entry.index, item, follows }
+                    }));
                 }
+            }
+            if let Some(expiry) = relied {
+                self.reliances.add(&self.in_order, entry.index, expiry);
             }
         }
     }
@@ -137,7 +137,9 @@ impl Pending {
     pub fn applied(&mut self, index: u64) {
         self.reliances.applied(index);
         while self.unstamped.pop_front_if(|at| *at <= index).is_some() {}
-        while let Some((at, hash)) = self.in_order.pop_front_if(|(at, _)| *at <= index) {
+        while let Some(Touch { index: at, item: hash, .. }) =
+            self.in_order.pop_front_if(|it| it.index <= index)
+        {
             if self.last_expiry_index.get(&hash) == Some(&at) {
                 self.last_expiry_index.remove(&hash);
             }

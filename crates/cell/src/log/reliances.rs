@@ -1,22 +1,42 @@
-//! The keys of deciding entries that aren't applied yet, and that rely on an item which will expire.
+//! The unapplied entries that must count as having come before some expiry, and their keys.
 //!
-//! Such an entry takes effect as of its date, but readers see nothing of it until it is applied. Once that item
-//! has expired, others may act on that in another cell, and nobody may see what they did without it. So a
-//! reader who comes after the expiry waits for the entry, and a query asks again if another cell has answered it
-//! later. A prepared share needs no such rule, since its keys are locked.
+//! A deciding entry that relies on an item takes effect as of its date, but readers see nothing of it until it is
+//! applied. Once that item has expired, others may act on that in another cell, and nobody may see what they did
+//! without the entry. The same holds for each unapplied entry that it *follows* on some key, and so on back, since its
+//! outcome rests on those. All of them are then *overdue*.
+//!
+//! Whoever reads after the expiry waits for the overdue entries on what it reads (`read/locked.rs`), and a query asks
+//! again if another cell has answered it later. No earlier version goes back past one either (`stamps`). A prepared
+//! share needs no such rule, since its keys are locked.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_commands::{is_blind, own_expiry};
 use huddle_state::{Command, CommitCommand, ItemKey, State, missing_records};
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Commit;
 
-/// A key, the expiry that an entry with it relies on, and that entry's index.
+/// A key, an expiry that an entry with it comes before, and that entry's index.
 type Reliance = (KeyHash, UnixMillis, u64);
+
+/// One item of an unapplied entry.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Touch {
+    pub index: u64,
+    pub item: KeyHash,
+    /// The entry before it with that item, or zero. It may have been applied since.
+    pub follows: u64,
+}
+
+/// Those of the entry at `index`, among all in the order of the log.
+fn touches_of(all: &VecDeque<Touch>, index: u64) -> impl Iterator<Item = &Touch> {
+    all.range(all.partition_point(|it| it.index < index)..).take_while(move |it| it.index == index)
+}
 
 /// What readers need of them. Reading threads share it.
 #[derive(Clone, Debug, Default)]
@@ -31,36 +51,58 @@ impl ReliedExpiries {
     }
 }
 
+/// The first expiries that an entry comes before.
+#[derive(Debug)]
+struct Deadline {
+    of_all: UnixMillis,
+    /// Of those that later entries rely on, which its own outcome won't show.
+    of_followers: UnixMillis,
+    items: Vec<KeyHash>,
+}
+
 /// The replica bounds the unapplied entries, and so these.
 #[derive(Debug, Default)]
 pub(crate) struct Reliances {
     pub expiries: ReliedExpiries,
-    /// In the order of the log.
-    in_order: VecDeque<Reliance>,
+    by_entry: BTreeMap<u64, Deadline>,
 }
 
 impl Reliances {
-    /// Takes note of a new entry.
-    pub fn track(
-        &mut self,
-        state: &State,
-        table: &dyn Table,
-        (index, command): (u64, &Command),
-        is_getting_expiry: impl Fn(&[u8]) -> bool,
-    ) {
-        let Command::Commit(CommitCommand::Decide { share, setting, .. }) = command else { return };
-        let own = first_expiry(state, table, (&share.commit, setting.wall_time), is_getting_expiry)
-            .min(own_expiry(&share.commit.steps, setting.wall_time));
-        let expiry = share.times.map_or(own, |others| others.until.min(own));
-        for key in share.commit.keys().take_while(|_| expiry < UnixMillis::NEVER) {
-            let reliance = (KeyHash::of(key), expiry, index);
-            if Arc::make_mut(&mut self.expiries.0).insert(reliance) {
-                self.in_order.push_back(reliance);
+    /// The last of the unapplied entries, which is at `index`, relies on this expiry.
+    pub(super) fn add(&mut self, touches: &VecDeque<Touch>, index: u64, expiry: UnixMillis) {
+        let mut reached = vec![index];
+        while let Some(at) = reached.pop() {
+            if touches.front().is_none_or(|first| at < first.index) {
+                continue;
+            }
+            let deadline = self.by_entry.entry(at).or_insert_with(|| Deadline {
+                of_all: UnixMillis::NEVER,
+                of_followers: UnixMillis::NEVER,
+                items: touches_of(touches, at).map(|it| it.item).collect(),
+            });
+            if at < index {
+                deadline.of_followers = deadline.of_followers.min(expiry);
+            }
+            if deadline.of_all <= expiry {
+                continue;
+            }
+            let (later, all) = (
+                std::mem::replace(&mut deadline.of_all, expiry),
+                Arc::make_mut(&mut self.expiries.0),
+            );
+            for touch in touches_of(touches, at) {
+                if later < UnixMillis::NEVER {
+                    all.remove(&(touch.item, later, at));
+                }
+                all.insert((touch.item, expiry, at));
+                if touch.follows < at && !planted::is_on(Bug::OverlookFollowedEntries) {
+                    reached.push(touch.follows);
+                }
             }
         }
     }
 
-    /// The last entry with one of the keys that relies on an expiry before `time`.
+    /// The last entry with one of the keys that comes before an expiry before `time`.
     pub fn overdue<'k>(
         &self,
         keys: impl Iterator<Item = &'k [u8]>,
@@ -74,11 +116,40 @@ impl Reliances {
             .max()
     }
 
+    /// The same with any key.
+    pub fn last_overdue(&self, time: UnixMillis) -> Option<u64> {
+        self.by_entry.iter().rfind(|(_, it)| it.of_all < time).map(|(&index, _)| index)
+    }
+
+    /// Those of these entries that later ones follow, each with the first expiry that those rely on.
+    pub fn followed(&self, entries: RangeInclusive<u64>) -> Vec<(u64, UnixMillis)> {
+        let all = self.by_entry.range(entries).map(|(&index, it)| (index, it.of_followers));
+        all.filter(|it| it.1 < UnixMillis::NEVER).collect()
+    }
+
     pub fn applied(&mut self, index: u64) {
-        while let Some(reliance) = self.in_order.pop_front_if(|it| it.2 <= index) {
-            Arc::make_mut(&mut self.expiries.0).remove(&reliance);
+        while let Some(entry) = self.by_entry.first_entry().filter(|it| *it.key() <= index) {
+            let (at, Deadline { of_all, items, .. }) = entry.remove_entry();
+            let all = Arc::make_mut(&mut self.expiries.0);
+            items.into_iter().for_each(|item| _ = all.remove(&(item, of_all, at)));
         }
     }
+}
+
+/// No later than any expiry that a new entry relies on, if it decides a commit.
+pub(super) fn relied_by(
+    state: &State,
+    table: &dyn Table,
+    command: &Command,
+    is_getting_expiry: impl Fn(&[u8]) -> bool,
+) -> Option<UnixMillis> {
+    let Command::Commit(CommitCommand::Decide { share, setting, .. }) = command else {
+        return None;
+    };
+    let own = first_expiry(state, table, (&share.commit, setting.wall_time), is_getting_expiry)
+        .min(own_expiry(&share.commit.steps, setting.wall_time));
+    let expiry = share.times.map_or(own, |others| others.until.min(own));
+    (expiry < UnixMillis::NEVER && !share.commit.is_empty()).then_some(expiry)
 }
 
 /// No later than that of the items which a commit with this date relies on. One key's doesn't count if the

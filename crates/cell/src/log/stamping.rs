@@ -67,6 +67,6 @@ impl Cell {
     /// Takes a counter's answer.
     pub fn handle_issued(&mut self, now: Time, from: ServerId, issued: Issued) {
         let Context { stamps, replica, .. } = &mut self.context;
-        stamps.handle_issued(now, from, issued, replica);
+        stamps.handle_issued(now, (from, issued), (replica, &self.pending.reliances));
     }
 }

@@ -1,4 +1,4 @@
-//! Questions that wait for prepared shares to be settled.
+//! Questions that wait for prepared shares to be settled, or for overdue entries (`log/reliances.rs`) to be applied.
 //!
 //! A commit may have been decided in another cell, and its client told. So nobody is answered for a
 //! locked key, and a scan or a count waits for every share that was prepared when it came. A reader at
@@ -36,7 +36,7 @@ pub(crate) struct LockedOut {
 struct Waiting {
     question: Question,
     bytes: usize,
-    /// For a read, the entry that must be applied first. Otherwise, the last that was in effect when it came.
+    /// The entry that must be applied first. A question about all keys also waits for the shares up to that one.
     index: u64,
     until: Time,
     /// The term in which the gate keeps these items for it, and its rank there.
@@ -115,10 +115,12 @@ impl Reading<'_> {
             .collect()
     }
 
-    /// Answers a question about all keys once the shares that are prepared now have been settled.
+    /// Answers a question about all keys once the shares that are prepared now have been settled, and the entries that are
+    /// overdue now have been applied.
     pub(super) fn answer_after_shares(&mut self, now: Time, question: Question) {
         let (replica, shares) = (&self.context.replica, &self.context.state.shares);
-        let index = replica.in_effect();
+        let overdue = self.pending.reliances.last_overdue(self.overdue_before(now));
+        let index = replica.in_effect().max(overdue.unwrap_or(0));
         let is_free = index <= replica.applied() && !shares.has_any_through(index);
         if is_free || planted::is_on(Bug::ScanPastLock) {
             return self.answer_about_all(now, question);

@@ -28,7 +28,7 @@ mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_copies::Bundles;
 use huddle_state::ItemKey;
 use huddle_store::Fetch;
@@ -288,8 +288,7 @@ impl Reading<'_> {
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
-        let time = self.read_time(now).overdue_before(self.context.clock);
-        let overdue = self.pending.reliances.overdue(read.keys.iter(), time);
+        let overdue = self.pending.reliances.overdue(read.keys.iter(), self.overdue_before(now));
         if pending_keys == PendingKeys::AskLeader
             || !self.hold_if_locked(now, requester, read, overdue)
         {
@@ -352,6 +351,10 @@ impl Reading<'_> {
             self.context.state.time.unwrap_or_default(),
             self.context.idle_through(now),
         )
+    }
+
+    fn overdue_before(&self, now: Time) -> UnixMillis {
+        self.read_time(now).overdue_before(self.context.clock)
     }
 
     /// Answers a read that was held, as if it had only just come.

@@ -1,7 +1,8 @@
 //! The stamps of a log's last entries. Along one log they only rise, so a later one stands in for any that is missing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use huddle_base::UnixMillis;
 use huddle_wire::stamps::{Stamp, StampedEntries};
 
 /// Guessed: about a second of a full leader's requests. Older entries have the oldest stamp as their stand-in.
@@ -13,6 +14,8 @@ pub(crate) struct EntryStamps {
     kept: VecDeque<StampedEntries>,
     /// All from this entry on are of one counter.
     counter_since: u64,
+    /// The entries that come before some expiry whatever their stamps, since later ones that rely on it have followed them.
+    followed: BTreeMap<u64, UnixMillis>,
 }
 
 fn stamp_in(entries: &StampedEntries, index: u64) -> Stamp {
@@ -34,6 +37,20 @@ impl EntryStamps {
             self.kept.pop_front();
         }
         self.kept.push_back(entries);
+    }
+
+    /// Each is kept for as long as its stamp is.
+    pub(super) fn add_followed(&mut self, followed: &[(u64, UnixMillis)]) {
+        let first = self.kept.front().map_or(0, |it| it.first_index);
+        while let Some(old) = self.followed.first_entry().filter(|it| *it.key() < first) {
+            old.remove();
+        }
+        self.followed.extend(followed.iter().copied());
+    }
+
+    /// The first expiry that the entry comes before for the sake of later ones.
+    pub(super) fn followed_before(&self, index: u64) -> UnixMillis {
+        self.followed.get(&index).copied().unwrap_or(UnixMillis::NEVER)
     }
 
     pub fn latest(&self) -> impl Iterator<Item = StampedEntries> {

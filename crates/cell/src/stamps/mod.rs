@@ -35,6 +35,7 @@ use self::entries::EntryStamps;
 pub use self::history::HISTORY_BYTES_DEFAULT;
 use self::history::History;
 pub(crate) use self::history::{Gap, PastVersion};
+use crate::log::reliances::Reliances;
 
 /// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
 const DECISIONS_MAX: usize = 4096;
@@ -107,20 +108,38 @@ impl Stamps {
                 Output::Confirmed(entries) => self.recent.write().entries.add(entries),
                 Output::Stamped(entries) => {
                     self.recent.write().entries.add(entries);
-                    self.tell_followers(entries);
+                    self.tell_followers(entries, Vec::new());
                 }
             }
         }
         requests
     }
 
-    pub fn handle_issued(&mut self, now: Time, from: ServerId, it: Issued, replica: &mut Replica) {
+    /// An entry that is proposed from now on has a later date than these stamps, so `reliances` has all that matter.
+    pub fn handle_issued(
+        &mut self,
+        now: Time,
+        (from, it): (ServerId, Issued),
+        (replica, reliances): (&mut Replica, &Reliances),
+    ) {
         let issued = self.asking.as_mut().and_then(|own| own.handle_issued(now, from, it, replica));
-        issued.into_iter().for_each(|entries| self.tell_followers(entries));
+        let Some(entries) = issued else { return };
+        let followed = reliances.followed(entries.first_index..=entries.last_index);
+        self.keep_followed(&followed);
+        self.tell_followers(entries, followed);
     }
 
-    fn tell_followers(&mut self, entries: StampedEntries) {
-        self.untold.entries.extend((self.untold.entries.len() < UNTOLD_MAX).then_some(entries));
+    fn keep_followed(&self, followed: &[(u64, UnixMillis)]) {
+        if !followed.is_empty() {
+            self.recent.write().entries.add_followed(followed);
+        }
+    }
+
+    fn tell_followers(&mut self, entries: StampedEntries, followed: Vec<(u64, UnixMillis)>) {
+        if self.untold.entries.len() < UNTOLD_MAX {
+            self.untold.entries.push(entries);
+            self.untold.followed.extend(followed);
+        }
     }
 
     /// What was sent to that server may have been lost.
@@ -133,7 +152,8 @@ impl Stamps {
         std::mem::take(&mut self.untold)
     }
 
-    pub fn handle_news(&mut self, StampNews { entries, decisions }: StampNews) {
+    pub fn handle_news(&mut self, StampNews { entries, followed, decisions }: StampNews) {
+        self.keep_followed(&followed);
         entries.into_iter().for_each(|it| self.recent.write().entries.add(it));
         decisions.into_iter().for_each(|(commit, effect)| self.keep_decision(commit, effect));
     }
@@ -152,10 +172,7 @@ impl Stamps {
         let effect = match (settled, applied) {
             (Some(commit), _) => self.decisions.get(&commit).copied(),
             (None, Applied::Commit(Some(done @ Outcome::Done { .. }))) => self.effect_of(done),
-            (None, _) => {
-                let stamp = self.recent.read().entries.of(index);
-                stamp.map(|stamp| Effect { stamp, relied: UnixMillis::NEVER })
-            }
+            (None, _) => self.effect_at(index, UnixMillis::NEVER),
         };
         let history = &mut self.recent.write().history;
         changes.for_each(|(key, change)| history.add(now, cell, &key, Change { effect, ..change }));
@@ -170,7 +187,15 @@ impl Stamps {
         let &Outcome::Done { index, times, .. } = outcome else { return None };
         let relied =
             if planted::is_on(Bug::PastOverlooksExpiry) { UnixMillis::NEVER } else { times.until };
-        Some(Effect { stamp: self.recent.read().entries.of(index)?, relied })
+        self.effect_at(index, relied)
+    }
+
+    fn effect_at(&self, index: u64, relied: UnixMillis) -> Option<Effect> {
+        let entries = &self.recent.read().entries;
+        Some(Effect {
+            stamp: entries.of(index)?,
+            relied: relied.min(entries.followed_before(index)),
+        })
     }
 
     /// A router or the deciding cell has brought a decision's effect, with a share's verdict.

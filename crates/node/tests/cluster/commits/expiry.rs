@@ -102,6 +102,35 @@ fn times_to_live_run_from_the_decision_even_if_the_router_settles_nothing() {
     assert!(matches!(expiries[0], Reply::Integer(at) if at >= earliest), "{expiries:?}");
 }
 
+/// Bug 560. The commit waits for a key that is about to expire, as one on several keys does.
+#[test]
+fn a_time_to_live_runs_from_no_later_than_the_reply() {
+    for (old_cell, new_cell) in [(0, 0), (0, 1), (1, 0)] {
+        for old_millis in ["15", "30", "45"] {
+            let mut shop = Shop::open(6, 6);
+            let (old, new) = (shop.keys_of(old_cell, 1), shop.keys_of(new_cell, 2).split_off(1));
+            shop.commit(on_all("set", &old, &["1", "px", old_millis])).unwrap();
+            let steps = vec![step("get", &old[0], &[]), step("set", &new[0], &["1", "px", "200"])];
+            let start = shop.now.micros as i64 / 1000;
+            assert_eq!(replies(shop.commit(Commit::of(steps)))[0], Reply::Null);
+            let allowed = start + 200..=shop.now.micros as i64 / 1000 + 200;
+            let expiry = replies(shop.commit(on_all("pexpiretime", &new, &[]))).remove(0);
+            assert!(
+                matches!(expiry, Reply::Integer(at) if allowed.contains(&at)),
+                "it outlives its time"
+            );
+        }
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it outlives its time")]
+fn one_that_runs_from_a_time_that_no_clock_has_shown_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::LiveFromForemostTime));
+    a_time_to_live_runs_from_no_later_than_the_reply();
+}
+
 pub(super) fn set_ahead(shop: &mut Shop, cell: u16, millis: i64) {
     let servers = shop.map().cell(CellId(cell)).unwrap().seats.servers.map(|it| it.0);
     set_clocks(shop, servers, millis);

@@ -10,6 +10,7 @@ mod own_expiries;
 mod panics;
 mod recoveries;
 mod script_times;
+mod seen_writes;
 mod silence;
 mod snapshots;
 mod stamps;

@@ -25,7 +25,7 @@ use crate::seconds;
 use crate::shop::{Shop, hashed};
 
 /// With one spare, which has the counter.
-fn open(cells: u32) -> (Shop, Vec<Bytes>) {
+pub(super) fn open(cells: u32) -> (Shop, Vec<Bytes>) {
     let mut shop = Shop::empty(Cluster::new(3 * cells, 3 * cells, hashed()));
     shop.servers.push(Default::default());
     shop.start(3 * cells);
@@ -34,7 +34,7 @@ fn open(cells: u32) -> (Shop, Vec<Bytes>) {
     (shop, keys)
 }
 
-fn is_request_for_stamps(packet: &Packet) -> bool {
+pub(super) fn is_request_for_stamps(packet: &Packet) -> bool {
     matches!(packet, Packet::Peer { message: PeerMessage::AskStamps(it), .. } if it.count > 0)
 }
 
@@ -635,11 +635,11 @@ fn a_follower_that_takes_them_is_caught() {
 
 /// Packets that have been taken off the network.
 #[derive(Default)]
-struct Held(Vec<Packet>);
+pub(super) struct Held(Vec<Packet>);
 
 impl Held {
     /// Runs for so long, and keeps back the packets of some kind. It lets any others go.
-    fn run(&mut self, shop: &mut Shop, millis: u32, keeps: impl Fn(&Packet) -> bool) {
+    pub fn run(&mut self, shop: &mut Shop, millis: u32, keeps: impl Fn(&Packet) -> bool) {
         for _ in 0..millis {
             self.0.extend(shop.network.drain(..));
             shop.network.extend(self.0.extract_if(.., |it| !keeps(it)));
@@ -648,14 +648,14 @@ impl Held {
     }
 
     /// Lets all go, and gives the query's numbers.
-    fn finish(mut self, shop: &mut Shop, query: Ticket) -> Vec<i64> {
+    pub fn finish(mut self, shop: &mut Shop, query: Ticket) -> Vec<i64> {
         self.run(shop, 1, |_| false);
         let Output::Answered(_, answered) = shop.finish(query) else { unreachable!() };
         numbers(&answered).expect("it is answered")
     }
 }
 
-fn reads_in(packet: &Packet, cells: &[u16]) -> bool {
+pub(super) fn reads_in(packet: &Packet, cells: &[u16]) -> bool {
     !delay_of(packet).is_zero()
         && matches!(packet, Packet::Request(_, it) if cells.contains(&it.cell.0))
 }

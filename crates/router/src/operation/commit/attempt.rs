@@ -87,9 +87,11 @@ pub(super) struct Attempt {
     patience: Duration,
     /// When its first share was prepared.
     locked_at: Option<Time>,
-    /// The latest time at which a share had locked its keys. It never falls, since a cell drops a run
-    /// that doesn't hold until then.
+    /// The latest time at which a share had locked its keys.
     time: Option<UnixMillis>,
+    /// Every run must hold until then. It is later than `time` if a faster cell may have passed an expiry, and no clock
+    /// need ever show it. It never falls, since a cell drops a run that doesn't hold until then.
+    horizon: Option<UnixMillis>,
     /// As in its commit.
     pub awaited_time: Option<UnixMillis>,
     /// Whether it ranks behind all others, which it must to keep its keys locked through a doubt of the time.
@@ -120,6 +122,7 @@ impl Attempt {
             patience: SILENCE_MAX + Duration::from_secs_f64(cutter.bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
+            horizon: None,
             awaited_time: None,
             yields: false,
             should_yield: false,
@@ -252,9 +255,14 @@ impl Attempt {
         cutter: &Cutter,
         search: &Search,
     ) -> CommitRequest {
-        let follows_others = number == self.shares.len() - 1 || self.shares[number].is_repeated;
-        let times = self.time.filter(|_| follows_others).max(self.awaited_time).map(|from| {
-            let until = self.runs().map(|run| run.times.until).min();
+        let from = match number == self.shares.len() - 1 {
+            // Times to live run from this, so it is one that a clock has shown.
+            true => self.time.max(self.runs().map(|run| run.times.from).max()),
+            false => self.horizon.filter(|_| self.shares[number].is_repeated),
+        };
+        let times = from.max(self.awaited_time).map(|from| {
+            let until =
+                self.runs().map(|run| run.times.until).chain(cutter.commit.due_before).min();
             Times { from, until: until.unwrap_or(UnixMillis::NEVER) }
         });
         let cut = &self.shares[number].cut;
@@ -312,9 +320,14 @@ impl Attempt {
         if !self.shares[number].is_repeated {
             // Until now its keys could be read, after a faster cell had shown the expiry of another share's twin.
             let passed = foremost.filter(|&it| self.runs().any(|run| run.first_expiry < it));
-            self.time = self.time.max(Some(locked_by)).max(self.awaited_time).max(passed);
+            let latest_run = self.runs().map(|run| run.times.from).max();
+            self.time = self.time.max(Some(locked_by)).max(self.awaited_time);
+            self.horizon = self.horizon.max(self.time).max(latest_run).max(passed);
+            if planted::is_on(Bug::LiveFromForemostTime) {
+                self.time = self.horizon;
+            }
         }
-        let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
+        let Some(time) = self.horizon.filter(|_| self.is_prepared()) else { return };
         for share in &mut self.shares {
             if let Progress::Done(Run { times, clock: (clock, heard_at), .. }) = share.progress
                 && times.until < time

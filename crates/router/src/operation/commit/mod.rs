@@ -425,13 +425,14 @@ impl Committing {
                     return self.abort_attempt(shared);
                 }
                 let TimeSpan { earliest, latest } = reply.time;
-                let passed = reply.time_reached.max(reply.time_committed).max(times.from);
+                let passed = reply.time_reached.max(reply.time_committed);
                 let foremost = reply
                     .foremost
                     .max(attempt.manner.spans_keys.then(|| earliest.plus(UNHEARD_LEAD_MILLIS)));
                 // As for any expiry, a faster cell matters only to a commit on several keys.
                 let elsewhere = foremost.filter(|_| self.cutter.key_count > 1);
-                let time_at_most = Some(passed.max(latest)).max(elsewhere).max(self.awaited_time);
+                let own = passed.max(times.from).max(latest);
+                let time_at_most = Some(own).max(elsewhere).max(self.awaited_time);
                 if self.cutter.commit.due_before.is_some_and(|it| Some(it) <= time_at_most) {
                     probe::hit("router: a commit was overdue");
                     self.result = Some(Err(Uncommitted::Conflict));

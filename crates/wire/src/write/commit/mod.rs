@@ -54,7 +54,7 @@ pub struct Commit {
     /// needn't. Cells know nothing of this.
     #[serde(skip)]
     pub units: Box<[u32]>,
-    /// It conflicts unless it has locked all its keys before this time of day. Cells know nothing of this either.
+    /// It conflicts unless it has locked all its keys before this time of day. Only its Decide's times show that to a cell.
     #[serde(skip)]
     pub due_before: Option<UnixMillis>,
     /// If it only watches: whether each absent key gets a placeholder for a minute, whose version can be traced
