@@ -67,16 +67,18 @@ impl Client {
         // would fail the next try in the same way.
         let stilled = self.spawn_all(id, to_all(BackupRequest::Still)).join_all().await;
         stilled.into_iter().try_for_each(|reply| reply.map(drop))?;
-        let mut resumes = Vec::new();
+        let (mut cuts, mut latest) = (Vec::new(), UnixMillis(0));
         for (cell, reply) in
             self.ask_cells(id, self.plan_cuts(id, cells).await?.into_iter()).await?
         {
-            let BackupReply::Cut { index } = reply else {
+            let BackupReply::Cut { index, time } = reply else {
                 return Err(BackupError::Unavailable(cell));
             };
-            resumes.push((cell, BackupRequest::Resume { index }));
+            cuts.push((cell, index));
+            latest = latest.max(time);
         }
-        for (cell, reply) in self.ask_cells(id, resumes.into_iter()).await? {
+        let resume = |(cell, index)| (cell, BackupRequest::Resume { index, time: latest });
+        for (cell, reply) in self.ask_cells(id, cuts.into_iter().map(resume)).await? {
             let BackupReply::Resumed { targets } = reply else {
                 return Err(BackupError::Unavailable(cell));
             };

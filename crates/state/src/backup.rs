@@ -64,7 +64,7 @@ pub enum BackupStage {
 pub struct Cut {
     pub index: u64,
     /// Items whose expiry had passed by then are left out.
-    wall_time: UnixMillis,
+    pub wall_time: UnixMillis,
 }
 
 /// A log entry of a backup. One that comes out of turn does nothing.
@@ -75,6 +75,7 @@ pub enum BackupCommand {
     Cut {
         wall_time: UnixMillis,
     },
+    /// Only logs of format 10 and earlier have it.
     Confirm {
         index: u64,
     },
@@ -84,6 +85,8 @@ pub enum BackupCommand {
         wall_time: UnixMillis,
     },
     Saved(ShardNumber),
+    /// Confirms the cut with this index, and gives it the time of day that all cells go by.
+    ConfirmAsOf(Cut),
 }
 
 /// Where a page's items are, and the key to go on after unless its range has ended.
@@ -201,6 +204,11 @@ impl Applier<'_> {
                 if cut.index == index =>
             {
                 BackupStage::Confirmed(cut)
+            }
+            (BackupCommand::ConfirmAsOf(later), Some(BackupStage::Cut(cut)))
+                if cut.index == later.index =>
+            {
+                BackupStage::Confirmed(later)
             }
             (BackupCommand::Saved(shard), Some(_)) => {
                 let mut saved = State::saved_shards(self.table, id);

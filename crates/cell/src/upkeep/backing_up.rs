@@ -20,6 +20,7 @@ use huddle_wire::backup::{
 use huddle_wire::control::Notice;
 use huddle_wire::dump::LOAD_ENTRIES_MAX;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
+use huddle_wire::snapshot::UNHEARD_LEAD_MILLIS;
 
 use crate::log::context::Context;
 use crate::log::proposal::Requester;
@@ -215,16 +216,21 @@ impl BackingUp {
                 }
                 return None;
             }
-            (Request::Cut { .. }, Some(Stage::Cut(Cut { index, .. }))) => {
-                BackupReply::Cut { index }
+            (Request::Cut { .. }, Some(Stage::Cut(Cut { index, wall_time }))) => {
+                BackupReply::Cut { index, time: wall_time.max(context.state.time_reached()) }
             }
-            (&Request::Resume { index }, Some(Stage::Cut(cut))) if cut.index == index => {
-                if self.propose(context, id, BackupCommand::Confirm { index }) {
+            (&Request::Resume { index, time }, Some(Stage::Cut(cut))) if cut.index == index => {
+                // A write that follows might renew an item that is left out. Nor may a fast cell end another's lives.
+                if wall_time < time && time <= wall_time.plus(UNHEARD_LEAD_MILLIS) {
+                    return None;
+                }
+                let cut = Cut { index, wall_time: time.min(wall_time).max(cut.wall_time) };
+                if self.propose(context, id, BackupCommand::ConfirmAsOf(cut)) {
                     self.end_pause(now, context);
                 }
                 return None;
             }
-            (&Request::Resume { index }, Some(Stage::Confirmed(cut))) if cut.index == index => {
+            (&Request::Resume { index, .. }, Some(Stage::Confirmed(cut))) if cut.index == index => {
                 BackupReply::Resumed { targets: context.state.targets() }
             }
             (Request::Page { from, to, after }, Some(Stage::Confirmed(cut))) => {

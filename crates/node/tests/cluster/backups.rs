@@ -19,6 +19,7 @@ use huddle_wire::{CellId, RequestId, Settings};
 use crate::commits::{is_decide, is_settle, on_all, step};
 use crate::flushes;
 use crate::harness::Packet;
+use crate::items::set_clocks;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
@@ -43,7 +44,7 @@ fn cut(shop: &mut Shop) -> [BackupRequest; 3] {
         assert_eq!(ask(shop, cell, BackupRequest::Still), BackupReply::Done);
     }
     CELLS.map(|cell| match ask(shop, cell, BackupRequest::Cut { until: Time::NEVER }) {
-        BackupReply::Cut { index } => BackupRequest::Resume { index },
+        BackupReply::Cut { index, time } => BackupRequest::Resume { index, time },
         other => panic!("{other:?}"),
     })
 }
@@ -138,8 +139,8 @@ fn is_whole_beside_a_flush(others_cut_first: bool) -> bool {
     }
     let cut = |shop: &mut Shop, cell| {
         let reply = ask(shop, cell, BackupRequest::Cut { until: Time::NEVER });
-        let BackupReply::Cut { index } = reply else { panic!("{reply:?}") };
-        BackupRequest::Resume { index }
+        let BackupReply::Cut { index, time } = reply else { panic!("{reply:?}") };
+        BackupRequest::Resume { index, time }
     };
     let early = others_cut_first.then(|| [1, 2].map(|at| cut(&mut shop, CELLS[at])));
     let holds = flushes::hold(&mut shop);
@@ -165,29 +166,47 @@ fn so_it_has_beside_a_flush() {
     assert!([false, true].map(is_whole_beside_a_flush) == [false; 2] || !cfg!(debug_assertions));
 }
 
-/// Bug 483. The keys expire between their cells' cuts.
-#[test]
-#[should_panic(expected = "it has some of the keys that expire together")]
-fn it_has_all_or_none_of_the_keys_that_expire_together() {
-    let mut shop = Shop::open_with(9, 9, hashed());
+/// Gives each cell a key with one life, and makes their cuts 150 ms apart. Says how many of the keys are saved.
+fn count_saved_twins(shop: &mut Shop, expiry: &[&str]) -> usize {
     let keys = shop.spread_keys();
     for cell in CELLS {
-        assert_eq!(ask(&mut shop, cell, BackupRequest::Still), BackupReply::Done);
+        assert_eq!(ask(shop, cell, BackupRequest::Still), BackupReply::Done);
     }
-    shop.commit(on_all("set", &keys, &["twin", "px", "200"])).unwrap();
-    let indexes = CELLS.map(|cell| {
-        let reply = ask(&mut shop, cell, BackupRequest::Cut { until: Time::NEVER });
-        let BackupReply::Cut { index } = reply else { panic!("{reply:?}") };
+    for key in keys.chunks(1) {
+        shop.commit(on_all("set", key, &[&["twin"], expiry].concat())).unwrap();
+    }
+    let cuts = CELLS.map(|cell| {
+        let reply = ask(shop, cell, BackupRequest::Cut { until: Time::NEVER });
+        let BackupReply::Cut { index, time } = reply else { panic!("{reply:?}") };
         shop.run(Duration::from_millis(150));
-        index
+        (index, time)
     });
-    for (cell, index) in CELLS.into_iter().zip(indexes) {
-        let reply = ask(&mut shop, cell, BackupRequest::Resume { index });
+    let time = cuts.iter().map(|it| it.1).max().unwrap();
+    for (cell, (index, _)) in CELLS.into_iter().zip(cuts) {
+        let reply = ask(shop, cell, BackupRequest::Resume { index, time });
         assert!(matches!(reply, BackupReply::Resumed { .. }));
     }
-    let saved = read(&mut shop, |_| {});
-    let count = keys.iter().filter(|&key| saved.contains_key(key)).count();
-    assert!(count == 0 || count == keys.len(), "it has some of the keys that expire together");
+    let saved = read(shop, |_| {});
+    keys.iter().filter(|&key| saved.contains_key(key)).count()
+}
+
+/// Bug 483. The keys expire between their cells' cuts, or after the last.
+#[test]
+fn it_has_all_or_none_of_the_keys_that_expire_together() {
+    for (life_millis, count) in [(200, 0), (420, 3)] {
+        let mut shop = Shop::open_with(9, 9, hashed());
+        let end = (shop.now.micros / 1000 + life_millis).to_string();
+        assert_eq!(count_saved_twins(&mut shop, &["pxat", &end]), count, "{life_millis}");
+    }
+}
+
+#[test]
+fn a_cell_that_is_ahead_keeps_no_live_key_of_another_out_of_it() {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let servers = shop.map().cell(CELLS[2]).unwrap().seats.servers.map(|it| it.0);
+    set_clocks(&mut shop, servers, 900);
+    shop.run(seconds(10));
+    assert_eq!(count_saved_twins(&mut shop, &["px", "800"]), 3);
 }
 
 #[test]
@@ -379,11 +398,12 @@ fn one_entry_copies_no_large_collection_and_only_so_many_large_strings() {
         ask(&mut shop, CELLS[0], request)
     };
     ask_after(None, BackupRequest::Still);
-    let BackupReply::Cut { index } = ask_after(None, BackupRequest::Cut { until: Time::NEVER })
+    let BackupReply::Cut { index, time } =
+        ask_after(None, BackupRequest::Cut { until: Time::NEVER })
     else {
         panic!()
     };
-    ask_after(None, BackupRequest::Resume { index });
+    ask_after(None, BackupRequest::Resume { index, time });
     for commit in [on_all("rpush", lists, &["x"]), on_all("del", lists, &[])] {
         assert_eq!(ask_after(Some(commit), BackupRequest::Keep), BackupReply::Done);
     }

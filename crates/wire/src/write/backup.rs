@@ -7,7 +7,7 @@
 //!    while it has a flush. No cell deletes for one between its cut and this, so none has missed another's deletes.
 //!
 //! If none did anywhere, and none has given slots to a cell that wasn't asked, there was an instant at which every cell stood as at its cut, with no
-//! transaction and no move half done. Each cell's items are then read by themselves, in any order.
+//! transaction and no move half done. Keys expire meanwhile, so all cells go by the time of day of the last cut. Each cell's items are then read by themselves, in any order.
 //! Timers only decide when a cell gives the backup up. Every request may be repeated, or come late.
 
 use std::collections::BTreeSet;
@@ -48,8 +48,9 @@ pub enum BackupRequest {
     /// Is answered once the cut is made. Commits wait at most `until` then, by the clock of the
     /// leader's [`Standing`], so that no commit waits out one cell's pause after another's.
     Cut { until: Time },
-    /// Confirms the cut that the entry at `index` made.
-    Resume { index: u64 },
+    /// Confirms the cut that the entry at `index` made. `time` is the latest of all cuts', and no item that had expired
+    /// by then is saved. A cell whose clock is too far behind to wait for that goes by its own.
+    Resume { index: u64, time: UnixMillis },
     /// The first items whose cursors are from `from` and below `to`, leaving out the qualified keys
     /// up to `after`.
     Page { from: Cursor, to: Cursor, after: Option<Bytes> },
@@ -79,8 +80,8 @@ pub enum BackupReply {
     Done,
     /// Ask again.
     NotYet,
-    /// The entry at `index` made the cut.
-    Cut { index: u64 },
+    /// The entry at `index` made the cut. The cell had deleted no item that lived until `time`.
+    Cut { index: u64, time: UnixMillis },
     /// The cut is confirmed. Only founding cells and the `targets` of some cell's moves can hold items.
     /// A cell that has cut still hands slots over, so an earlier list would be too short.
     Resumed { targets: Vec<CellId> },
