@@ -52,8 +52,9 @@ impl Context {
         Self { time, seed, meter, has_compared_time: false, holds_until, may_make_trees: true }
     }
 
-    /// A command might do something else if it ran more than so much later.
+    /// A command might do something else if it ran more than so much later. So it depends on the time.
     pub fn hold_only_for(&mut self, millis: u64) {
+        self.has_compared_time = true;
         let until = UnixMillis(self.time.0.saturating_add_unsigned(millis));
         self.holds_until = self.holds_until.min(until);
     }

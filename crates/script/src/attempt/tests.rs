@@ -584,6 +584,18 @@ fn one_that_turns_out_to_read_the_time_or_to_write_begins_again_at_the_leaders()
     assert_eq!(caller.finish(store), Reply::Integer(6));
 }
 
+/// By its gateway's clock, the new expiry is just the stored one.
+#[test]
+fn so_does_a_renewal_that_seems_to_change_nothing() {
+    let store = &mut Store { millis: 5000, ..Store::default() };
+    let lock = "return redis.call('SET', 'lock', 'mine', 'PXAT', 8000)";
+    Caller::script(lock, &["lock"]).finish(store);
+    let renewal = Caller::reader("return redis.call('PEXPIRE', 'lock', 8000)", &["lock"]);
+    assert_eq!(renewal.finish(store), Reply::Integer(1));
+    let left = Caller::script("return redis.call('PTTL', 'lock')", &["lock"]).finish(store);
+    assert!(matches!(left, Reply::Integer(7990..=8000)), "{left:?}");
+}
+
 #[test]
 fn so_does_one_that_keeps_wanting_more_keys() {
     let store = &mut Store::default();
