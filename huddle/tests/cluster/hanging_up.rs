@@ -72,6 +72,17 @@ fn nor_is_the_rest_of_its_pipeline_run() {
 }
 
 #[test]
+fn nor_what_follows_a_slow_transaction_whose_last_batch_is_quick() {
+    let (cluster, mut talk) = patient_cluster(3);
+    // A reply that it left unread would reset the connection at once.
+    send_slowly(&cluster, "MULTI, KEYS none, GET a, EXEC, DEL k", |mut leaver| {
+        assert_eq!([(); 3].map(|()| leaver.reply()), ["+OK", "+QUEUED", "+QUEUED"]);
+    });
+    await_the_leavers_end(&mut talk);
+    assert_eq!(talk.ask("GET k"), "$4 kept");
+}
+
+#[test]
 fn nor_the_batches_behind_a_slow_write() {
     assert_stopped_by_hanging_up("SET a 1, MGET a b c d e f g h i k, DEL k");
 }

@@ -57,7 +57,7 @@ const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a closing connection waits for its last reply to be read. Guessed.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The wait for a reset is one part in this many of the time that a slow batch took. Guessed.
+/// The wait for a reset is one part in this many of the time that a slow reply took. Guessed.
 const RESET_WAIT_DIVISOR: u32 = 20;
 
 /// How often the user of a `MONITOR` is looked up. Derived: as often as the gateway learns of changes.
@@ -238,6 +238,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     /// Runs commands until there are none left, or too many replies are unread. Returns true in the
     /// first case.
     async fn take_turns(&mut self) -> io::Result<bool> {
+        let mut silent_since = None;
         while self.may_take_turn() {
             if self.socket.spool_failure().is_some() {
                 self.connection.end();
@@ -247,12 +248,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             let is_heavy = self.parse_ahead(room);
             if self.connection.queued().commands == 0 {
                 if std::mem::take(&mut self.start.must_wait) {
+                    silent_since.get_or_insert_with(Instant::now);
                     Box::pin(self.await_cluster()).await;
                     continue;
                 }
                 self.note_caught_up();
                 return Ok(true);
             }
+            let began = *silent_since.get_or_insert_with(Instant::now);
             if !self.parse_rest_of_pipeline(room).await? {
                 self.holding.end_batch(self.held_bytes());
                 continue;
@@ -263,15 +266,16 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             if self.worker.gateway.is_stopping() || self.is_given_up() {
                 self.connection.end();
             }
-            let (began, received_bytes) = (Instant::now(), self.socket.input.received_bytes);
-            self.run_batch(received_bytes).await?;
+            self.run_batch(self.socket.input.received_bytes).await?;
             self.take_messages_or_close().await?;
+            let has_reply = self.socket.outbox.has_remaining();
             self.socket.send().await?;
             self.shrink();
             if !self.holding.end_batch(self.held_bytes()) {
                 return Err(self.cut_off());
             }
-            self.stop_if_abandoned(began.elapsed()).await;
+            self.stop_if_abandoned(began.elapsed(), has_reply).await;
+            silent_since.take_if(|_| has_reply);
             // Commands that need no server would otherwise never let other connections run.
             match is_heavy {
                 true => tokio::task::yield_now().await,
@@ -289,14 +293,15 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     }
 
     /// A client that has hung up looks like one that has only finished sending, until it is sent a byte: its machine
-    /// then resets the connection. The rest of its pipeline could undo what it has done since.
-    async fn stop_if_abandoned(&mut self, took: Duration) {
+    /// then resets the connection. The rest of its pipeline could undo what it has done since. `took` is how long it
+    /// has gone without a reply, in however many batches.
+    async fn stop_if_abandoned(&mut self, took: Duration, has_replied: bool) {
         if took < SLOW
             || self.connection.queued().commands == 0 && self.socket.input.bytes.is_empty()
         {
             return;
         }
-        if matches!(self.socket.presence(), Presence::Hidden | Presence::Finished) {
+        if has_replied && matches!(self.socket.presence(), Presence::Hidden | Presence::Finished) {
             Box::pin(sleep(SLOW.min(took / RESET_WAIT_DIVISOR))).await;
         }
         if self.socket.presence() == Presence::Gone {
