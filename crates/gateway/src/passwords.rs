@@ -33,7 +33,7 @@ impl Passwords {
         let mut colons = (0..token.len()).filter(|&place| token[place] == b':');
         let is_clients = self.client.as_ref().is_some_and(|it| it.admits(token));
         (colons.find_map(|at| users.log_in(&token[..at], Some(&token[at + 1..]))))
-            .or_else(|| users.usual().filter(|_| is_clients))
+            .or_else(|| users.usual(self.usual_hash()).filter(|_| is_clients))
             .or_else(|| users.log_in(default, Some(token)))
             .or_else(free)
     }
@@ -56,6 +56,10 @@ impl Logins for Passwords {
 
     fn usual_right(&self) -> Right {
         if self.operator.is_some() { Right::Client } else { Right::Operator }
+    }
+
+    fn usual_hash(&self) -> Option<[u8; 32]> {
+        self.client.as_ref().map(Password::proof)
     }
 
     fn users_version(&self) -> u64 {

@@ -22,8 +22,8 @@ impl Password {
         digest(&SHA256, offered).as_ref().ct_eq((*self.0).as_ref()).into()
     }
 
-    /// What shows a server that the caller has the password. No gateway takes it for one.
-    pub(crate) fn proof(&self) -> [u8; 32] {
+    /// Its SHA-256, which shows a server that the caller has the password. No gateway takes it for one.
+    pub fn proof(&self) -> [u8; 32] {
         (*self.0).as_ref().try_into().expect("SHA-256 has 32 bytes")
     }
 

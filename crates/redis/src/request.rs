@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::failure::{EXEC_ERROR_BYTES_MAX, Failure, aborted};
 use crate::resp::{ERROR_BYTES_MAX, Outbox, Protocol, Words, reply_bytes};
 use crate::settings::{Login, Settings};
-use crate::table::{ChannelVerb, TaskKind};
+use crate::table::{ChannelVerb, Spec, TaskKind};
 
 /// Keys are qualified here.
 #[derive(Debug)]
@@ -47,6 +47,8 @@ pub(crate) enum Form {
 pub struct Task {
     /// Which command it is.
     pub kind: TaskKind,
+    /// Its row, by which its user's rules judge it. None for a join, which only works out what has been read.
+    pub spec: Option<&'static Spec>,
     /// Those after the name.
     pub words: Vec<Bytes>,
     /// The connection's, when it was sent.

@@ -86,6 +86,30 @@ fn one_password_guards_clients_operators_and_http_and_is_never_shown() {
 }
 
 #[test]
+fn a_replaced_password_opens_neither_port() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        fs::write(scratch.join("password"), PASSWORD).unwrap();
+        options.password_file = Some(scratch.join("password"));
+    });
+    let log_in = |password| Talk::open(cluster.address()).ask(&format!("AUTH {password}"));
+    let metrics =
+        |it| http_get(&cluster.manifest.gateways[0].http, "/metrics", Some(it)).unwrap().0;
+    // A change that comes just after a gateway's start ends its user's connections.
+    let change = |rules: &str| {
+        let mut talk = Talk::open(cluster.address());
+        talk.ask(&format!("AUTH {PASSWORD}"));
+        talk.ask(&format!("ACL SETUSER default {rules}"))
+    };
+    wait_until("it is listed", || change(&format!(">{PASSWORD}")) == "+OK");
+    wait_until("it is refused", || change(&format!("<{PASSWORD}")).contains("only resetpass"));
+    wait_until("it is replaced", || {
+        change("resetpass >fresh") == "+OK" || log_in("fresh") == "+OK"
+    });
+    assert!(log_in(PASSWORD).starts_with("-WRONGPASS") && log_in("fresh") == "+OK");
+    assert_eq!((metrics(PASSWORD), metrics("fresh")), (401, 200));
+}
+
+#[test]
 fn a_gateway_that_has_not_learnt_the_users_shows_no_metrics() {
     let mut cluster = TestCluster::start(3);
     let http = cluster.manifest.gateways[0].http.clone();

@@ -40,7 +40,8 @@ impl Member {
             return Self::Ready(join.run(usize::MAX));
         }
         let (words, settings) = (Vec::new(), settings.clone());
-        let task = Task { kind: TaskKind::Join, words, settings, join: Some(Arc::new(join)) };
+        let join = Some(Arc::new(join));
+        let task = Task { kind: TaskKind::Join, spec: None, words, settings, join };
         Self::Task { task: task.into(), is_early: false }
     }
 }

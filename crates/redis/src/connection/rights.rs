@@ -1,17 +1,17 @@
 //! Judges the queued commands again when the users have changed.
 //!
 //! A command is first judged as it is parsed, which may be long before its turn. Invariant: none begins by rules that
-//! the gateway knows to have been replaced.
+//! the gateway knows to have been replaced, not even inside a transaction that is under way.
 
 use std::sync::Arc;
 
-use huddle_commands::{Access, Error};
+use huddle_commands::{Access, Error, Reply};
 use huddle_script::Part;
 use huddle_wire::keyspace::unqualified;
 
 use super::{Connection, Entry};
 use crate::failure::aborted;
-use crate::request::{Data, Request};
+use crate::request::{Data, Member, Request, Task};
 use crate::settings::Login;
 use crate::table::Spec;
 use crate::users::{self, Users};
@@ -40,11 +40,20 @@ impl Connection {
 
 impl Entry {
     fn judge_again(&mut self, users: &Users) -> Result<(), Error> {
-        match (&self.request, &self.login) {
+        match (&mut self.request, &self.login) {
             (request, _) if request.is_ready() => Ok(()),
+            (Request::Unit(unit), _) if unit.has_acted || unit.has_run => {
+                for (_, member) in &mut unit.members {
+                    if let Some(Err(error)) = member.task().map(|task| judge_task(task, users)) {
+                        *member = Member::Ready(Reply::Error(error));
+                    }
+                }
+                Ok(())
+            }
             (Request::Unit(unit), _) if unit.is_transaction => {
                 unit.logins.iter().try_for_each(|it| check_undiminished(it, users)).map_err(aborted)
             }
+            (Request::Task(task), _) => judge_task(task, users),
             (_, Some(login)) => self.judge_by(renewed(login, users)?.access.clone()),
             (_, None) => Ok(()),
         }
@@ -58,15 +67,18 @@ impl Entry {
             eval.access.clone_from(&access);
         }
         let (Some(access), Some(spec)) = (access, Spec::find(&self.name)) else { return Ok(()) };
-        if let Request::Task(task) = &self.request {
-            return users::check(&access, spec, &task.words);
-        }
         access.check_command(spec.name)?;
         access.check_keys(self.request.keys().map(unqualified), spec.writes())
     }
 }
 
-/// A transaction doesn't keep its commands' words, so it can't tell whether it needs a right that has gone.
+fn judge_task(task: &Task, users: &Users) -> Result<(), Error> {
+    let (Some(spec), Some(login)) = (task.spec, &task.settings.login) else { return Ok(()) };
+    let login = renewed(login, users)?;
+    login.access.as_ref().map_or(Ok(()), |access| users::check(access, spec, &task.words))
+}
+
+/// A transaction doesn't keep the words of its commands on keys, so it can't tell whether it needs a right that has gone.
 fn check_undiminished(login: &Login, users: &Users) -> Result<(), Error> {
     match (&renewed(login, users)?.access, &login.access) {
         (None, _) => Ok(()),

@@ -1,8 +1,8 @@
 //! Giving out a task, and taking its reply.
 //!
 //! The protocol can't say that a reply is coming, and a client that gives up may send its writes again. Invariants: a
-//! task has a deadline if a write is in its transaction, or before it in its pipeline. All of such a transaction shares
-//! one deadline. A transaction that has done nothing yet fails whole if a task can't reach the cluster.
+//! task has a deadline if a write or a message is in its transaction, or before it in its pipeline. All of such a
+//! transaction shares one deadline. A transaction that has done nothing yet fails whole if a task can't reach the cluster.
 
 use huddle_base::Time;
 use huddle_commands::{Error, Reply};
@@ -26,8 +26,9 @@ impl Connection {
     }
 
     /// Whether no write would be repeated if the client gave up on the oldest request, and sent everything again.
+    /// A transaction with an effect still to come may hold a turn, and outlasts its client.
     fn may_stay_silent(&self) -> bool {
-        !self.pipeline.has_written && !self.queue[0].request.writes()
+        !self.pipeline.has_written && !self.queue[0].request.writes() && !self.has_side_effects()
     }
 
     /// There is one for each of the oldest request's next tasks. Says whether those have failed.

@@ -676,6 +676,13 @@ fn a_transaction_that_writes_or_publishes_has_one_deadline_for_all_its_tasks() {
 }
 
 #[test]
+fn so_has_one_that_only_reads_before_it_publishes() {
+    let mut bench = Bench::new();
+    bench.ask("MULTI, GET a, KEYS a, DBSIZE, PUBLISH up 1, EXEC");
+    assert_eq!(bench.batches.iter().filter(|it| *it == "t1").count(), 2, "{:?}", bench.batches);
+}
+
+#[test]
 fn a_long_transaction_sends_all_its_messages_in_time() {
     let (mut bench, pairs) =
         (Bench::new(), repeated(10_000, |at| format!("SET k{at} 1, PUBLISH c {at}")));

@@ -27,6 +27,10 @@ pub trait Logins: Send + Sync {
     fn usual_right(&self) -> Right {
         Right::Operator
     }
+    /// The SHA-256 of the gateway's own password for `default`, if it has one.
+    fn usual_hash(&self) -> Option<[u8; 32]> {
+        None
+    }
     /// It changes whenever the users do. It is zero until they are known.
     fn users_version(&self) -> u64 {
         0
@@ -67,7 +71,7 @@ impl Session {
         if before == 0 && login.name == DEFAULT && users.stored().contains_key(DEFAULT) {
             // It was let in, and any open transaction was judged, as if `default` had no rules.
             self.settings.login = match self.host.logins.free_right() {
-                Right::Unauthenticated => users.usual(),
+                Right::Unauthenticated => users.usual(self.host.logins.usual_hash()),
                 _ => users.log_in(DEFAULT.as_bytes(), None),
             };
             self.abort_transaction(NO_AUTHENTICATION.into());
@@ -104,6 +108,8 @@ impl Session {
             _ => return Err(Error::wrong_arity("auth")),
         };
         let (logins, is_default) = (&*self.host.logins, name == DEFAULT.as_bytes());
+        // This has the version, which must be no later than the users that admit it.
+        let free = first_settings(logins);
         // Until the users are known, only the gateway's own passwords can be judged. They can be guessed at, too.
         let is_own = || {
             is_default
@@ -116,7 +122,6 @@ impl Session {
             self.has_ended |= self.wrong_passwords >= WRONG_PASSWORDS_MAX;
             return Err("LOADING the gateway has yet to hear of the cluster's users".into());
         };
-        let free = first_settings(logins);
         if words.len() == 1 && free.right == Right::Operator {
             return Err("ERR Client sent AUTH, but no password is set".into());
         }
@@ -125,7 +130,7 @@ impl Session {
             // A transaction runs to its end, even after the session has ended.
             _ if self.wrong_passwords >= WRONG_PASSWORDS_MAX => None,
             Some(right) if right > own_right => Some((right, None)),
-            Some(right) => users.usual().map(|login| (right, Some(login))),
+            Some(right) => users.usual(logins.usual_hash()).map(|login| (right, Some(login))),
             None => users.log_in(name, Some(password)).map(|login| (own_right, Some(login))),
         };
         // As in Redis, a user who needs no password is let in with any.

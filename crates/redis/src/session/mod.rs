@@ -241,7 +241,7 @@ impl Session {
     }
 
     /// The arity has been checked, so the words that it promises are there.
-    fn request(&mut self, spec: &Spec, words: Words) -> Result<Request, Error> {
+    fn request(&mut self, spec: &'static Spec, words: Words) -> Result<Request, Error> {
         let form = match spec.action {
             Action::Data(row) if row.is_plain_read() && row.keys == KeyPlaces::First => Form::Get,
             Action::Data(row) if row.is_plain_read() => Form::MultiGet,
@@ -262,7 +262,7 @@ impl Session {
         Ok(Request::Plain(form, self.qualified(words)?))
     }
 
-    fn meaning(&mut self, spec: &Spec, words: Words) -> Result<Meaning, Error> {
+    fn meaning(&mut self, spec: &'static Spec, words: Words) -> Result<Meaning, Error> {
         let (database, writes) = (self.database(), spec.writes());
         let concerns_others = || ["info", "list", "kill"].iter().any(|verb| is(&words[0], verb));
         let kind = match spec.action {
@@ -293,7 +293,7 @@ impl Session {
             Action::Task(kind) => kind,
         };
         let (words, settings) = (words.into_vec(), self.settings.clone());
-        Ok(Meaning::Task(Box::new(Task { kind, words, settings, join: None })))
+        Ok(Meaning::Task(Box::new(Task { kind, spec: Some(spec), words, settings, join: None })))
     }
 
     fn carry_out(&mut self, command: Own, words: &[Bytes]) -> Result<Reply, Error> {

@@ -1,7 +1,7 @@
 //! Users, as Redis's `ACL` has them. The cluster's map keeps their rules, and each gateway enforces them.
 //!
-//! `default` is whoever has the gateway's own password, or needs none. No rule binds a client that has shown a separate
-//! operator's password, so users can always be mended.
+//! `default` is whoever has the gateway's own password, until `resetpass` ends that, or needs none. No rule binds a
+//! client that has shown a separate operator's password, so users can always be mended.
 
 mod categories;
 mod rules;
@@ -21,7 +21,7 @@ use crate::settings::{Login, Right};
 use crate::table::{Action, Spec, TaskKind};
 use crate::tasks::ChannelRequest;
 use categories::{CATEGORIES, COMMANDS, ruled_name};
-pub use rules::Rules;
+pub use rules::{Rules, removes_password};
 
 /// Guessed.
 const NAME_BYTES_MAX: usize = 256;
@@ -96,11 +96,12 @@ impl Users {
         }
     }
 
-    /// `default`, unless it is off.
-    pub fn usual(&self) -> Option<Arc<Login>> {
-        self.logins
-            .get(DEFAULT)
-            .map_or_else(|| Some(self.unruled()), |(rules, it)| rules.is_on.then(|| it.clone()))
+    /// `default`, for whoever has the gateway's own password, whose SHA-256 is `hash`. None if that user is off, or
+    /// its passwords have been reset to others.
+    pub fn usual(&self, hash: Option<[u8; 32]>) -> Option<Arc<Login>> {
+        let Some((rules, login)) = self.logins.get(DEFAULT) else { return Some(self.unruled()) };
+        let admits = !rules.was_reset || hash.is_some_and(|it| rules.has_hash(&hex::encode(it)));
+        (rules.is_on && admits).then(|| login.clone())
     }
 
     /// The reply of an `ACL` that needs nothing but the users, and the changes that the cluster must make first.
@@ -119,7 +120,8 @@ impl Users {
         let reply = match words {
             [verb, name, rules @ ..] if is(verb, "setuser") => {
                 let name = checked_name(name)?;
-                let rules = self.rules(name).unwrap_or_default().with(rules)?;
+                let mut rules = self.rules(name).unwrap_or_default().with(rules)?;
+                rules.was_reset &= name == DEFAULT;
                 return Ok((Reply::OK, vec![change(name, Some(rules.to_string()))]));
             }
             [verb, all @ ..] if is(verb, "deluser") && !all.is_empty() => {

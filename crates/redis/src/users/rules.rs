@@ -18,6 +18,8 @@ const RULE_BYTES_MAX: usize = 256;
 pub struct Rules {
     pub(super) is_on: bool,
     pub(super) needs_no_password: bool,
+    /// Whether it has no passwords but these. Otherwise `default` also has that of each gateway's file.
+    pub(super) was_reset: bool,
     /// Each password's SHA-256, in hexadecimal.
     hashes: Vec<String>,
     keys: Vec<(String, bool)>,
@@ -65,9 +67,10 @@ impl Rules {
             "" | "sanitize-payload" | "skip-sanitize-payload" | "clearselectors" => {}
             "on" | "off" => self.is_on = lower == "on",
             "nopass" | "resetpass" => {
-                (self.needs_no_password, self.hashes) = (lower == "nopass", Vec::new())
+                (self.needs_no_password, self.hashes) = (lower == "nopass", Vec::new());
+                self.was_reset = !self.needs_no_password;
             }
-            "reset" => *self = Self::default(),
+            "reset" => *self = Self { was_reset: true, ..Self::default() },
             "allkeys" | "~*" => self.keys = vec![("*".into(), true)],
             "resetkeys" => self.keys.clear(),
             "allchannels" | "&*" => self.channels = vec!["*".into()],
@@ -112,7 +115,10 @@ impl Rules {
     }
 
     pub(super) fn has_password(&self, password: &[u8]) -> bool {
-        let offered = hash_of(password);
+        self.has_hash(&hash_of(password))
+    }
+
+    pub(super) fn has_hash(&self, offered: &str) -> bool {
         self.hashes.iter().any(|hash| hash.as_bytes().ct_eq(offered.as_bytes()).into())
     }
 
@@ -168,7 +174,18 @@ impl Rules {
 
 impl fmt::Display for Rules {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        output.write_str(&self.parts().concat().join(" "))
+        let mut parts = self.parts();
+        parts[0].extend(self.was_reset.then(|| "resetpass".into()));
+        output.write_str(&parts.concat().join(" "))
+    }
+}
+
+/// Whether the rule removes the password whose SHA-256 is `hash`.
+pub fn removes_password(rule: &[u8], hash: [u8; 32]) -> bool {
+    match rule {
+        [b'<', password @ ..] => hash_of(password) == hex::encode(hash),
+        [b'!', named @ ..] => named.eq_ignore_ascii_case(hex::encode(hash).as_bytes()),
+        _ => false,
     }
 }
 

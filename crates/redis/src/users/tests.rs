@@ -10,11 +10,12 @@ use huddle_wire::service::Service;
 use super::*;
 use crate::request::Request;
 use crate::session::{Host, Logins, Session};
-use crate::{Bounds, Connection, Work};
+use crate::{Bounds, Connection, Outcome, Work};
 
-/// A gateway whose clients' password is `shared`, and whose operators' is `root`.
+/// A gateway whose clients' password is `shared`, and whose operators' is `root`. Its second field is a change
+/// of users, which comes just after they have next been read.
 #[derive(Default)]
-struct Gateway(Mutex<(u64, Service)>);
+struct Gateway(Mutex<(u64, Service)>, Mutex<Option<&'static str>>);
 
 impl Logins for Gateway {
     fn free_right(&self) -> Right {
@@ -38,7 +39,14 @@ impl Logins for Gateway {
     }
 
     fn users(&self) -> Option<Arc<Users>> {
-        Some(Users::new(self.0.lock().unwrap().1.users.clone()).into())
+        let users = Users::new(self.0.lock().unwrap().1.users.clone());
+        let change = self.1.lock().unwrap().take();
+        change.into_iter().for_each(|it| self.change_users(&words_of(it)));
+        Some(users.into())
+    }
+
+    fn usual_hash(&self) -> Option<[u8; 32]> {
+        ring::digest::digest(&ring::digest::SHA256, b"shared").as_ref().try_into().ok()
     }
 }
 
@@ -164,6 +172,39 @@ fn the_default_user_can_be_restricted_but_an_operator_cannot() {
 }
 
 #[test]
+fn resetting_the_default_users_passwords_ends_the_gateways_own() {
+    check_session(
+        "! SETUSER default >fresh
+        AUTH shared -> ok
+        ! SETUSER default resetpass >fresh
+        ! SETUSER default -flushall
+        AUTH shared -> WRONGPASS
+        AUTH fresh -> ok
+        ! SETUSER default >shared
+        AUTH shared -> ok
+        ! SETUSER default reset on >fresh
+        AUTH shared -> WRONGPASS
+        AUTH root -> ok
+        ! SETUSER default nopass
+        AUTH shared -> ok",
+    );
+}
+
+#[test]
+fn a_login_that_meets_its_users_deletion_keeps_no_right() {
+    let gateway = Arc::new(Gateway::default());
+    gateway.change_users(&words_of("SETUSER app on >secret ~* +@all"));
+    let host =
+        Host { connection_id: 0, logins: gateway.clone(), cluster_node: None, has_tls: false };
+    let mut session = Session::new(host);
+    *gateway.1.lock().unwrap() = Some("DELUSER app");
+    let [_, read] = ["AUTH app secret", "GET a"]
+        .map(words_of)
+        .map(|words| session.interpret(Spec::find(&words[0]), &words[0], words[1..].into()));
+    assert!(matches!(read, Request::Reply(Reply::Error(_))), "{read:?}");
+}
+
+#[test]
 fn any_rules_are_refused_or_kept_as_they_are() {
     let example =
         b"on >a <a nopass ~k:* %R~[a-c]? &c* +@all -@admin +config|get -set resetkeys allkeys";
@@ -178,6 +219,12 @@ fn any_rules_are_refused_or_kept_as_they_are() {
 
 /// Queues the commands as `app`, changes the users, and gives the first work that the connection then asks for.
 fn work_after(commands: &str, change: &str) -> Option<Work> {
+    let (gateway, mut connection) = queue(commands);
+    gateway.change_users(&words_of(change));
+    connection.next_batch(Time::ZERO, &mut Default::default()).map(|batch| batch.work)
+}
+
+fn queue(commands: &str) -> (Arc<Gateway>, Connection) {
     let gateway = Arc::new(Gateway::default());
     for name in ["app", "other"] {
         gateway.change_users(&words_of(&format!("SETUSER {name} on nopass ~a ~b &news +@all")));
@@ -193,8 +240,35 @@ fn work_after(commands: &str, change: &str) -> Option<Work> {
     for words in format!("AUTH app any, {commands}").split(", ").map(words_of) {
         connection.push(Spec::find(&words[0]), words[0].clone(), words[1..].into(), false);
     }
-    gateway.change_users(&words_of(change));
-    connection.next_batch(Time::ZERO, &mut Default::default()).map(|batch| batch.work)
+    (gateway, connection)
+}
+
+#[test]
+fn the_rest_of_a_transaction_runs_only_if_its_user_still_has_the_right() {
+    for first in ["GET a", "SET a 1", "SCRIPT FLUSH"] {
+        for (change, expected) in [
+            ("DELUSER app", &[][..]),
+            ("SETUSER app -flushdb", &[TaskKind::Keys]),
+            ("SETUSER app -hset", &[TaskKind::Keys, TaskKind::FlushDb]),
+        ] {
+            let (gateway, mut connection) =
+                queue(&format!("MULTI, {first}, KEYS a, SELECT 1, FLUSHDB, EXEC"));
+            let (mut outbox, mut works) = (Default::default(), Vec::new());
+            while let Some(batch) = connection.next_batch(Time::ZERO, &mut outbox) {
+                let outcome = match &batch.work {
+                    Work::Task(_) => Outcome::Replied(Reply::OK, None),
+                    _ => Outcome::Committed { replies: vec![Reply::OK], versions: Vec::new() },
+                };
+                connection.finish(Time::ZERO, outcome, &mut outbox);
+                if works.is_empty() {
+                    gateway.change_users(&words_of(change));
+                }
+                works.push(if let Work::Task(task) = batch.work { Some(task.kind) } else { None });
+            }
+            let rest = Vec::from_iter(works.into_iter().skip(1).flatten());
+            assert_eq!(rest, expected, "{first} and then {change}");
+        }
+    }
 }
 
 #[test]
