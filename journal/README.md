@@ -110,6 +110,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
 | [the line for a busy key](the-line-for-a-busy-key.md) | Who waits for whom, when a key's expiries make commits slow? |
 | [stamps](stamps.md) | How does a query end in a few rounds, however often its keys are written? |
+| [one-counter](one-counter.md) | How do all leaders come to ask one sound counter, and what does a query do without one? |
 | [scanning](scanning.md) | How is every key listed while items move? |
 
 ## Writes and commands

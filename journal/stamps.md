@@ -2,6 +2,7 @@
 
 A leader takes a *stamp* from one counter after an entry is committed, and before anybody sees it. Servers remember recent changes, and a query whose answers may not have held together asks again as of the highest stamp among them.
 The promise stays strict, and no clock is trusted. Stamps are always on, and the holds of 0.7 are gone. [What is left](#what-is-left) comes last.
+[A later entry](one-counter.md) changed how the counter is chosen, and what follows a query's sixth round.
 
 ## The problem
 

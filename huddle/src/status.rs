@@ -208,11 +208,14 @@ fn seat(status: &Status, id: ServerId, leads: bool) -> String {
     format!("{id}{}{domain}", if leads { "*" } else { "" })
 }
 
-/// One line for each group that is crowded or nearly full, and for each seat that is about to move.
+/// One line for each group that is crowded, nearly full or without stamps, and for each seat that is about to move.
 fn write_seating(output: &mut impl Write, status: &Status) -> io::Result<()> {
     const CROWDED: &str = "is AT RISK: two of its servers share a domain";
     let mut lines = Vec::new();
-    for Cell { id, crowded, succession, nearly_full, .. } in &status.cells {
+    for Cell { id, crowded, succession, nearly_full, lacks_stamps, .. } in &status.cells {
+        if let Some(counter) = status.counter.filter(|_| *lacks_stamps) {
+            lines.push(format!("cell {id} LACKS STAMPS from server {counter}, so reads of busy keys are slow. That mends itself, unless its links are bad"));
+        }
         if *nearly_full {
             lines.push(format!("cell {id} is NEARLY FULL: raise the capacity, add a cell, or let more keys be evicted"));
         }

@@ -556,3 +556,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [623](623-login-meets-its-users-deletion.md) | A login that meets its user's deletion keeps its rights | fixed |
 | [624](624-slow-transaction-keeps-its-turn.md) | A slow transaction that only reads stops all transactions that publish | fixed |
 | [625](625-old-password-outlives-resetpass.md) | The clients' password outlives `resetpass` | fixed |
+| [626](626-queries-give-up-early.md) | Queries fail with most of their deadline left, on a sound cluster | fixed |
+| [627](627-leaders-choose-a-bad-counter.md) | Leaders ask a dead, slow or different counter, for good | fixed |

@@ -419,7 +419,8 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetDelete
             | Bug::OutdoWithoutWriting
             | Bug::IgnoreReadLock => continue,
-            // These cost only answers. `stamps::` in the node's tests catches them.
+            // These cost only answers. `stamps::` and `counters::` in the node's tests catches them.
+            Bug::NameNoCounter => continue,
             Bug::YieldForUsualWait | Bug::GiveUpWhenPassed | Bug::KeepPlainWriteInLine => continue,
             // `commits::seen_writes` and `commits::expiry` in the node's tests catch these.
             Bug::OverlookFollowedEntries | Bug::LiveFromForemostTime => continue,

@@ -389,8 +389,10 @@ pub enum Bug {
     IgnoreReadLock,
     /// A commit ranks behind all others for any wait for an expiry.
     YieldForUsualWait,
-    /// A query ends after six rounds, though an older commit has passed its locks.
+    /// A query ends after six rounds, though it has time for more.
     GiveUpWhenPassed,
+    /// The coordinator leaves the counter where the map's servers happen to put it.
+    NameNoCounter,
     /// A commit of one share never passes older shares at the gate.
     KeepPlainWriteInLine,
     /// A recovery calls a cell whole if any of its disks answers.

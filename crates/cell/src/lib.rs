@@ -137,7 +137,7 @@ use moves::Leader;
 use moves::ledger_handover::LedgerHandover;
 pub use read::{Arrival, Attempt, Reader, Served, WaitCounts};
 use read::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
-pub use stamps::{HISTORY_BYTES_DEFAULT, counter_candidates};
+pub use stamps::HISTORY_BYTES_DEFAULT;
 use upkeep::backing_up::BackingUp;
 use upkeep::expiry::Expiry;
 use write::Writing;
@@ -422,7 +422,8 @@ impl Cell {
             false => report.paid_for_copies.saturating_sub(unsent),
         };
         let routers = self.routers.report(&self.context);
-        Some(Report { last_event: self.announcing.last, routers, ..report })
+        let counter = self.context.stamps.take_report();
+        Some(Report { last_event: self.announcing.last, routers, counter, ..report })
     }
 
     /// When [`Cell::advance`] is next due.

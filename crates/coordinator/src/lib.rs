@@ -52,6 +52,7 @@ mod agreement;
 mod bids;
 mod census;
 mod confirming;
+mod counting;
 mod data_ports;
 mod domains;
 mod draining;

@@ -50,10 +50,10 @@ pub use config::{Config, Storage};
 pub use cutoff::{CutoffControl, Transit};
 pub use huddle_cell::{
     Arrival, Attempt, BundleConfig, BundleMemory, HeatConfig, Reader, Served, WaitCounts,
-    counter_candidates,
 };
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
+pub use huddle_wire::counting::counter_candidates;
 pub use huddle_wire::founding::Host;
 pub use joining::init;
 pub use node::{Node, Turn};

@@ -179,6 +179,7 @@ impl Leader {
             landings: context.state.landings.clone(),
             // The cell fills these in.
             routers: Default::default(),
+            counter: Default::default(),
             last_event: Default::default(),
             items: totals.items,
             drained: totals.phase == Phase::Sealed,

@@ -32,7 +32,7 @@ pub(super) struct Asking {
     pub term: u64,
     /// Names the stamps that it gives its own entries while its cell is the only one.
     own_counter: NonZeroU64,
-    counters: Counters,
+    pub counters: Counters,
     /// Entries up to this one have their stamps, or will never have any.
     cleared: u64,
     last_number: u64,
@@ -44,6 +44,7 @@ struct Request {
     counter: Option<ServerId>,
     number: u64,
     last_index: u64,
+    sent_at: Time,
     until: Time,
     /// The first stamp, and the check that was asked for once it had come.
     issued: Option<(Stamp, Option<ReadCheck>)>,
@@ -92,6 +93,7 @@ impl Asking {
         };
         let leads = replica.leads() && replica.term() == self.term;
         let request = self.request.as_mut().filter(is_awaited).filter(|_| leads)?;
+        self.counters.note_wait(from, now - request.sent_at);
         // A late answer will do, though the counter has been given up.
         (request.counter, request.issued) = (Some(from), Some((first, replica.release(now))));
         Some(StampedEntries {
@@ -143,7 +145,7 @@ impl Asking {
             (true, None) if planted::is_on(Bug::StampInheritedEntries) => {}
             (true, None) => {
                 probe::hit("stamps: entries went without, since no counter answered");
-                self.cleared = last_index;
+                (self.cleared, self.counters.has_unstamped) = (last_index, true);
             }
             (true, Some(counter)) => {
                 let count = u32::try_from(last_index - self.cleared).unwrap_or(u32::MAX);
@@ -153,6 +155,7 @@ impl Asking {
                     counter: Some(counter),
                     number,
                     last_index,
+                    sent_at: now,
                     until,
                     issued: None,
                 });
@@ -167,7 +170,7 @@ impl Asking {
     }
 
     fn end_request(&mut self, now: Time, replica: &Replica) -> Option<StampedEntries> {
-        let &Request { last_index, until, issued, .. } = self.request.as_ref()?;
+        let &Request { counter, last_index, sent_at, until, issued, .. } = self.request.as_ref()?;
         let is_confirmed = |check| {
             replica.has_confirmed_lead(check) || planted::is_on(Bug::StampWithoutConfirming)
         };
@@ -178,10 +181,14 @@ impl Asking {
                 return Some(self.clear(last_index, first));
             }
             None | Some((_, Some(_))) if now < until => return None,
-            None => self.counters.doubt_all(),
+            None => {
+                counter.into_iter().for_each(|it| self.counters.note_wait(it, now - sent_at));
+                self.counters.doubt_all();
+            }
             Some(_) => {}
         }
         probe::hit("stamps: a request was given up");
+        self.counters.has_unstamped = true;
         // Those behind it have waited too.
         (self.request, self.cleared) = (None, last_index.max(replica.committed()));
         None

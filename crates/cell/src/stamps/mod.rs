@@ -2,7 +2,7 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `counters` | chooses the counter that a leader asks |
+//! | `counters` | chooses the counter that a leader asks, and notes how it serves |
 //! | `asking` | gets committed entries their stamps, before they are applied |
 //! | `entries` | keeps the stamps of the log's last entries |
 //! | `history` | remembers each key's last changes, and finds the version that held at a stamp |
@@ -26,11 +26,11 @@ use huddle_copies::Lock;
 use huddle_replica::Replica;
 use huddle_state::{Applied, Command, CommitCommand};
 use huddle_wire::commit::shares::{CommitId, Outcome, Verdict};
+use huddle_wire::counting::CounterReport;
 use huddle_wire::stamps::{AskStamps, Change, Effect, Issued, StampNews, StampedEntries};
 use huddle_wire::{CellId, Map, ServerId};
 
 use self::asking::{Asking, Output};
-pub use self::counters::counter_candidates;
 use self::entries::EntryStamps;
 pub use self::history::HISTORY_BYTES_DEFAULT;
 use self::history::History;
@@ -145,6 +145,11 @@ impl Stamps {
     /// What was sent to that server may have been lost.
     pub fn give_up_counter(&mut self, server: ServerId) {
         self.asking.iter_mut().for_each(|asking| asking.give_up(server));
+    }
+
+    /// What a leader is to tell the coordinator.
+    pub fn take_report(&mut self) -> CounterReport {
+        self.asking.as_mut().map(|it| it.counters.take_report()).unwrap_or_default()
     }
 
     /// What a leader has yet to tell its followers.

@@ -102,6 +102,7 @@ impl Leader {
         let since = self.drain_wait.take().map_or(now, |(since, _)| since);
         self.drain_wait = wait.map(|it| (since, it));
         observations.advance_formats(&mut draft);
+        self.counting.advance(observations, &committed.map, &mut draft);
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();
         }

@@ -16,11 +16,13 @@ use huddle_wire::control::Notice;
 use huddle_wire::coordination::{
     Effect, Heartbeat, HeartbeatReply, Order, OrderTicket, Overview, Report,
 };
+use huddle_wire::counting::CounterFinding;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::rolling::{Run, Wave};
 use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerEntry, ServerId};
 
 use crate::bids::{self, Bids};
+use crate::counting::Counting;
 use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
 use crate::pending_orders::PendingOrders;
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     pending_orders: PendingOrders,
     vacating: Vacating,
     cures: Cures,
+    counting: Counting,
     spread: Spread,
     waves: Waves,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
@@ -115,6 +118,7 @@ impl Leader {
             pending_orders: PendingOrders::default(),
             vacating: Vacating::new(),
             cures: Cures::new(),
+            counting: Counting::default(),
             spread: Spread::default(),
             waves: Waves::default(),
             drain_wait: None,
@@ -237,6 +241,7 @@ impl Leader {
         let last = self.bids.recent(context.now, cell);
         if bids::wants_permits(&report)
             || has_new_floor
+            || report.counter.finding.is_some_and(|it| it.1 != CounterFinding::Prompt)
             || entry.stage != CellStage::Active
             || account.reported(report.spent_total(), report.returned_total) != account
             || last

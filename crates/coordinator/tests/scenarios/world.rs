@@ -342,6 +342,7 @@ impl World {
                 slots: fake_cell.slots.clone(),
                 recovery: None,
                 routers: Default::default(),
+                counter: Default::default(),
                 disk: None,
             };
             reports.push((entry.seats.servers[0], PeerMessage::Report(report)));

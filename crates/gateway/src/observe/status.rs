@@ -8,6 +8,7 @@ use huddle_admin::{ClusterStatus, ServerState};
 use huddle_client::{CellId, ServerId};
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
+use huddle_wire::counting::{CounterFinding, CounterReport, counter_candidates};
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::rolling::{Mismatch, Program, Run};
 use huddle_wire::seating::Succession;
@@ -69,6 +70,8 @@ pub struct Status {
     /// During an upgrade, the servers that are down or still on the older release.
     pub upgrade_awaits: Vec<ServerId>,
     pub coordinator: Coordinator,
+    /// The server that numbers all cells' writes. None if there is only one cell.
+    pub counter: Option<ServerId>,
     /// Changes with every recovery.
     pub generation: String,
     /// The cells that recoveries have given up as lost.
@@ -135,6 +138,9 @@ pub struct Cell {
     pub reads_per_second: Option<f32>,
     /// How busy its servers are on average, from 0 to 1. None likewise.
     pub utilization: Option<f32>,
+    /// Whether its writes have lately gone without the counter's stamps, which slows the queries of busy keys.
+    #[serde(default)]
+    pub lacks_stamps: bool,
 }
 
 /// A server that is down, or a spare, shows zeros.
@@ -254,6 +260,7 @@ impl Status {
             mismatch: overview.as_ref().and_then(|it| it.mismatch),
             upgrade_awaits: map.servers.iter().map(|it| it.id).filter(is_awaited).collect(),
             coordinator,
+            counter: counter_candidates(map).first().copied().filter(|_| cells.len() > 1),
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
             generation: map.generation().to_string(),
@@ -310,6 +317,10 @@ impl Cell {
             items: newest.map_or(0, |replica| replica.items),
             reads_per_second: report.map(|report| report.demand.reads_per_second),
             utilization: report.map(|report| report.demand.load.utilization),
+            lacks_stamps: report.is_some_and(|report| {
+                let CounterReport { finding, has_unstamped } = report.counter;
+                has_unstamped || matches!(finding, Some((_, CounterFinding::Silent)))
+            }),
         }
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_cell::counter_candidates;
+use huddle_wire::counting::counter_candidates;
 use huddle_wire::recovery::GUARD_SPAN;
 use huddle_wire::{CellEntry, CellId, CellStage, Map, ServerId};
 

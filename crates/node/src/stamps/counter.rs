@@ -1,4 +1,4 @@
-//! The counter that issues [stamps](huddle_wire::stamps). Every server has one, and leaders choose whose to ask.
+//! The counter that issues [stamps](huddle_wire::stamps). Every server has one, and the map says whose to ask.
 //!
 //! It needs neither a disk nor a quorum: a restarted process counts under a new name.
 

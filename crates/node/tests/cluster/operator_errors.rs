@@ -126,8 +126,9 @@ fn an_old_disk_of_the_coordinator_takes_no_cell_away() {
 fn a_second_machine_with_the_id_of_a_running_server_is_ignored() {
     for twin_of in 0..6 {
         let mut shop = Shop::open(7, 6);
-        let map = shop.map();
         shop.wipe(6);
+        shop.wait_until("that spare no longer counts", |it| it.map().ordered.counter.is_some());
+        let map = shop.map();
         shop.servers[6].borrowed_id = Some(ServerId(twin_of));
         shop.start(6);
         for _ in 0..10 {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::{Call, Tally};
 use crate::channels::{Landings, LastEvent};
+use crate::counting::CounterReport;
 use crate::enrolment::{RosterReport, Turnover};
 use crate::generation::Generation;
 use crate::policy::{ClusterPrices, Demand, ShelfReport};
@@ -148,6 +149,8 @@ pub struct Report {
     pub recovery: Option<Progress>,
     /// Its routers.
     pub routers: RosterReport,
+    /// How its entries get their stamps.
+    pub counter: CounterReport,
     /// Of its disk with the least room. The coordinator fills this in, from heartbeats.
     pub disk: Option<DiskUse>,
 }

@@ -4,6 +4,7 @@
 //! costs time but never an answer, because only a cell's own log says which slots it is home to, and
 //! what it may evict.
 
+pub mod counting;
 pub(crate) mod earlier_map;
 pub mod generation;
 pub(crate) mod move_budget;
@@ -62,7 +63,7 @@ pub struct Map {
     pub seating: Seating,
     /// Whether a key's `{tag}` chooses its slot: see [`crate::keyspace`]. It is fixed at the founding.
     pub places_by_tag: bool,
-    /// What orders have set, beside `settings`.
+    /// What orders and the coordinator have set, beside `settings`.
     pub ordered: crate::ordered::Ordered,
     /// Eviction, events and users.
     pub service: Arc<Service>,

@@ -8,7 +8,7 @@
 //! Servers remember recent [`Change`]s. A query whose answers may not have held together asks again [`AsOf`] the
 //! highest stamp among them, and is told the [`Past`]. The router then judges those answers like any others.
 //!
-//! No clock is involved, and nothing is stored. A missing stamp costs a query a round, and never makes it wrong.
+//! No clock is involved, and nothing is stored. Without stamps a query may have to lock its keys, but is never wrong.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 mod across_cells;
 mod contention;
+mod counters;
 mod expiry;
 mod last_moment;
 mod limits;

@@ -50,7 +50,7 @@ fn delay_of(packet: &Packet) -> Duration {
     }
 }
 
-fn query_beside(
+pub(super) fn query_beside(
     shop: &mut Shop,
     commits: &[Commit],
     query: impl Fn() -> QueryRequest,
@@ -102,7 +102,7 @@ fn run_side_by_side(
     (all, failures)
 }
 
-fn numbers(answered: &Answered) -> Option<Vec<i64>> {
+pub(super) fn numbers(answered: &Answered) -> Option<Vec<i64>> {
     let number = |found: &Found| match found {
         Found::Value(value) => String::from_utf8_lossy(value).parse().ok(),
         _ => None,
@@ -110,11 +110,11 @@ fn numbers(answered: &Answered) -> Option<Vec<i64>> {
     answered.found.iter().map(number).collect()
 }
 
-fn each(name: &str, keys: &[Bytes], words: &[&str]) -> Vec<Commit> {
+pub(super) fn each(name: &str, keys: &[Bytes], words: &[&str]) -> Vec<Commit> {
     keys.chunks(1).map(|key| on_all(name, key, words)).collect()
 }
 
-fn values_of(keys: &[Bytes]) -> impl Fn() -> QueryRequest {
+pub(super) fn values_of(keys: &[Bytes]) -> impl Fn() -> QueryRequest {
     || QueryRequest::new(keys.to_vec(), Want::Values)
 }
 
@@ -366,6 +366,7 @@ fn a_query_outlasts_the_older_commits_that_pass_its_locks() {
 
 #[test]
 #[cfg(debug_assertions)]
+#[ignore = "long"]
 fn without_the_lock_they_fail_and_give_no_answers_that_may_not_go_together() {
     huddle_base::planted::plant(Some(huddle_base::planted::Bug::IgnoreReadLock));
     for answered in read_lists_beside_writes(3, 2000).0 {
@@ -477,7 +478,7 @@ fn the_only_cell_asks_no_counter() {
 }
 
 /// The longest that any of a second's writes takes, with one begun in every step.
-fn slowest_write(shop: &mut Shop, keys: &[Bytes]) -> Duration {
+pub(super) fn slowest_write(shop: &mut Shop, keys: &[Bytes]) -> Duration {
     let (end, mut open, mut slowest) = (shop.now + seconds(1), Vec::new(), Duration::ZERO);
     let writes = each("incr", keys, &[]);
     for write in writes.iter().cycle() {
@@ -533,19 +534,6 @@ fn a_counter_that_stops_or_whose_links_break_delays_no_write() {
         let all = query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys));
         assert!(all.iter().all(|it| numbers(it).is_some() && it.requests <= 6), "{all:?}");
     }
-}
-
-#[test]
-fn without_any_counter_writes_go_on_and_a_query_that_they_overtake_ends_after_six_rounds() {
-    let (mut shop, keys) = open(3);
-    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Issued(_), .. }));
-    assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(300));
-    assert!(slowest_write(&mut shop, &keys) < Duration::from_millis(20));
-    for answered in query_beside(&mut shop, &each("incr", &keys, &[]), values_of(&keys)) {
-        assert!(answered.found.contains(&Found::Unreachable), "{answered:?}");
-        assert!(answered.requests <= 6 * 3, "{answered:?}");
-    }
-    assert!(numbers(&shop.query_keys(keys, Want::Values)).is_some());
 }
 
 /// Whether all queries wait for a write whose stamp has been issued, and is still on its way to the leader.

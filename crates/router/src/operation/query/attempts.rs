@@ -11,8 +11,10 @@
 //! If stamps are lacking, all queries meet that at once, and their locks would stop the writers of every hot key. So they
 //! make a fourth round, and then pause while leaders find another counter. So do those whose hot keys are moving.
 //!
-//! An older commit may pass those locks, so that nothing deadlocks. The query then makes that attempt again, with the same
-//! rank, and so with fewer commits ahead of it. Otherwise what is still in doubt after the sixth round has no answer.
+//! Keys may still be in doubt after the sixth round: stamps stay away, an older commit passes the locks so that nothing
+//! deadlocks, or items move. The query then makes *further attempts* with locks until its deadline, after ever longer
+//! pauses. It keeps its rank, and so has fewer commits ahead of it each time. Only one that a cutoff has held back gives
+//! up sooner, since its servers are overloaded.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,13 +32,14 @@ use crate::operation::key_search::Stage;
 use crate::operation::locking::Locking;
 use crate::shared::Shared;
 
-/// The rounds before which it may lock and pause, and the first that is never made unless its locks were passed.
+/// The rounds before which it may lock and pause, and the first that takes a further attempt.
 const LOCKING_ROUND: Round = 3;
 const PAUSING_ROUND: Round = 4;
 const ROUNDS_MAX: Round = 6;
-/// What a query gets for each time that its locks were passed, and how often. Guessed: few commits are older than it by then.
+/// What each further attempt has.
 const LOCKED_ROUNDS: Round = ROUNDS_MAX - LOCKING_ROUND;
-const RELOCKS_MAX: u32 = 3;
+/// Each further attempt waits this much longer than the one before, without locks. Guessed: a few commits.
+const FURTHER_PAUSE_STEP: Duration = Duration::from_millis(20);
 /// Derived: leaders give a counter up after 0.2 s, and then call the others.
 const PAUSE: Duration = Duration::from_millis(500);
 /// After this long, the keys that have answers are judged without the others, which takes a round. Derived: longer
@@ -49,9 +52,9 @@ const LOCK_SPAN: Duration = ROUND_PATIENCE.saturating_mul(2);
 pub(super) struct Attempts {
     /// What the last attempt has waited for, and its first round.
     last: Option<(Preparation, Round)>,
-    /// When that round began, and how often it has begun again.
-    last_began_at: Time,
-    relocks: u32,
+    /// How many further attempts it has begun, and when the latest may ask for its locks.
+    further: u32,
+    locks_at: Time,
 }
 
 enum Preparation {
@@ -72,7 +75,7 @@ impl Attempts {
     }
 
     fn is_beyond_last(&self, round: Round) -> bool {
-        round >= ROUNDS_MAX + self.relocks * LOCKED_ROUNDS
+        round >= ROUNDS_MAX + self.further * LOCKED_ROUNDS
     }
 }
 
@@ -84,11 +87,12 @@ impl Query {
             self.attempts.last = self.choose_preparation(now, round, shared).map(|it| (it, round));
         }
         if self.attempts.is_beyond_last(round) {
-            self.lock_again_if_passed(now, round, shared);
+            self.begin_further_attempt(now, round, shared);
         }
         match self.attempts.last.as_mut().filter(|it| it.1 == round) {
             None => false,
             Some((Preparation::Pause { until }, _)) => now < *until,
+            Some(_) if now < self.attempts.locks_at => true,
             Some((Preparation::Locks(locking, servers), _)) => {
                 locking.repeat_unless_still(now);
                 locking.advance(now, shared);
@@ -100,22 +104,23 @@ impl Query {
         }
     }
 
-    /// Locks that have run out weren't passed. The cluster is then too slow, and gets no more work.
-    fn lock_again_if_passed(&mut self, now: Time, round: Round, shared: &mut Shared) {
-        if self.attempts.lock().is_none()
-            || self.attempts.relocks == RELOCKS_MAX
-            || now - self.attempts.last_began_at >= LOCK_SPAN
+    fn begin_further_attempt(&mut self, now: Time, round: Round, shared: &mut Shared) {
+        if self.ranking.has_waited
             || self.rounds.outrun().is_empty()
             || planted::is_on(Bug::GiveUpWhenPassed)
         {
             return;
         }
-        probe::hit("router: a query's locks were passed");
+        probe::hit("router: a query made a further attempt");
         self.unlock(now, shared);
-        self.attempts.relocks += 1;
-        if let Some((Preparation::Locks(locking, _), first)) = &mut self.attempts.last {
-            locking.begin_again(now);
-            *first = round;
+        self.attempts.locks_at = now + FURTHER_PAUSE_STEP * self.attempts.further;
+        self.attempts.further += 1;
+        match &mut self.attempts.last {
+            Some((Preparation::Locks(locking, _), first)) => {
+                locking.begin_again(self.attempts.locks_at);
+                *first = round;
+            }
+            _ => self.attempts.last = Some((self.prepare_locks(now, shared), round)),
         }
     }
 
@@ -131,6 +136,10 @@ impl Query {
             let until = now + PAUSE.min((self.search.deadline - now) / 2);
             return (round == PAUSING_ROUND).then_some(Preparation::Pause { until });
         }
+        Some(self.prepare_locks(now, shared))
+    }
+
+    fn prepare_locks(&self, now: Time, shared: &mut Shared) -> Preparation {
         probe::hit("router: a query locked its keys");
         shared.counters.queries_held += 1;
         let keys = self.standing().map(|at| Bytes::copy_from_slice(&self.keys[at])).collect();
@@ -138,7 +147,7 @@ impl Query {
         let rank = Some(shared.lanes.rank_at(self.repeating.rank_clock));
         let lock = Lock { keys, rank, hold: LOCK_SPAN, is_bare: true };
         let locking = Locking::for_query(now, self.search.ticket, lock, shared);
-        Some(Preparation::Locks(locking.into(), BTreeSet::new()))
+        Preparation::Locks(locking.into(), BTreeSet::new())
     }
 
     fn standing(&self) -> impl Iterator<Item = usize> {
@@ -168,7 +177,7 @@ impl Query {
         // After a wait, its answers are too old to build on.
         let begins_anew = self.attempts.last.as_ref().is_some_and(|it| it.1 == round);
         if begins_anew {
-            (outrun, self.attempts.last_began_at) = (self.standing().collect(), now);
+            outrun = self.standing().collect();
         }
         self.rounds.choose_target(&outrun, !begins_anew);
         // One that is to find the latest cell's time needs no cell to have reached an earlier.
