@@ -77,7 +77,22 @@ fn check_trace(lines: &[&[u8]]) -> Result<(), TraceError> {
     let rows: Vec<Row> = lines.iter().map(|line| words(line).collect()).collect();
     let has_tabs = lines.iter().any(|line| line.contains(&b'\t'));
     let first_line = || printable(lines[0]);
-    if shapes::begin_with_a_heading(&rows) {
+    let tails: Vec<Row> = rows.iter().map(|row| row.iter().skip(1).copied().collect()).collect();
+    let mut between_tabs = lines.iter().flat_map(|line| line.split(|&byte| byte == b'\t'));
+    let tabbed = lines.iter().filter(|line| line.contains(&b'\t')).count();
+    if 3 * tabbed > lines.len()
+        && let Some(field) = between_tabs.find(|field| words(field).count() > 1)
+    {
+        Err(TraceError::Ambiguous(format!(
+            "`{}` may be one field between tabs, or several keys between spaces",
+            printable(field)
+        )))
+    } else if shapes::are_numbered(&rows)
+        && shapes::are_labelled(&rows)
+        && !shapes::are_numbered(&tails)
+    {
+        Err(TraceError::Ambiguous("the first words may be keys, or number the lines".into()))
+    } else if shapes::begin_with_a_heading(&rows) {
         Err(TraceError::Ambiguous(format!("`{}` may be a title, a header or keys", first_line())))
     } else if shapes::have_columns(&rows) && shapes::begin_with_ids(&rows)
         || has_tabs && layout::are_mostly_a_table(&rows)

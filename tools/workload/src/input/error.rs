@@ -108,6 +108,25 @@ pub enum LineError {
         "`{0}` may be a key or a comment; `--format trace` takes it for a comment, and CSV for a key"
     )]
     HashWord(String),
+    #[error(
+        "`{0}` may be a key, or begin a quotation or a list. Give `--format trace` if every word is \
+         a key, or `--columns 1` if each line is one field that lists them"
+    )]
+    OpenWord(String),
+    #[error(
+        "both {0:?} and {1:?} may separate the keys of a list. Say which with --list-separator"
+    )]
+    TwoMarks(char, char),
+    #[error(
+        "`{0}` is no plain list: it is nested, or a quote or a bracket isn't closed. If its \
+         brackets belong to the keys, give --list-separator"
+    )]
+    OddList(String),
+    #[error(
+        "`{0}` may be a key, or begin a quoted field. Quote fields with \", right after the \
+         separator, or give `--columns 1 --separator tab` to read each line as a list"
+    )]
+    SplitQuote(String),
     #[error("there isn't enough memory for {0} items")]
     TooManyItems(u32),
 }

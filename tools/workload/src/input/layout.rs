@@ -1,10 +1,11 @@
 //! How a table is laid out: its separator, its header, and the columns that hold queries and keys.
 //!
-//! A header whose names are known, or were given, settles all three. Without one, a table is read
+//! A header whose names are known, or were given, suggests all three. Without one, a table is read
 //! only if its rows allow one reading. Otherwise the error names the option that settles it.
 
 use csv::{ByteRecord, ReaderBuilder, Trim};
 
+use super::names::{self, Role};
 use super::shapes::{self, Row};
 use super::{InputOptions, TraceError, printable};
 
@@ -12,14 +13,6 @@ use super::{InputOptions, TraceError, printable};
 const SEPARATORS: [u8; 4] = *b",;|\t";
 /// A header may stand below this many rows of titles and notes. Guessed.
 const TITLE_ROWS_MAX: usize = 20;
-
-/// Column names, most telling first. Case, punctuation and an ending such as `_id` are ignored.
-const QUERY_NAMES: &str = "query request req batch order invoice basket cart transaction txn \
-                           trace session playlist user customer member";
-const KEY_NAMES: &str = "key cachekey rediskey item product sku stock article entity object \
-                         track movie friend itemdescription";
-const LIST_NAMES: &str = "keys items products skus ids itemids productids entities";
-const NAME_ENDINGS: [&str; 5] = ["id", "no", "number", "code", "name"];
 
 /// Columns are numbered from 0.
 #[derive(Clone, Copy)]
@@ -73,11 +66,11 @@ impl Layout {
         // A title can have such words too, but the rows below it don't have its shape.
         let fits = |layout: &Self| {
             let below = rows(sample, layout.separator).flatten().skip(layout.titles + 1);
-            let names = layout.header.iter().flatten().filter(|name| !name.is_empty());
-            let names: Vec<_> = names.collect();
+            let header = layout.header.iter().flatten().filter(|name| !name.is_empty());
+            let header: Vec<_> = header.collect();
             let (mut alike, mut all) = (0, 0);
             for row in below.filter(|row| Some(row) != layout.header.as_ref()) {
-                if row.iter().any(|field| names.contains(&field) && is_column_name(field)) {
+                if row.iter().any(|field| header.contains(&field) && names::is_known(field)) {
                     return false;
                 }
                 (alike, all) = (alike + usize::from(row.len() == layout.width), all + 1);
@@ -104,7 +97,7 @@ impl Layout {
         let has_header = shapes::begin_with_a_heading(&rows)
             || rows.len() > 1
                 && (is_numbered_header(first)
-                    || first.iter().any(|it| is_column_name(it) && !is_below(it)));
+                    || first.iter().any(|it| names::is_known(it) && !is_below(it)));
         let body = &rows[usize::from(has_header)..];
         let has_times =
             2 * body.iter().filter(|row| row.iter().any(|it| shapes::is_time(it))).count()
@@ -115,9 +108,16 @@ impl Layout {
             None if has_header && is_numbered_header(first) => Columns::Baskets,
             None if has_times => return Err(refusal(first)),
             None if first.len() == 2 && shapes::begin_with_ids(body) => {
+                if may_begin_with_keys(first, body) {
+                    return Err(refusal(first));
+                }
                 Columns::Pairs { query: 0, key: 1 }
             }
-            None if has_header || are_mostly_a_table(body) || shapes::are_numbered(body) => {
+            None if has_header
+                || are_mostly_a_table(body)
+                || shapes::are_numbered(body)
+                || shapes::are_labelled(body) =>
+            {
                 return Err(refusal(first));
             }
             None => Columns::Baskets,
@@ -126,17 +126,34 @@ impl Layout {
         Ok(Self { separator, titles: 0, header, columns, width: first.len() })
     }
 
-    pub fn describe(&self) -> String {
-        let name = |column: usize| match self.header.as_ref().and_then(|it| it.get(column)) {
+    /// The rows below the header. Files that were joined have a header each.
+    pub fn body(&self, input: impl std::io::Read) -> impl Iterator<Item = csv::Result<ByteRecord>> {
+        let is_header = |row: &ByteRecord| Some(row) == self.header.as_ref();
+        rows(input, self.separator)
+            .skip(self.titles)
+            .filter(move |it| !it.as_ref().is_ok_and(is_header))
+    }
+
+    pub fn name(&self, column: usize) -> String {
+        match self.header.as_ref().and_then(|it| it.get(column)) {
             Some(name) => format!("`{}`", printable(name)),
             None => (column + 1).to_string(),
-        };
+        }
+    }
+
+    pub fn describe(&self) -> String {
         let header = match (&self.header, self.titles) {
             (None, _) => "no header".into(),
             (_, 0) => "a header".into(),
             (_, titles) => format!("a header below {titles} rows that were left out"),
         };
-        let columns = match self.columns {
+        let (separator, columns) = (char::from(self.separator), self.describe_columns());
+        format!("CSV, separated by {separator:?}, with {header}; {columns}")
+    }
+
+    pub fn describe_columns(&self) -> String {
+        let name = |column| self.name(column);
+        match self.columns {
             Columns::Baskets => "each row is a query, and each field a key".into(),
             Columns::Lists { keys } => {
                 format!("each row is a query, with its keys in column {}", name(keys))
@@ -146,8 +163,7 @@ impl Layout {
                 name(key),
                 name(query)
             ),
-        };
-        format!("CSV, separated by {:?}, with {header}; {columns}", char::from(self.separator))
+        }
     }
 }
 
@@ -189,40 +205,39 @@ fn given_by_number(columns: &str) -> Option<Columns> {
 
 /// With only numbers given, the header is still found by the names that are known.
 fn given_by_name(row: &ByteRecord, columns: &str) -> Option<Columns> {
-    let named = |name: &str| row.iter().position(|it| it.eq_ignore_ascii_case(name.as_bytes()));
+    let named = |name: &str| {
+        let mut all = (0..row.len()).filter(|&it| row[it].eq_ignore_ascii_case(name.as_bytes()));
+        all.next().filter(|_| all.next().is_none())
+    };
     match given_by_number(columns) {
         Some(numbered) => known_by_name(row).map(|_| numbered),
         None => given(columns, |name| number(name).or_else(|| named(name))),
     }
 }
 
+/// The likeliest reading. [`super::rivals`] shows whether it is the only one.
 fn known_by_name(row: &ByteRecord) -> Option<Columns> {
-    let named = |names: &str| {
-        names.split(' ').find_map(|name| row.iter().position(|field| is_named(field, name)))
-    };
-    match (named(QUERY_NAMES), named(KEY_NAMES), named(LIST_NAMES)) {
-        (Some(query), Some(key), _) => Some(Columns::Pairs { query, key }),
-        (_, _, keys) => keys.map(|keys| Columns::Lists { keys }),
+    let first = |role| row.iter().position(|name| names::role(name) == Some(role));
+    let query = first(Role::Query).or_else(|| first(Role::Caller));
+    match query.zip(first(Role::Key).or_else(|| first(Role::Label))) {
+        Some((query, key)) => Some(Columns::Pairs { query, key }),
+        None => first(Role::List).map(|keys| Columns::Lists { keys }),
     }
+}
+
+/// Whether a table of two columns may have its keys in the first, and be sorted by them.
+fn may_begin_with_keys(first: &ByteRecord, body: &[Row]) -> bool {
+    let is_like_key = |field: &[u8]| field.contains(&b':');
+    matches!(names::role(&first[0]), Some(Role::Key | Role::Label | Role::List))
+        || matches!(names::role(&first[1]), Some(Role::Query | Role::Caller))
+        || body.iter().all(|row| matches!(row[..], [a, b] if is_like_key(a) && !is_like_key(b)))
 }
 
 /// Whether a row is like `item1,item2,item3`, which no key's name is like `item:1`.
 fn is_numbered_header(row: &ByteRecord) -> bool {
     let is_numbered = |(field, number): (&[u8], usize)| {
         let stem = field.strip_suffix(number.to_string().as_bytes());
-        stem.is_some_and(|stem| !stem.ends_with(b":") && is_column_name(stem))
+        stem.is_some_and(|stem| !stem.ends_with(b":") && names::is_known(stem))
     };
     row.iter().zip(1..).all(is_numbered)
-}
-
-fn is_column_name(field: &[u8]) -> bool {
-    let mut names = [QUERY_NAMES, KEY_NAMES, LIST_NAMES].into_iter().flat_map(|all| all.split(' '));
-    !shapes::has_digit(field) && names.any(|name| is_named(field, name))
-}
-
-fn is_named(field: &[u8], name: &str) -> bool {
-    let plain = || field.iter().filter(|it| it.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase);
-    let ending = || plain().skip(name.len());
-    plain().take(name.len()).eq(name.bytes())
-        && (ending().next().is_none() || NAME_ENDINGS.iter().any(|it| ending().eq(it.bytes())))
 }

@@ -8,7 +8,10 @@ mod detect;
 mod error;
 mod layout;
 mod lines;
+mod lists;
 mod monitor;
+mod names;
+mod rivals;
 mod shapes;
 mod table;
 mod text;
@@ -29,6 +32,7 @@ use layout::Layout;
 use lines::Lines;
 pub use monitor::Capture;
 use monitor::Recording;
+use rivals::Rivals;
 
 const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
@@ -59,6 +63,9 @@ pub struct InputOptions {
     /// In CSV, the character between fields, or `tab` [default: detected].
     #[arg(long, value_name = "CHARACTER", value_parser = separator)]
     pub separator: Option<u8>,
+    /// In a column that lists a query's keys, the character between them, or `tab` [default: detected].
+    #[arg(long, value_name = "CHARACTER", value_parser = separator)]
+    pub list_separator: Option<u8>,
     /// In a MONITOR capture, a connection's reads are one query while they are at most this many
     /// microseconds apart [default: found for each client host, from 30 to 2000].
     #[arg(long, value_name = "MICROS")]
@@ -190,15 +197,20 @@ impl<'a> Reader<'a> {
         if sample.trim_ascii() == b"OK" {
             return Ok(());
         }
-        let options @ InputOptions { format, columns, separator, .. } = self.options;
-        let given = format.or((columns.is_some() || separator.is_some()).then_some(Format::Csv));
+        let options @ InputOptions { format, columns, separator, list_separator, .. } =
+            self.options;
+        let is_table = columns.is_some() || separator.or(*list_separator).is_some();
+        let given = format.or(is_table.then_some(Format::Csv));
         let whole = sample.chain(input);
         self.others.push(match given.map_or_else(|| detect::format(sample), Ok)? {
             Format::Monitor => return self.captures.add_node(whole),
-            Format::Csv => match Layout::by_header(sample, options) {
-                Some(layout) => table::read(whole, &layout)?,
-                None => table::read(whole, &Layout::by_values(sample, options)?)?,
-            },
+            Format::Csv => {
+                let by_header = Layout::by_header(sample, options);
+                let layout = by_header.map_or_else(|| Layout::by_values(sample, options), Ok)?;
+                let rivals =
+                    columns.is_none().then(|| Rivals::find(&layout, sample)).transpose()?;
+                table::read(whole, &layout, rivals.unwrap_or_default(), *list_separator)?
+            }
             Format::Trace => Input::new(
                 text::read(whole, given.is_some())?,
                 "a trace, with the keys of one query on each line",

@@ -6,6 +6,8 @@ use rustc_hash::FxHashSet;
 const NARROW_FIELDS_MAX: usize = 8;
 /// Fewer rows show no pattern. Guessed.
 const ROWS_MIN: usize = 4;
+/// Fewer may each begin with another key by chance. Guessed.
+const LABELLED_ROWS_MIN: usize = 30;
 
 pub type Row<'a> = Vec<&'a [u8]>;
 
@@ -37,6 +39,30 @@ pub fn is_rounded(word: &[u8]) -> bool {
     matches!(word, [b'1'..=b'9', b'.' | b',', .., b'E', b'+', b'1'..=b'9', b'0'..=b'9'])
 }
 
+/// Whether it is how databases, spreadsheets or data frames write a missing value.
+pub fn is_null(word: &[u8]) -> bool {
+    matches!(word, b"NULL" | b"null" | b"\\N" | b"#N/A" | b"NaN" | b"nan" | b"None")
+}
+
+/// Whether each of its brackets is opened, and then closed.
+pub fn is_balanced(word: &[u8]) -> bool {
+    let step = |depth: usize, byte: &u8| match byte {
+        b'[' | b'{' | b'(' => Some(depth + 1),
+        b']' | b'}' | b')' => depth.checked_sub(1),
+        _ => Some(depth),
+    };
+    word.iter().try_fold(0, step) == Some(0)
+}
+
+/// Whether it begins with a quote or a bracket that it doesn't close, as the first of several words would.
+pub fn is_left_open(word: &[u8]) -> bool {
+    match word {
+        [b'[' | b'{' | b'(', ..] => !is_balanced(word),
+        [quote @ (b'"' | b'\''), rest @ ..] => rest.iter().filter(|&it| it == quote).count() != 1,
+        _ => false,
+    }
+}
+
 pub fn has_digit(word: &[u8]) -> bool {
     word.iter().any(u8::is_ascii_digit)
 }
@@ -64,10 +90,24 @@ pub fn begin_with_ids(rows: &[Row]) -> bool {
 
 /// Whether the first fields count the rows.
 pub fn are_numbered(rows: &[Row]) -> bool {
-    let number = |row: &Row| str::from_utf8(row.first()?).ok()?.parse::<u64>().ok();
+    let number = |row: &Row| {
+        str::from_utf8(row.first()?).ok()?.trim_end_matches([':', '.']).parse::<u64>().ok()
+    };
     let follows =
         |pair: &[Row]| number(&pair[0]).is_some_and(|it| it.checked_add(1) == number(&pair[1]));
     rows.len() >= ROWS_MIN && rows.windows(2).all(follows)
+}
+
+/// Whether each row begins with a value that stands nowhere else, while the other values repeat.
+pub fn are_labelled(rows: &[Row]) -> bool {
+    let firsts = FxHashSet::from_iter(rows.iter().filter_map(|row| row.first()));
+    let others = || rows.iter().flat_map(|row| row.iter().skip(1)).filter(|it| !it.is_empty());
+    let distinct = FxHashSet::from_iter(others());
+    let shared = firsts.intersection(&distinct).count();
+    rows.len() >= LABELLED_ROWS_MIN
+        && firsts.len() == rows.len()
+        && 2 * distinct.len() < others().count()
+        && 2 * shared <= rows.len()
 }
 
 /// Whether the first row has a word where all others have a number, a time, or at least a digit.

@@ -6,36 +6,42 @@ use csv::ByteRecord;
 use indexmap::IndexMap;
 
 use super::builder::Builder;
-use super::layout::{Columns, Layout, rows};
+use super::layout::{Columns, Layout};
+use super::lists::Lists;
+use super::rivals::Rivals;
 use super::{Input, LineError, TraceError, printable, shapes};
 use crate::Item;
 
-/// What may stand between the keys of a list, as in `["a", "b"]` or `a|b`.
-const LIST_PUNCTUATION: &[u8] = b" \t,;|[]\"'";
 /// After this many ids that all have a digit, one without is taken for a note or a total. Guessed.
 const ALIKE_IDS_MIN: usize = 10;
 
 struct Table<'a> {
     layout: &'a Layout,
+    lists: Lists,
     builder: Builder,
     /// The rows of one query need not be next to each other, so pairs are collected here.
     queries: IndexMap<Vec<u8>, Vec<Item>>,
     has_id_without_digit: bool,
 }
 
-pub fn read(input: impl Read, layout: &Layout) -> Result<Input, TraceError> {
-    let (builder, queries) = Default::default();
-    let mut table = Table { layout, builder, queries, has_id_without_digit: false };
-    for row in rows(input, layout.separator).skip(layout.titles) {
+pub fn read(
+    input: impl Read,
+    layout: &Layout,
+    mut rivals: Rivals,
+    list_separator: Option<u8>,
+) -> Result<Input, TraceError> {
+    let ((builder, queries), lists) = (Default::default(), Lists::new(list_separator));
+    let mut table = Table { layout, lists, builder, queries, has_id_without_digit: false };
+    for row in layout.body(input) {
         let row = row.map_err(std::io::Error::from)?;
         let line = row.position().map_or(0, |position| position.line() as usize);
-        // Files that were joined have a header each.
-        if Some(&row) != layout.header.as_ref() {
-            table.add(&row).map_err(|problem| TraceError::Line { line, problem })?;
-        }
+        table.add(&row).map_err(|problem| TraceError::Line { line, problem })?;
+        rivals.check_row(layout, &row)?;
     }
     table.queries.into_values().for_each(|items| table.builder.query(items));
-    Ok(Input::new(table.builder.finish(), layout.describe()))
+    let trace = table.builder.finish();
+    rivals.check_whole(layout, &trace)?;
+    Ok(Input::new(trace, layout.describe()))
 }
 
 impl Table<'_> {
@@ -43,9 +49,9 @@ impl Table<'_> {
         self.check_shape(row)?;
         let field = |column: usize| row.get(column).ok_or(LineError::ShortRow(column + 1));
         let keys: Vec<&[u8]> = match self.layout.columns {
-            Columns::Baskets => row.iter().collect(),
-            Columns::Pairs { key, .. } => vec![field(key)?],
-            Columns::Lists { keys } => listed(field(keys)?),
+            Columns::Baskets => row.iter().map(|it| unquoted(it, row)).collect::<Result<_, _>>()?,
+            Columns::Pairs { key, .. } => vec![unquoted(field(key)?, row)?],
+            Columns::Lists { keys } => self.lists.split(field(keys)?)?,
         };
         let items = keys.into_iter().filter(|key| !key.is_empty());
         let items = items.map(|key| self.builder.item(whole(key)?));
@@ -53,7 +59,7 @@ impl Table<'_> {
         match self.layout.columns {
             Columns::Pairs { .. } if items.is_empty() => {}
             Columns::Pairs { query, .. } => {
-                let id = self.check_id(field(query)?)?;
+                let id = self.check_id(unquoted(field(query)?, row)?)?;
                 self.queries.entry(id.into()).or_default().extend(items);
             }
             _ => self.builder.query(items),
@@ -85,31 +91,17 @@ impl Table<'_> {
     }
 }
 
-/// The keys of a list. In brackets or braces, double quotes keep one together.
-fn listed(list: &[u8]) -> Vec<&[u8]> {
-    let list = list.trim_ascii();
-    let in_braces = is_in_braces(list);
-    let has_quoting = in_braces || list.starts_with(b"[");
-    let is_mark = |byte: &u8| LIST_PUNCTUATION.contains(byte) || in_braces && b"{}".contains(byte);
-    let mut keys = Vec::new();
-    for (place, piece) in list.split(|&byte| byte == b'"').enumerate() {
-        if has_quoting && place % 2 == 1 {
-            keys.push(piece);
-        } else {
-            keys.extend(piece.split(is_mark).filter(|key| !(in_braces && key == b"NULL")));
+/// The reader of CSV leaves the quotes of a field that a space precedes, and knows no single quotes.
+fn unquoted<'a>(field: &'a [u8], row: &ByteRecord) -> Result<&'a [u8], LineError> {
+    let is_closing = |other: &[u8], quote| other.last() == Some(quote) && other[0] != *quote;
+    match field {
+        [first @ (b'"' | b'\''), inner @ .., last] if first == last => Ok(inner),
+        [quote @ (b'"' | b'\''), ..] if row.iter().any(|other| is_closing(other, quote)) => {
+            Err(LineError::SplitQuote(printable(field)))
         }
+        _ if shapes::is_null(field) => Ok(b""),
+        _ => Ok(field),
     }
-    keys
-}
-
-/// Whether it is like PostgreSQL's `{a,b}`, and not like the tagged keys `{a}:1 2:{a}`.
-fn is_in_braces(list: &[u8]) -> bool {
-    let mut depth = 0;
-    let closing = list.iter().position(|&byte| {
-        depth += isize::from(byte == b'{') - isize::from(byte == b'}');
-        depth == 0
-    });
-    list.starts_with(b"{") && closing == Some(list.len() - 1)
 }
 
 fn whole(value: &[u8]) -> Result<&[u8], LineError> {

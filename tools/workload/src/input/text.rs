@@ -10,7 +10,7 @@ use indexmap::IndexSet;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::{LineError, TraceError, printable};
+use super::{LineError, TraceError, printable, shapes};
 use crate::{Catalogue, Item, Operation, Trace};
 
 const BLOCK_BYTES: u64 = 4 << 20;
@@ -19,6 +19,7 @@ const BLOCKS_AT_ONCE: usize = 32;
 pub const ITEMS_MAX: u32 = 500_000_000;
 
 /// Unless `is_certain`, a word such as `#tag` is refused: it may be a key, and not a comment.
+/// So is one that may begin a quoted key or a list.
 pub fn read(mut input: impl BufRead, is_certain: bool) -> Result<Trace, TraceError> {
     let mut texts = read_blocks(&mut input)?;
     let declared = header(texts.first().map_or(&[], Vec::as_slice))
@@ -110,6 +111,11 @@ impl<'a> Block<'a> {
             return Err(LineError::HashWord(printable(word)));
         }
         let mut words = words.take_while(|word| word[0] != b'#').peekable();
+        if !self.is_certain
+            && let Some(word) = words.clone().find(|word| shapes::is_left_open(word))
+        {
+            return Err(LineError::OpenWord(printable(word)));
+        }
         if let Some(directive) = words.next_if(|word| word[0] == b'!') {
             if directive != b"!set" {
                 return Err(LineError::UnknownDirective(printable(directive)));
