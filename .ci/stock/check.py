@@ -17,9 +17,11 @@ from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import free_ports, wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 from test_doubtful_copies import DoubtfulCopies  # noqa: F401 (unittest finds it here)
+from test_false_successes import EmptiedValkey, FalseSuccesses  # noqa: F401 (unittest finds them here)
 from test_first_day import FirstDay  # noqa: F401 (unittest finds it here)
 from test_following import FollowRedis7, FollowRedis8, FollowValkey  # noqa: F401 (unittest finds them here)
 from test_import_sources import ImportFromRedis7, ImportFromRedis8, ImportFromValkey  # noqa: F401 (unittest finds them here)
+from test_retries import Retries  # noqa: F401 (unittest finds it here)
 from test_shop import Channels, Collections, LostHub, NewCertificates, Users  # noqa: F401 (unittest finds them here)
 
 

@@ -33,7 +33,7 @@ def set_all(client, items, **options):
         pipeline.execute()
 
 
-class DoubtfulCopies(WithTools):
+class WithWays(WithTools):
     def before(self, source, word, act):
         """A way to `source` that calls `act` before the first request with `word`, while it `is_armed`."""
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
@@ -60,6 +60,8 @@ class DoubtfulCopies(WithTools):
         threading.Thread(target=serve, daemon=True).start()
         return way
 
+
+class DoubtfulCopies(WithWays):
     def begin(self, way, words, **options):
         """Starts a tool. The act of `way` waits until `way.tool` is that process."""
         with way.lock:
@@ -263,9 +265,10 @@ class DoubtfulCopies(WithTools):
             source.flushall(), target.flushall(), source.config_set("maxmemory", 0)
             target.config_set("maxmemory-policy", "volatile-lru", "maxmemory", 12 << 20)
             set_all(target, ITEMS, ex=9000), source.set("small", 1, ex=9000)
-            self.tool(name, other)
+            words = name, other, *["--allow-extra"] * (name == "export")
+            self.tool(*words)
             set_all(source, {f"cart:{number}": "x" * 20_000 for number in range(1000)}, ex=9000)
-            self.tool(name, other, failure="would evict")
+            self.tool(*words, failure="would evict")
             self.assertEqual(target.exists(*ITEMS), len(ITEMS))
 
     def test_a_change_that_redis_does_not_announce_is_copied(self):

@@ -13,7 +13,7 @@ def check():
     own, keys = [f"own:{n}" for n in range(1000)], [f"cart:{n}" for n in range(20_000)]
     target.many(("SET", key, "x", "EX", 86400) for key in own)
     cluster.many(("SET", key, "v" * 2000, "EX", 86400) for key in keys)
-    code, output = tool("export", "--to=redis://127.0.0.1:7000")
+    code, output = tool("export", "--to=redis://127.0.0.1:7000", "--allow-extra")
     print(f"exit code {code}: {output[:300]}")
     held, left = target("EXISTS", *keys), target("EXISTS", *own)
     if code == 0 and (held, left) != (len(keys), len(own)):

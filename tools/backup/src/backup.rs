@@ -5,7 +5,7 @@
 
 use std::fmt::{self, Display};
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, OnceLock};
@@ -16,10 +16,12 @@ use bytes::Bytes;
 use huddle_wire::dump::entries;
 use indicatif::HumanBytes;
 
-use crate::file::{Draft, Origin, Page, Writer, stream};
+use crate::file::stream::{self, Patient};
+use crate::file::{Draft, Origin, Page, Writer, delivery};
 use crate::link::{Cluster, Lapsed, Link, Options};
 use crate::progress;
 use crate::shard::Shard;
+use crate::shard_command;
 use crate::snapshot::{ATTEMPT_GAP, Bookmark, Plan, Snapshot, repeat_during};
 
 /// An interrupted backup can be resumed for this much longer than it has run. Guessed.
@@ -32,7 +34,7 @@ const EXAMPLES: &str = "\
 Examples:
   huddle backup --gateway shop.example:6379 --to shop.backup
   huddle backup --gateway a.example:6379,b.example:6379 --to shop.backup --resume
-  huddle backup --to - | age -r KEY > shop.backup.age
+  huddle backup --to - | age -r KEY > shop-$(date -Iseconds).backup.age
   huddle backup --run 'seq 8 | xargs -P 8 -I % ssh host% huddle backup \\
       --snapshot $HUDDLE_SNAPSHOT --shard %/8 --to monday'";
 
@@ -116,11 +118,8 @@ fn hold_for(script: &str, options: &Options) -> anyhow::Result<()> {
     let origin = serde_json::to_vec(&Origin { snapshot: Some(snapshot.clone()), ..origin })?;
     let mut shell = Command::new("sh");
     shell.args(["-c", script]).env(SNAPSHOT_VARIABLE, hex::encode(origin));
-    let status = snapshot.keep_during(&cluster, |_| Duration::ZERO, || shell.status());
-    let saved = status.context("can't run sh").and_then(|status| {
-        ensure!(status.success(), "the command of --run ended with {status}");
-        snapshot.check_saved(&cluster)
-    });
+    let ran = snapshot.keep_during(&cluster, |_| Duration::ZERO, || shard_command::run(&mut shell));
+    let saved = ran.and_then(|()| snapshot.check_saved(&cluster));
     snapshot.end(&cluster);
     saved.context("the backup is incomplete")
 }
@@ -177,7 +176,8 @@ fn send(output: &File, to: &Path, args: &Args) -> anyhow::Result<Report> {
     };
     let snapshot = origin.snapshot.as_ref().expect("both have one");
     let plan = Plan { shard: origin.shard, ..Plan::default() };
-    let copy = || copy(&cluster, snapshot, &plan, Writer::new(output, &origin).map_err(Unwritten)?);
+    let begin = || Writer::new(Patient(output), &origin).map_err(Unwritten);
+    let copy = || copy(&cluster, snapshot, &plan, begin()?);
     let writer = snapshot.keep_during(&cluster, |_| Duration::ZERO, copy);
     if args.snapshot.is_none() {
         snapshot.end(&cluster);
@@ -186,7 +186,7 @@ fn send(output: &File, to: &Path, args: &Args) -> anyhow::Result<Report> {
     // Before the last frame, by which whoever has the stream takes it for whole.
     check_nothing_was_lost(&mut cluster.link(), &origin)?;
     let (bytes, items) = (writer.final_bytes(), writer.finish().map_err(Unwritten)?);
-    stream::wait_for_delivery(output).map_err(Unwritten)?;
+    delivery::wait_for(output, bytes, cluster.retry_for()).map_err(Unwritten)?;
     tell_holder(&cluster, args);
     Ok(Report {
         path: to.display().to_string(),
@@ -268,12 +268,12 @@ fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied>
 struct Unwritten(#[from] io::Error);
 
 /// Writes the pages that are left, but not the last frame.
-fn copy<'a>(
+fn copy<W: Write + Send>(
     cluster: &Cluster,
     snapshot: &Snapshot,
     plan: &Plan,
-    writer: Writer<&'a File>,
-) -> anyhow::Result<Writer<&'a File>> {
+    writer: Writer<W>,
+) -> anyhow::Result<Writer<W>> {
     let writer = Mutex::new(writer);
     let add = |encoded: Bytes, bookmark: &Bookmark| {
         let count = entries(encoded.clone()).try_fold(0, |count, entry| {

@@ -16,7 +16,7 @@ use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Alarm, Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, Use, while_steady,
+    Alarm, Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, while_steady,
 };
 
 const EXAMPLES: &str = "\
@@ -90,9 +90,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .with_context(|| layout.address(node).host_and_port)?;
             ensure!(share(source)? == before, RESHARDED);
         }
+        skipped.in_other_databases = layout.keys_left_out()?;
         Ok(())
     };
-    let produce = |sink: &mut Sink| while_steady(&layout, Use::Read, |alarm| copy_all(sink, alarm));
+    let produce = |sink: &mut Sink| while_steady(&layout, &cluster, |alarm| copy_all(sink, alarm));
     let ((), totals) = (cluster.without_losses(|| loader::load(&cluster, &args.mode, produce)))
         .context("the import is incomplete, and can be run again")?;
     let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
+use bytes::Bytes;
 use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded, decode_versions, encode_versions, entries};
 use huddle_wire::guard::Version;
 use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;
+use huddle_wire::limits::KEY_BYTES_MAX;
 use redis::cmd;
 
 use crate::announcing::{Announced, NoRoom};
@@ -18,6 +20,8 @@ use crate::link::{Link, Tried};
 const SINGLE_FILE_FOR: Duration = Duration::from_secs(20);
 /// A key is traced back through so many moves. Guessed.
 const MOVES_MAX: usize = 16;
+/// The keys whose digests are asked for at once. Guessed.
+const HELD_KEYS: usize = 1000;
 
 pub fn encoded(entry: &Entry) -> Vec<u8> {
     let mut encoded = Vec::new();
@@ -26,7 +30,7 @@ pub fn encoded(entry: &Entry) -> Vec<u8> {
 }
 
 /// An entry that only names a key.
-pub fn stub(database: Database, key: &bytes::Bytes) -> Vec<u8> {
+pub fn stub(database: Database, key: &Bytes) -> Vec<u8> {
     let item = Item { contents: Contents::String("".into()), expires_at: None };
     encoded(&Entry { database, key: key.clone(), item })
 }
@@ -158,6 +162,19 @@ pub fn digests(link: &mut Link, stubs: &[&[u8]]) -> anyhow::Result<Vec<Digest>> 
             Err(error) => link.pause(started, error)?,
         }
     }
+}
+
+/// What the cluster has under each key. It has none that it can't hold.
+pub fn held(link: &mut Link, database: usize, keys: &[Bytes]) -> anyhow::Result<Vec<Digest>> {
+    let stub_of = |key: &Bytes| {
+        Some(stub(Database::new(database)?, key)).filter(|_| key.len() <= KEY_BYTES_MAX)
+    };
+    let (stubs, mut held) = (Vec::from_iter(keys.iter().map(stub_of)), Vec::new());
+    for asked in Vec::from_iter(stubs.iter().flatten().map(Vec::as_slice)).chunks(HELD_KEYS) {
+        held.extend(digests(link, asked)?);
+    }
+    let mut held = held.into_iter();
+    Ok(stubs.iter().map(|it| it.as_ref().and_then(|_| held.next()).unwrap_or(ABSENT)).collect())
 }
 
 fn decode_outcomes(bytes: Vec<u8>, count: usize) -> anyhow::Result<Vec<Loaded>> {

@@ -30,6 +30,7 @@ mod progress;
 mod redis_side;
 pub mod restore;
 mod shard;
+mod shard_command;
 mod shared_restore;
 mod snapshot;
 pub mod verify;

@@ -109,6 +109,11 @@ impl<'a> Cluster<'a> {
         Ok(Self { options, id, generation, connections, turn, clock, evicting, jammed_at })
     }
 
+    /// How long anything may stay out of reach.
+    pub fn retry_for(&self) -> Duration {
+        Duration::from_secs(self.options.retry_for.into())
+    }
+
     pub fn link(&self) -> Link<'_> {
         Link { cluster: self, connection: None, first_gateway: None, is_abandoned: None }
     }

@@ -108,7 +108,7 @@ impl Snapshot {
     }
 
     /// Has the cells keep it during `work`. If that is interrupted, they go on for `grace` of the time
-    /// that it has taken.
+    /// that it has taken, and at least for as long as the tool would wait for its gateway.
     pub fn keep_during<T>(
         &self,
         cluster: &Cluster,
@@ -116,9 +116,10 @@ impl Snapshot {
         work: impl FnOnce() -> T,
     ) -> T {
         let (grace, started) = (&grace, Instant::now());
+        let grace_min = cluster.retry_for() + 2 * KEEP_INTERVAL;
         let keepers = cluster.link_to_each().take(KEEPERS_MAX).map(|mut link| {
             move || {
-                let seconds = grace(started.elapsed()).as_secs();
+                let seconds = grace(started.elapsed()).max(grace_min).as_secs();
                 let _the_next_may_do = link.try_once::<()>(self.command("KEEP").arg(seconds));
             }
         });

@@ -12,16 +12,15 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use huddle_wire::dump::{ABSENT, Digest, Entry};
-use huddle_wire::keyspace::{Cursor, Database};
-use huddle_wire::limits::KEY_BYTES_MAX;
+use huddle_wire::keyspace::Cursor;
 
 use crate::clock::Clock;
-use crate::items::{Dump, digests, stub};
+use crate::items::{Dump, held};
 use crate::link::{Cluster, Link, Options};
 use crate::named::Named;
 use crate::progress;
 use crate::redis_side::{
-    Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources, Use, while_steady,
+    Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources, while_steady,
 };
 use crate::shared_restore::is_note;
 
@@ -90,7 +89,8 @@ pub fn run(Args { from, options }: Args) -> anyhow::Result<()> {
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
     Sources::default().of(&layout, 0)?.establish()?;
     let comparison = Comparison { layout, findings: Mutex::default() };
-    while_steady(&comparison.layout, Use::Read, |_| {
+    while_steady(&comparison.layout, &cluster, |_| {
+        comparison.findings().skipped.in_other_databases = comparison.layout.keys_left_out()?;
         comparison.compare_all(&cluster)?;
         comparison.look_again(&cluster)
     })?;
@@ -132,8 +132,9 @@ impl Comparison {
                 std::iter::from_fn(next_range).map(|it| u64::from((it as u8).reverse_bits()))
             {
                 let mut dump = Dump::new(place * width..(place + 1) * width);
-                while let Some(mut page) = dump.next(link, self.layout.entry.database)? {
+                while let Some(mut page) = dump.next(link, None)? {
                     page.retain(|it| !is_note(it));
+                    self.findings().skipped.in_other_databases += self.layout.leave_out(&mut page);
                     bar.inc(page.len() as u64);
                     self.look_up(&mut sources, page, link.clock()?)?;
                 }
@@ -240,19 +241,6 @@ impl Comparison {
             false => findings.certain.entry(difference).or_default().add(database, &key),
         }
     }
-}
-
-/// What the cluster has under each key. It has none that it can't hold.
-fn held(link: &mut Link, database: usize, keys: &[Bytes]) -> anyhow::Result<Vec<Digest>> {
-    let stub_of = |key: &Bytes| {
-        Some(stub(Database::new(database)?, key)).filter(|_| key.len() <= KEY_BYTES_MAX)
-    };
-    let (stubs, mut held) = (Vec::from_iter(keys.iter().map(stub_of)), Vec::new());
-    for asked in Vec::from_iter(stubs.iter().flatten().map(Vec::as_slice)).chunks(CHUNK_KEYS) {
-        held.extend(digests(link, asked)?);
-    }
-    let mut held = held.into_iter();
-    Ok(stubs.iter().map(|it| it.as_ref().and_then(|_| held.next()).unwrap_or(ABSENT)).collect())
 }
 
 impl Display for Report {

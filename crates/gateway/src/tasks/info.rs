@@ -122,9 +122,11 @@ async fn share<T: Copy>(
 
 fn server(gateway: &Gateway) -> Fields {
     let uptime_seconds = gateway.started_at.elapsed().as_secs();
+    let client = gateway.clients.iter().find_map(|it| it.get());
     fields![
         redis_version: REDIS_VERSION,
         huddle_version: env!("CARGO_PKG_VERSION"),
+        huddle_cluster_id: client.map(|it| it.cluster_id().to_string()).unwrap_or_default(),
         redis_mode: cluster_mode::redis_mode(gateway.args.cluster_mode),
         os: std::env::consts::OS,
         arch_bits: usize::BITS,

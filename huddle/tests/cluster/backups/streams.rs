@@ -2,7 +2,11 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Output;
+use std::time::Duration;
 
 use super::faults::members;
 use super::*;
@@ -23,6 +27,31 @@ fn restore_from_input(cluster: &TestCluster, words: &str, input: &[u8]) -> Outpu
     let mut child = command.spawn().unwrap();
     let _it_may_have_refused_the_rest = child.stdin.take().unwrap().write_all(input);
     child.wait_with_output().unwrap()
+}
+
+fn back_up_into(cluster: &TestCluster, output: impl Into<OwnedFd>) -> Child {
+    let mut command = Command::new(PROGRAM);
+    command.args(["backup", "--to", "-", "--gateway", cluster.address()]);
+    command.stdout(output.into()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Runs a script in which `huddle` is this program, with the cluster's gateway.
+fn shell(cluster: &TestCluster, script: &str) -> Output {
+    let script = format!("huddle() {{ \"$PROGRAM\" \"$@\"; }}\n{script}");
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &script]).env("PROGRAM", PROGRAM).env("HUDDLE_GATEWAY", cluster.address());
+    shell.current_dir(cluster.scratch.path()).output().unwrap()
+}
+
+/// By then, every write of the backup has succeeded.
+fn read_all_but_one_byte(stream: &mut impl Read) {
+    stream.read_exact(&mut [0; 16]).unwrap();
+    let mut head = [0; 5];
+    while head[0] != b'Z' {
+        stream.read_exact(&mut head).unwrap();
+        let length = u32::from_le_bytes(head[1..].try_into().unwrap()) as usize;
+        stream.read_exact(&mut vec![0; length + 8 - usize::from(head[0] == b'Z')]).unwrap();
+    }
 }
 
 fn named_pipe(cluster: &TestCluster) -> PathBuf {
@@ -127,12 +156,7 @@ fn the_other_end_of_a_named_pipe_is_not_left_waiting_by_a_refusal() {
 fn a_standard_output_that_could_keep_no_whole_backup_is_refused() {
     let cluster = TestCluster::start(3);
     store_sample(&mut cluster.redis());
-    let backup = |rest: &str| {
-        let script = format!("set -o pipefail; \"$0\" backup --gateway \"$1\" --to {rest}");
-        let mut shell = Command::new("bash");
-        shell.args(["-c", &script, PROGRAM, cluster.address()]);
-        shell.current_dir(cluster.scratch.path()).output().unwrap()
-    };
+    let backup = |rest| shell(&cluster, &format!("set -o pipefail; huddle backup --to {rest}"));
     for rest in ["- >saved 2>&1", "- 2>&1 | cat >saved", "/dev/stdout 2>&1 | cat >saved"] {
         assert!(!backup(rest).status.success(), "{rest}");
         let saved = fs::read_to_string(cluster.scratch.path().join("saved")).unwrap();
@@ -143,4 +167,124 @@ fn a_standard_output_that_could_keep_no_whole_backup_is_refused() {
     }
     succeeds(backup("- >saved 2>/dev/null"));
     report(&cluster, "restore --check --from", &cluster.scratch.path().join("saved"));
+
+    let saved = || fs::read(cluster.scratch.path().join("saved")).unwrap();
+    let earlier = saved();
+    for rest in ["- >>saved", "- 1<>saved"] {
+        fails_saying(backup(rest), "isn't empty");
+        assert!(saved() == earlier);
+    }
+    fails_saying(backup("- >/dev/zero"), "is a device");
+    let mut emptied = fs::File::create(cluster.scratch.path().join("emptied")).unwrap();
+    emptied.write_all(b"its offset stays").and_then(|()| emptied.set_len(0)).unwrap();
+    fails_saying(back_up_into(&cluster, emptied).wait_with_output().unwrap(), "something else");
+}
+
+#[test]
+fn a_backup_into_a_socket_succeeds_only_if_its_reader_takes_it_all() {
+    fn unix() -> (OwnedFd, OwnedFd) {
+        UnixStream::pair().map(|(near, far)| (near.into(), far.into())).unwrap()
+    }
+    fn tcp() -> (OwnedFd, OwnedFd) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (near.into(), listener.accept().unwrap().0.into())
+    }
+    let cluster = TestCluster::start(3);
+    store_sample(&mut cluster.redis());
+    for pair in [unix, tcp] {
+        let (near, far) = pair();
+        let (backup, mut whole) = (back_up_into(&cluster, near), Vec::new());
+        fs::File::from(far).read_to_end(&mut whole).unwrap();
+        succeeds(backup.wait_with_output().unwrap());
+        succeeds(restore_from_input(&cluster, "restore --check", &whole));
+
+        let (near, far) = pair();
+        let (backup, mut far) = (back_up_into(&cluster, near), fs::File::from(far));
+        read_all_but_one_byte(&mut far);
+        drop(far);
+        fails_saying(backup.wait_with_output().unwrap(), "can't write it");
+    }
+}
+
+#[test]
+fn streams_that_do_not_block_are_waited_for() {
+    let cluster = TestCluster::start(3);
+    store_noise(&mut cluster.redis());
+    let (near, mut far) = UnixStream::pair().unwrap();
+    near.set_nonblocking(true).unwrap();
+    let (backup, mut whole) = (back_up_into(&cluster, near), vec![0]);
+    far.read_exact(&mut whole).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    far.read_to_end(&mut whole).unwrap();
+    succeeds(backup.wait_with_output().unwrap());
+
+    let (near, mut far) = UnixStream::pair().unwrap();
+    near.set_nonblocking(true).unwrap();
+    let mut restore = Command::new(PROGRAM);
+    restore.args(["restore", "--check", "--from", "-"]).stdin(OwnedFd::from(near));
+    let child = restore.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    drop(restore);
+    std::thread::sleep(Duration::from_secs(1));
+    let _it_may_have_failed = far.write_all(&whole);
+    drop(far);
+    succeeds(child.wait_with_output().unwrap());
+}
+
+#[test]
+fn shards_that_share_one_output_fail_their_backup() {
+    let cluster = TestCluster::start(3);
+    store_sample(&mut cluster.redis());
+    let run = |to: &str| {
+        let shard = |it| format!("$PROGRAM backup --shard {it}/2 --to {to}");
+        shell(&cluster, &format!("huddle backup --run '{}; {}'", shard(1), shard(2)))
+    };
+    fails_saying(run("-"), "which all share");
+    fails_saying(run("no-folder"), "another shard of this backup is there");
+    assert_eq!(succeeds(run(".")).matches("saved").count(), 2);
+}
+
+#[test]
+fn the_manuals_lines_for_encryption_keep_the_earlier_backup_whatever_becomes_of_the_next() {
+    let manual = include_str!("../../../../docs/backup.md");
+    let section = manual.split_once("### Through a pipe\n\n").unwrap().1;
+    let [back_up, restore, ..] = Vec::from_iter(section.split("\n\n"))[..] else { panic!() };
+    let age = r#"age() { if [ "$1" = -d ]; then gzip -dc "$4"; else gzip; fi; }"#;
+    let cluster = TestCluster::start(3);
+    let mut redis = cluster.redis();
+    store_sample(&mut redis);
+    let expected = everything(&mut redis);
+    succeeds(shell(&cluster, &format!("{age}\n{back_up}")));
+    let first = succeeds(shell(&cluster, "echo *.age"));
+
+    let failed = shell(&cluster, &format!("huddle() {{ false; }}\n{age}\n{back_up}"));
+    assert!(!failed.status.success());
+    cmd("FLUSHALL").exec(&mut redis).unwrap();
+    let _it_fails_within_the_same_second = shell(&cluster, &format!("{age}\n{back_up}"));
+    let restore = restore.replace("shop-TIME.backup.age", first.trim());
+    succeeds(shell(&cluster, &format!("{age}\n{restore}")));
+    assert!(everything(&mut redis) == expected);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_stream_outlasts_a_gateway_that_is_away_for_longer_than_a_cell_usually_waits() {
+    let cluster = TestCluster::start(3);
+    store_noise(&mut cluster.redis());
+    let mut backup = begin(cluster.address(), "backup --connections 1 --to", Path::new("-"));
+    let mut stream = vec![0; 400];
+    backup.stdout.as_mut().unwrap().read_exact(&mut stream).unwrap();
+    // Time for it to ask the cells to keep its instant.
+    std::thread::sleep(Duration::from_secs(3));
+    let signal = |name: &str| {
+        let pid = cluster.manifest.gateways[0].pid.to_string();
+        succeeds(Command::new("kill").args([name, &pid]).output().unwrap())
+    };
+    signal("-STOP");
+    std::thread::sleep(huddle_wire::backup::SILENCE_MAX + Duration::from_secs(3));
+    signal("-CONT");
+    let output = backup.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    stream.extend(&output.stdout);
+    succeeds(restore_from_input(&cluster, "restore --check", &stream));
 }

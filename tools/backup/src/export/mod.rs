@@ -2,11 +2,16 @@
 //!
 //! Each key is written by one transaction of ordinary commands, which every version of Redis takes.
 //!
-//! Invariant: it succeeds only if no node has evicted, or been flushed, reloaded or replaced meanwhile. It
-//! sends nothing for which one might have to evict.
+//! Invariants: it succeeds only if Redis has every key at the end, and no others unless the user allows
+//! them, and no node has evicted, or been flushed, reloaded or replaced meanwhile. It sends nothing for
+//! which one might have to evict.
+
+mod extra;
+mod receipts;
 
 use std::collections::HashMap;
 use std::fmt::{self, Display};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -18,13 +23,15 @@ use huddle_wire::dump::{Entry, entries};
 use huddle_wire::item::Contents;
 use redis::{Cmd, Value, cmd};
 
+use self::extra::Extra;
+use self::receipts::Receipts;
 use crate::clock::Clock;
 use crate::headroom::Headroom;
 use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Found, Layout, Memory, OtherHuddle, RESHARDED, Source, Sources, ToOptions, Use, while_steady,
+    Found, Layout, Memory, OtherHuddle, RESHARDED, Source, Sources, ToOptions, while_steady,
 };
 use crate::shared_restore::is_note;
 use crate::snapshot::{Bookmark, Plan, Snapshot};
@@ -46,6 +53,16 @@ pub struct Args {
     to: ToOptions,
     #[command(flatten)]
     mode: Mode,
+    // Gains an export into a Redis that also holds other data. Off because its other keys may be
+    // those that were deleted in Huddle. See journal/bugs/596-going-back-revives-deleted-keys.md.
+    /// Go on even if Redis has keys that Huddle lacks; --only-missing implies this
+    #[arg(long)]
+    allow_extra: bool,
+    // Gains an export of one database among several. Off because applications' URLs name one by
+    // habit. See journal/bugs/594-url-leaves-databases-out.md.
+    /// Succeed even if the URL names one database, and Huddle has keys in others
+    #[arg(long)]
+    allow_skipped: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -54,6 +71,10 @@ pub struct Args {
 struct Report {
     #[serde(flatten)]
     totals: Totals,
+    /// The keys that only Redis has.
+    extra: u64,
+    /// The keys of databases that the URL leaves out.
+    in_other_databases: u64,
     nodes: usize,
     seconds: f64,
 }
@@ -63,8 +84,9 @@ struct Export {
     mode: Mode,
     totals: Mutex<Totals>,
     memories: Vec<Room>,
-    /// If the target is another Huddle.
-    other: Option<OtherHuddle>,
+    extra: Extra,
+    receipts: Receipts,
+    in_other_databases: AtomicU64,
 }
 
 /// One node's room.
@@ -76,29 +98,44 @@ struct Room {
 }
 
 /// Copies the items, and returns once Redis has them all.
-pub fn run(Args { to, mode, options }: Args) -> anyhow::Result<()> {
+pub fn run(Args { to, mode, allow_extra, allow_skipped, options }: Args) -> anyhow::Result<()> {
     let (started, address) = (Instant::now(), to.address()?);
     let (cluster, layout) = (Cluster::find(&options)?, Layout::settled(&address)?);
     let memories = layout.nodes().map(|_| Room::default()).collect();
     let other = OtherHuddle::find(&layout)?;
-    let export = &Export { layout, mode, totals: Mutex::default(), memories, other };
+    let (receipts, (totals, extra, in_other_databases)) = (Receipts::new(), Default::default());
+    let export = &Export { layout, mode, totals, memories, extra, receipts, in_other_databases };
+    let allow_extra = allow_extra || export.mode.only_missing;
     let visitor = || {
         let (mut sources, mut link) = (Sources::default(), cluster.link());
         move |page, _: &Bookmark| export.write_page(&mut sources, page, link.clock()?)
     };
-    let copied = while_steady(&export.layout, Use::Write, |_| {
+    let copied = while_steady(&export.layout, &cluster, |_| {
         export.check_memories()?;
         let snapshot = Snapshot::take(&cluster)?;
-        let read = || snapshot.read(&cluster, "exporting", &Plan::default(), visitor);
+        let read = || {
+            export.extra.find(&export.layout, &mut cluster.link())?;
+            export.extra.check(allow_extra).context("nothing was written")?;
+            snapshot.read(&cluster, "exporting", &Plan::default(), visitor)
+        };
         let copied = snapshot.keep_during(&cluster, |_| Duration::ZERO, read);
         snapshot.end(&cluster);
         copied.and_then(|()| export.check_memories())?;
-        export.other.as_ref().map_or(Ok(()), |it| it.check(&export.layout, cluster.link().clock()?))
+        export.receipts.check(&export.layout, &mut cluster.link())?;
+        other.iter().try_for_each(|it| it.check_not_recovered(&export.layout))?;
+        export.extra.check(allow_extra)
     });
-    copied.context("the export is incomplete, and can be run again")?;
+    let extra = copied.context("the export is incomplete, and can be run again")?;
     let totals = std::mem::take(&mut *export.totals.lock().expect("no thread panics")).checked()?;
     let (nodes, seconds) = (export.layout.nodes().len(), started.elapsed().as_secs_f64());
-    progress::print(&Report { totals, nodes, seconds }, options.json)
+    let in_other_databases = export.in_other_databases.load(Relaxed);
+    progress::print(&Report { totals, extra, in_other_databases, nodes, seconds }, options.json)?;
+    ensure!(
+        in_other_databases == 0 || allow_skipped,
+        "{in_other_databases} keys of other databases were left out, since the URL names one. Take \
+         its number off, or give --allow-skipped if they can stay behind"
+    );
+    Ok(())
 }
 
 impl Export {
@@ -111,14 +148,12 @@ impl Export {
     fn write_page(&self, sources: &mut Sources, page: Bytes, clock: Clock) -> anyhow::Result<()> {
         let mut page = entries(page).collect::<Result<Vec<_>, _>>()?;
         page.retain(|it| !is_note(it));
+        self.in_other_databases.fetch_add(self.layout.leave_out(&mut page), Relaxed);
         for ((node, database), page) in
             self.layout.group(page, |it| (it.database.number(), &it.key))
         {
-            if self.layout.entry.database.is_none_or(|only| only == database) {
-                let redis = sources.of(&self.layout, node)?;
-                let written = self.write(redis, &self.memories[node], database, page, clock);
-                written.with_context(|| self.layout.address(node).refusal())?;
-            }
+            let written = self.write(sources.of(&self.layout, node)?, node, database, page, clock);
+            written.with_context(|| self.layout.address(node).refusal())?;
         }
         Ok(())
     }
@@ -126,19 +161,19 @@ impl Export {
     fn write(
         &self,
         redis: &mut Source,
-        memory: &Room,
+        node: usize,
         database: usize,
         page: Vec<Entry>,
         clock: Clock,
     ) -> anyhow::Result<()> {
         // This also selects the database. A key that Huddle couldn't hold has no digest.
         let keys = page.iter().filter(|_| !self.mode.replace).map(|it| it.key.clone()).collect();
-        let (mut existing, mut expiries) = (HashMap::new(), Vec::new());
+        let mut existing = HashMap::new();
         redis.read(database, keys, clock, &mut |found| {
             match found {
                 Found::Entry(entry) => {
-                    expiries.push((entry.item.expires_at, entry.key.clone()));
-                    existing.insert(entry.key.clone(), Some(entry.into_digest()))
+                    let (key, expiry) = (entry.key.clone(), entry.item.expires_at);
+                    existing.insert(key, Some((expiry, entry.into_digest())))
                 }
                 Found::Skipped(key, _) => existing.insert(key, None),
                 Found::Elsewhere(_) => bail!(RESHARDED),
@@ -151,26 +186,33 @@ impl Export {
                 Ok(Some(UnixMillis(seconds * 1000 + micros / 1000)))
             })?;
         }
-        let (now, mut due) = (clock.earliest(), Vec::new());
+        let (now, mut due, mut receipts) = (clock.earliest(), Vec::new(), Vec::new());
+        let (expired, page): (Vec<_>, _) =
+            page.into_iter().partition(|it| it.item.expires_at.is_some_and(|at| at <= now));
+        let expired = Vec::from_iter(expired.into_iter().map(|it| it.key));
+        self.extra.find_among(redis, database, &expired)?;
         let mut totals = self.totals.lock().expect("no thread panics");
+        totals.expired += expired.len() as u64;
         for entry in page {
             match (existing.get(&entry.key), entry.key.clone()) {
-                _ if entry.item.expires_at.is_some_and(|at| at <= now) => totals.expired += 1,
                 (None, _) => due.push(entry),
                 (Some(&held), key) => {
                     totals.kept += 1;
-                    if !self.mode.only_missing && held != Some(entry.into_digest()) {
+                    let is_copy = held.is_some_and(|(_, held)| held == entry.into_digest());
+                    if !self.mode.only_missing && !is_copy {
                         totals.differing.add(database, &key);
                     }
+                    // When a value of Redis's own ends is Redis's affair.
+                    let expiry = held.map(|it| it.0).filter(|it| is_copy || it.is_none());
+                    receipts.extend(expiry.map(|expiry| (key, expiry)));
                 }
             }
         }
         totals.written += due.len() as u64;
         drop(totals);
-        if let Some(other) = &self.other {
-            expiries.extend(due.iter().map(|it| (it.item.expires_at, it.key.clone())));
-            other.note(database, expiries);
-        }
+        receipts.extend(due.iter().map(|it| (it.key.clone(), it.item.expires_at)));
+        self.receipts.add(node, database, &receipts)?;
+        let memory = &self.memories[node];
         let bytes = due.iter().map(memory_bytes).sum::<usize>() as u64;
         let _room = (memory.headroom.reserve(bytes, || memory.check(redis))?)
             .with_context(|| format!("it is full, and would evict keys to take more. {CURE}"))?;
@@ -253,6 +295,14 @@ fn adding<T>(start: &Cmd, elements: &[T], add: impl Fn(&mut Cmd, &T)) -> Vec<Cmd
 
 impl Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(output, "{}, in {:.1} s", self.totals, self.seconds)
+        let Self { totals, extra, in_other_databases, seconds, .. } = self;
+        write!(output, "{totals}, in {seconds:.1} s")?;
+        if *extra > 0 {
+            write!(output, "\nleft {extra} keys that only Redis has")?;
+        }
+        if *in_other_databases > 0 {
+            write!(output, "\nleft out {in_other_databases} keys of other databases")?;
+        }
+        Ok(())
     }
 }

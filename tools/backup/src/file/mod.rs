@@ -22,6 +22,7 @@
 //! A checksum is `XXH3_64(payload, seed = XXH3_64(kind and length, seed = previous))`, where `previous` is the
 //! checksum before it, or for the first frame the `XXH3_64` of the file's first 16 bytes.
 
+pub mod delivery;
 mod page;
 mod replace;
 mod sample;
@@ -97,6 +98,11 @@ impl Position {
     }
 }
 
+/// The bytes with which this release's backups begin.
+pub fn preamble() -> Vec<u8> {
+    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
+}
+
 pub struct Writer<W> {
     output: W,
     position: Position,
@@ -104,7 +110,7 @@ pub struct Writer<W> {
 
 impl<W: Write> Writer<W> {
     pub fn new(mut output: W, origin: &Origin) -> io::Result<Self> {
-        let preamble = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        let preamble = preamble();
         output.write_all(&preamble)?;
         let mut this = Self::resume(output, Position::after_preamble(&preamble));
         this.write_frame(ORIGIN_FRAME, &serde_json::to_vec(origin)?)?;
@@ -209,7 +215,8 @@ impl<R: Read> Frames<R> {
     fn read_page(&mut self) -> anyhow::Result<Option<Page>> {
         let (kind, payload, after) = self.read_frame()?;
         if kind == LAST_FRAME && payload[..] == after.items.to_le_bytes() {
-            ensure!(self.input.read(&mut [0])? == 0, "it is damaged: it goes on after its end");
+            let is_end = self.input.read(&mut [0])? == 0;
+            ensure!(is_end, "it is damaged: it goes on after its end at byte {}", after.bytes);
             return Ok(None);
         }
         let page = Page::parse(kind, payload).ok_or_else(|| damaged(self.position))?;

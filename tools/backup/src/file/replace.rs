@@ -94,10 +94,21 @@ impl Draft {
     /// Puts the backup in place, durably. If the earlier one was kept, this says where.
     pub fn commit(self, origin: &Origin) -> anyhow::Result<Option<PathBuf>> {
         self.file.sync_all()?;
+        self.check_replaces_no_sibling(origin)?;
         let kept = self.keep_if_irreplaceable(origin).context("can't keep the earlier backup")?;
         fs::rename(&self.path, &self.destination)?;
         self.sync_folder()?;
         Ok(kept)
+    }
+
+    fn check_replaces_no_sibling(&self, new: &Origin) -> anyhow::Result<()> {
+        let earlier = File::open(&self.destination).ok().and_then(|it| Reader::new(it).ok());
+        let is_sibling = |old: Origin| old.snapshot == new.snapshot && old.shard != new.shard;
+        ensure!(
+            new.snapshot.is_none() || !earlier.is_some_and(|(_, old)| is_sibling(old)),
+            "another shard of this backup is there: give --to a folder that exists"
+        );
+        Ok(())
     }
 
     /// A backup of another cluster, or from before a recovery, may be the only copy of

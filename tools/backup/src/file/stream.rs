@@ -9,26 +9,39 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::ensure;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::SocketType;
+use rustix::net::sockopt::socket_type;
 
 use super::{Origin, Reader};
-
-/// How often a pipe is asked whether its reader has taken everything. Guessed.
-const DRAIN_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 
 /// The stream that `--to` names, if it names one. This waits for a pipe's reader.
 pub fn open_output(path: &Path) -> anyhow::Result<Option<File>> {
     let output = open(path, io::stdout().as_fd(), File::options().write(true))?;
-    if let Some(it) = output.as_ref().map(File::metadata).transpose()? {
-        // Rust's runtime puts /dev/null in the place of a closed descriptor.
-        let is_null = fs::metadata("/dev/null").is_ok_and(|null| is_same(&it, &null));
-        ensure!(!is_null, "standard output is closed, or is /dev/null");
-        ensure!(
-            !is_same(&it, &metadata_of(io::stderr().as_fd())?),
-            "standard error goes there too, as with 2>&1 or nohup, and would damage the backup"
-        );
-    }
+    output.as_ref().map(check_output).transpose()?;
     Ok(output)
+}
+
+/// Fails unless it would hold the backup and nothing else, and can show that it has taken it all.
+fn check_output(output: &File) -> anyhow::Result<()> {
+    let metadata = output.metadata()?;
+    // Rust's runtime puts /dev/null in the place of a closed descriptor.
+    let is_null = fs::metadata("/dev/null").is_ok_and(|null| is_same(&metadata, &null));
+    ensure!(!is_null, "standard output is closed, or is /dev/null");
+    ensure!(
+        !is_same(&metadata, &metadata_of(io::stderr().as_fd())?),
+        "standard error goes there too, as with 2>&1 or nohup, and would damage the backup"
+    );
+    let kind = metadata.file_type();
+    ensure!(
+        !kind.is_file() || metadata.len() == 0,
+        "standard output is a file that isn't empty, and was left as it is: name it with --to"
+    );
+    ensure!(
+        kind.is_file() || kind.is_fifo() || socket_type(output) == Ok(SocketType::STREAM),
+        "standard output is a device, or takes datagrams: use a pipe, or name a file"
+    );
+    Ok(())
 }
 
 /// The stream that `--from` names, if it names one. This waits for a pipe's writer.
@@ -62,22 +75,41 @@ fn is_same(one: &fs::Metadata, other: &fs::Metadata) -> bool {
     (one.dev(), one.ino()) == (other.dev(), other.ino())
 }
 
-/// Returns once all that was written has been read from the pipe, or is on the disk. A small backup
-/// fits in a pipe's buffer, so no write fails if its reader ends early.
-pub fn wait_for_delivery(stream: &File) -> io::Result<()> {
-    let kind = stream.metadata()?.file_type();
-    if kind.is_file() {
-        return stream.sync_all();
-    }
-    let mut has_reader = true;
-    while kind.is_fifo() && rustix::io::ioctl_fionread(stream)? > 0 {
-        if !has_reader {
-            return Err(io::ErrorKind::BrokenPipe.into());
+/// A stream that waits for its other end. Any process that shares it can make it non-blocking.
+#[derive(Clone, Copy)]
+pub struct Patient<'a>(pub &'a File);
+
+impl Patient<'_> {
+    fn once_ready(
+        self,
+        readiness: PollFlags,
+        mut act: impl FnMut(&File) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        loop {
+            match act(self.0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    poll(&mut [PollFd::new(self.0, readiness)], None)?;
+                }
+                result => return result,
+            }
         }
-        has_reader =
-            poll(&mut [PollFd::new(stream, PollFlags::empty())], Some(&DRAIN_INTERVAL))? == 0;
     }
-    Ok(())
+}
+
+impl Read for Patient<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.once_ready(PollFlags::IN, |mut it| it.read(buffer))
+    }
+}
+
+impl Write for Patient<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.once_ready(PollFlags::OUT, |mut it| it.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Checks a whole backup as it comes, passes its bytes on to `copy`, and says how many items it has.
@@ -93,7 +125,7 @@ struct Copying<'a, W> {
 
 impl<W: Write> Read for Copying<'_, W> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.stream.read(buffer)?;
+        let count = Patient(self.stream).read(buffer)?;
         self.copy.write_all(&buffer[..count]).map_err(|error| {
             io::Error::other(format!("can't keep it in $TMPDIR until it is checked: {error}"))
         })?;

@@ -100,12 +100,13 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
     let line = StatusLine::new(as_json);
     let show = || line.show(&follower.status());
     let follow = || cluster.without_losses(|| follower.follow(from, &line));
-    let nodes = repeat_during(STATUS_INTERVAL, show, follow)?;
+    let (nodes, in_other_databases) = repeat_during(STATUS_INTERVAL, show, follow)?;
     drop(line);
 
     let (Status { written, deleted, extra, passes, .. }, mut skipped) =
         (follower.status(), Skipped::default());
     follower.copier.record().skipped.iter().for_each(|((_, key), why)| skipped.count(key, why));
+    skipped.in_other_databases = in_other_databases;
     skipped.count_evicted(follower.copier.record().evicted);
     let seconds = started.elapsed().as_secs_f64();
     let report = Report { written, deleted, extra, passes, skipped, nodes, seconds };
@@ -114,17 +115,19 @@ pub fn run(cluster: &Cluster, from: Address, rights: &Rights, as_json: bool) -> 
 }
 
 impl Follower<'_> {
-    /// Runs one session after another, and says how many nodes the last one had.
-    fn follow(&self, from: Address, line: &StatusLine) -> anyhow::Result<usize> {
+    /// Runs one session after another, and says how many nodes the last one had, and how many keys it left out.
+    fn follow(&self, from: Address, line: &StatusLine) -> anyhow::Result<(usize, u64)> {
         let mut session = Session::start(self.cluster, &self.copier, Layout::present(&from)?, &[])?;
         Heirs::check_rights(&session.layout)?;
         let mut heirs = Heirs::default();
         let (mut broken_passes, mut lost_at) = (0, Instant::now());
         loop {
             let error = match self.run_session(&mut session, &mut heirs, line) {
-                Ok(()) if session.layout.is_cluster() => return Ok(session.layout.nodes().len()),
                 Ok(()) => {
-                    return heirs.check(&from, &session.histories()[0]).context(Fatal).and(Ok(1));
+                    if !session.layout.is_cluster() {
+                        heirs.check(&from, &session.histories()[0]).context(Fatal)?;
+                    }
+                    return Ok((session.layout.nodes().len(), session.layout.keys_left_out()?));
                 }
                 Err(error) if error.is::<Fatal>() || error.is::<Skewed>() => return Err(error),
                 Err(error) if format!("{error:#}").contains("NOPERM") => return Err(error),

@@ -9,6 +9,12 @@ use redis::{InfoDict, cmd};
 
 use super::kept_alive::KeptAlive;
 
+/// The commands of Redis and Valkey that empty a database or some slots, as `INFO` names them.
+const FLUSHING: [&str; 5] = ["flushall", "flushdb", "cluster|flushslot", "sflush", "trimslots"];
+/// Those that a node gets when it gives keys to another.
+const MIGRATING: [&str; 4] =
+    ["migrate", "cluster|setslot", "cluster|migrateslots", "cluster|syncslots"];
+
 /// What may have happened to a Redis's keys, from the least to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Upheaval {
@@ -42,7 +48,7 @@ pub struct History {
     swaps: u64,
     /// The calls of `DEBUG`. Most do no harm, but a reload shows only here.
     pub debugs: u64,
-    /// The calls of `MIGRATE`.
+    /// The calls of commands that move keys or slots.
     pub migrations: u64,
     /// The calls of `INFO`, which fall only if the counts are reset.
     pub questions: u64,
@@ -85,9 +91,9 @@ impl History {
             is_primary: !info.contains_key(&"master_host"),
             stream: info.get("master_replid").zip(info.get("master_repl_offset")),
             parent: info.get("master_replid2").zip(info.get("second_repl_offset")),
-            flushes: calls("flushall") + calls("flushdb"),
+            flushes: FLUSHING.map(calls).iter().sum(),
             debugs: calls("debug"),
-            migrations: calls("migrate"),
+            migrations: MIGRATING.map(calls).iter().sum(),
             swaps: calls("swapdb"),
             questions: calls("info"),
             replicas: lines.filter_map(replica).collect(),
@@ -151,6 +157,9 @@ mod tests {
             (own("x", "cmdstat_swapdb:calls=0,rejected_calls=1"), None),
             (own("w", "master_replid2:000 second_repl_offset:-1"), None),
             (own("x", "cmdstat_flushdb:calls=1"), Some(Flushed)),
+            (own("x", "cmdstat_cluster|flushslot:calls=1"), Some(Flushed)),
+            (own("x", "cmdstat_sflush:calls=1"), Some(Flushed)),
+            (own("x", "cmdstat_trimslots:calls=1"), Some(Flushed)),
             (own("x", "cmdstat_swapdb:calls=1"), Some(Swapped)),
             (node("a", "x", "cmdstat_info:calls=2"), Some(Swapped)),
             (own("w", "master_replid2:z second_repl_offset:99"), Some(Replaced)),

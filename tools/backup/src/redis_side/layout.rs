@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use huddle_wire::dump::Entry;
 use huddle_wire::redis_cluster::redis_slot;
+use redis::cmd;
 
 use super::address::Address;
 use super::nodes::{self, Primary, RESHARDED, SLOTS};
@@ -87,6 +89,27 @@ impl Layout {
                 .push(one);
         }
         groups
+    }
+
+    /// Takes out the entries of databases that the URL leaves out, and counts them.
+    pub fn leave_out(&self, page: &mut Vec<Entry>) -> u64 {
+        let is_left_out =
+            |it: &mut Entry| self.entry.database.is_some_and(|only| only != it.database.number());
+        page.extract_if(.., is_left_out).count() as u64
+    }
+
+    /// How many keys Redis has in those. It asks `INFO`, since the user may be barred from them.
+    pub fn keys_left_out(&self) -> anyhow::Result<u64> {
+        let Some(only) = self.entry.database else { return Ok(0) };
+        let keys = |line: &str| {
+            let (number, counts) = line.strip_prefix("db")?.split_once(":keys=")?;
+            counts.split(',').next()?.parse::<u64>().ok().filter(|_| number.parse() != Ok(only))
+        };
+        let count = |node| {
+            let info: String = self.address(node).connect()?.call(cmd("INFO").arg("keyspace"))?;
+            Ok(info.lines().filter_map(keys).sum::<u64>())
+        };
+        self.nodes().map(count).sum()
     }
 
     /// A connection to a node of a settled layout, if that still has the same slots.

@@ -26,4 +26,4 @@ pub use nodes::{HALF_MOVED, RESHARDED, Share};
 pub use other_huddle::OtherHuddle;
 pub use skipped::Skipped;
 pub use source::{Found, Skip, Source};
-pub use steady::{Alarm, Use, while_steady};
+pub use steady::{Alarm, while_steady};

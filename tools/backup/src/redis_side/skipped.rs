@@ -15,6 +15,8 @@ pub struct Skipped {
     skipped_by_reason: BTreeMap<String, u64>,
     /// The start of one key for each reason.
     skipped_examples: BTreeMap<String, String>,
+    /// The keys of databases that the URL leaves out. Those of both sides, in a comparison.
+    pub in_other_databases: u64,
 }
 
 impl Skipped {
@@ -47,13 +49,19 @@ impl Skipped {
 
 impl Display for Skipped {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { skipped, skipped_by_reason, skipped_examples } = self;
+        let Self { skipped, skipped_by_reason, skipped_examples, in_other_databases } = self;
         write!(output, "skipped {skipped} keys")?;
         for (reason, count) in skipped_by_reason {
             write!(output, "\n  {count:>9}  {}", reason.replace('_', " "))?;
             if let Some(example) = skipped_examples.get(reason) {
                 write!(output, ", such as \"{example}\"")?;
             }
+        }
+        if *in_other_databases > 0 {
+            write!(
+                output,
+                "\nleft out {in_other_databases} keys of other databases, since the URL names one"
+            )?;
         }
         Ok(())
     }

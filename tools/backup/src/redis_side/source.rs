@@ -146,6 +146,8 @@ impl Source {
             convert::<()>(selected).with_context(|| format!("can't select database {number}"))?;
             all.push((number, convert(keys)?));
         }
+        // After a refused `SELECT`, another Huddle answers nothing until the next.
+        self.select(first)?;
         all.retain(|&(_, keys)| keys > 0);
         Ok(all)
     }

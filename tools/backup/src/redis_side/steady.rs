@@ -6,21 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 
 use super::heirs::Heirs;
-use super::history::{History, Upheaval};
+use super::history::History;
 use super::layout::Layout;
-use super::memory::Memory;
+use super::other_huddle;
 use super::source::Source;
+use crate::link::Cluster;
 use crate::snapshot::repeat_during;
 
 /// Guessed: a replica is seen before it can be promoted, and a swap before it is undone.
 const INTERVAL: Duration = Duration::from_millis(250);
-
-/// What a pass does with Redis's keys. To one that reads, a flush is just many deletes.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Use {
-    Read,
-    Write,
-}
 
 /// Tells a pass that it has failed already.
 #[derive(Default)]
@@ -46,14 +40,15 @@ struct Watched {
 
 pub fn while_steady<T>(
     layout: &Layout,
-    usage: Use,
+    own: &Cluster,
     work: impl FnOnce(&Alarm) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let mut nodes = Vec::new();
     for node in layout.nodes() {
         let source = layout.connect_unchanged(node)?;
+        let is_huddle = other_huddle::is_at(&source, &own.id);
         // Another Huddle has no history to give.
-        let history = match Memory::ask(source.connection())?.is_some_and(|it| it.is_of_huddle) {
+        let history = match is_huddle.with_context(|| layout.address(node).refusal())? {
             true => None,
             false => Some(History::demand(source.connection())?),
         };
@@ -62,7 +57,7 @@ pub fn while_steady<T>(
     if !nodes.is_empty() {
         Heirs::check_rights(layout)?;
     }
-    let mut look = || nodes.iter_mut().try_for_each(|node| node.renew(usage));
+    let mut look = || nodes.iter_mut().try_for_each(Watched::renew);
     let (mut failure, alarm) = (None, Alarm::default());
     let chore = || {
         failure = failure.take().or_else(|| look().err());
@@ -81,7 +76,7 @@ pub fn while_steady<T>(
 }
 
 impl Watched {
-    fn renew(&mut self, usage: Use) -> anyhow::Result<()> {
+    fn renew(&mut self) -> anyhow::Result<()> {
         let Self { source, history, heirs } = self;
         heirs.note(history);
         let earlier = std::mem::replace(history, History::demand(source.connection())?);
@@ -89,7 +84,6 @@ impl Watched {
             history.debugs <= earlier.debugs,
             "a client has run DEBUG, and so may have reloaded an older file"
         );
-        let matters = |it: &Upheaval| usage == Use::Write || *it != Upheaval::Flushed;
-        history.since(&earlier).filter(matters).map_or(Ok(()), |it| Err(it.into()))
+        history.since(&earlier).map_or(Ok(()), |it| Err(it.into()))
     }
 }
