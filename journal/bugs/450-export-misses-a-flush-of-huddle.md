@@ -13,4 +13,4 @@ A model testing that fix saw `--only-missing` fail for a key that the target alr
 
 **Tests.** `tools/export_misses_a_flush_of_huddle` and `tools/export_fails_for_a_key_that_it_left_alone` in `checks/finds`.
 
-**Cost.** The export also fails if a client deletes one of those keys meanwhile. A flush goes unseen if every key that it took was due to expire within a minute.
+**Cost.** The export also fails if a client deletes one of those keys meanwhile. A flush went unseen if every key that it took was due to expire within a minute, until [bug 595's fix](595-emptied-redis-goes-unnoticed.md) replaced the sample.

@@ -20,4 +20,4 @@
 **Cost.** A restore from a stream needs room for the compressed backup in `$TMPDIR`, unencrypted while it runs. A file that is really named `-` must be given as `./-`.
 
 **Checked by another model,** with slow, dying and absent readers, signals, full disks, a full `$TMPDIR`, shards under `--run`, and the backups of 0.3 to 0.7 through standard input. It found [bug 501](501-report-damages-a-streamed-backup.md).
-Two things are left. If standard output is a socket, as under Node.js, a backup that fits in its buffer succeeds even if the reader stops early. A pipe that doesn't block fails the backup once it is full.
+Two things were left, and are fixed as bugs [592](592-backup-into-a-socket.md) and [599](599-stream-on-a-non-blocking-pipe.md).

@@ -558,3 +558,16 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [625](625-old-password-outlives-resetpass.md) | The clients' password outlives `resetpass` | fixed |
 | [626](626-queries-give-up-early.md) | Queries fail with most of their deadline left, on a sound cluster | fixed |
 | [627](627-leaders-choose-a-bad-counter.md) | Leaders ask a dead, slow or different counter, for good | fixed |
+| [590](590-piped-backup-empties-the-earlier-one.md) | The manual's line for an encrypted backup empties the only backup | fixed |
+| [591](591-stream-into-a-used-file.md) | A backup into a used file or a device exits with 0, and can't be restored | fixed |
+| [592](592-backup-into-a-socket.md) | A backup into a socket succeeds though its reader stopped early | fixed |
+| [593](593-export-into-itself.md) | An export, an import or a comparison succeeds with the cluster itself | fixed |
+| [594](594-url-leaves-databases-out.md) | An export drops other databases without a word if its URL ends in `/0` | fixed |
+| [595](595-emptied-redis-goes-unnoticed.md) | A Redis that is emptied in an unusual way passes the guards against a flush | fixed |
+| [596](596-going-back-revives-deleted-keys.md) | Going back to Redis by the manual revives every deleted key | fixed |
+| [597](597-manuals-setting-leaves-retries-on.md) | With the manual's setting, redis-py's cluster client still applies a write twice | fixed |
+| [598](598-simulate-guesses-among-columns.md) | `simulate` guesses among columns, lists and quotes, and gives the opposite verdict | fixed |
+| [599](599-stream-on-a-non-blocking-pipe.md) | A backup or a restore fails on a pipe that doesn't block | fixed |
+| [600](600-import-from-an-empty-huddle.md) | An import from an empty Huddle fails with "no database is selected" | fixed |
+| [601](601-stream-fails-when-its-gateway-restarts.md) | A streamed backup fails if its gateway is away for over 12 s | fixed |
+| [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | fixed |

@@ -132,6 +132,7 @@ fn a_list_with_two_kinds_of_mark_needs_its_separator() {
         ("1,whole milk\n2,jam; tea\n", b';', "whole milk jam+tea"),
         ("1,\"[whole milk, tea]\"\n", b',', "whole milk+tea"),
         ("1,\"tile:1,2 tile:1,3\"\n", b' ', "tile:1,2+tile:1,3"),
+        ("1,a\u{a0}b c\n", b' ', "a\u{a0}b+c"),
         ("1,a/b\n2,b/c\n", b'/', "a+b b+c"),
     ] {
         let text = format!("id,items\n{rows}");
@@ -152,6 +153,7 @@ fn words_that_may_not_be_keys_are_no_trace() {
     for text in [
         quoted,
         "a b\n\"whole milk\" tea\n",
+        "a b\nb\u{a0}c\n",
         "[1 2 3]\n[2 3]\n",
         "whole milk\ttea\ntea\tjam\trye bread\n",
         &lists("", "ROW: KEYS", " "),

@@ -114,6 +114,11 @@ pub enum LineError {
     )]
     OpenWord(String),
     #[error(
+        "`{0}` has a no-break space. If it is one key, give `--format trace` for a trace, or \
+         --list-separator for a list"
+    )]
+    HardSpace(String),
+    #[error(
         "both {0:?} and {1:?} may separate the keys of a list. Say which with --list-separator"
     )]
     TwoMarks(char, char),

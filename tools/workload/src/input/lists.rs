@@ -37,6 +37,9 @@ impl Lists {
                     if self.given.is_none() && (key.contains(&b'"') || !shapes::is_balanced(key)) {
                         return Err(odd());
                     }
+                    if self.given.is_none() && shapes::has_hard_space(key) {
+                        return Err(LineError::HardSpace(printable(key)));
+                    }
                     keys.extend(Some(key).filter(|it| !shapes::is_null(it)));
                     length
                 }

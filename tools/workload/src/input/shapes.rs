@@ -44,6 +44,11 @@ pub fn is_null(word: &[u8]) -> bool {
     matches!(word, b"NULL" | b"null" | b"\\N" | b"#N/A" | b"NaN" | b"nan" | b"None")
 }
 
+/// Whether it has a no-break space, which looks like one that separates keys.
+pub fn has_hard_space(word: &[u8]) -> bool {
+    !word.is_ascii() && word.windows(2).any(|it| it == "\u{a0}".as_bytes())
+}
+
 /// Whether each of its brackets is opened, and then closed.
 pub fn is_balanced(word: &[u8]) -> bool {
     let step = |depth: usize, byte: &u8| match byte {

@@ -111,10 +111,12 @@ impl<'a> Block<'a> {
             return Err(LineError::HashWord(printable(word)));
         }
         let mut words = words.take_while(|word| word[0] != b'#').peekable();
-        if !self.is_certain
-            && let Some(word) = words.clone().find(|word| shapes::is_left_open(word))
-        {
-            return Err(LineError::OpenWord(printable(word)));
+        for word in words.clone().take_while(|_| !self.is_certain) {
+            if shapes::is_left_open(word) {
+                return Err(LineError::OpenWord(printable(word)));
+            } else if shapes::has_hard_space(word) {
+                return Err(LineError::HardSpace(printable(word)));
+            }
         }
         if let Some(directive) = words.next_if(|word| word[0] == b'!') {
             if directive != b"!set" {
