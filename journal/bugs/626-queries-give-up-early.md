@@ -3,6 +3,7 @@
 **Fixed.** A model testing snapshots and one testing the operator's tools found it in `09068f24`, in five cases.
 
 **How it showed.** `MGET`s of busy keys got `UNAVAILABLE` after 0.6 s of their 3 s, in a rolling restart, a growth or a replacement, and for as long as [the counter was missing](627-leaders-choose-a-bad-counter.md). Wide ones failed while a cell was added, with no write at all.
+A model testing the core then showed it for a query of hot keys beside large, changing hashes, which never locked either.
 
 **Cause.** A query had six rounds, and never locked its keys while stamps were lacking. So any doubt that lasted became an error.
 

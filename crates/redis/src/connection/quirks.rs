@@ -57,7 +57,7 @@ pub(super) struct Quirks {
     awaited: Awaited,
     /// Whether it has sent the `ECHO` with which phpredis tries a connection from its pool.
     is_phpredis: bool,
-    /// Whether its last `MULTI` may have been phpredis's, outside a pipeline.
+    /// Whether its last `MULTI` may have been phpredis's, outside a pipeline. That awaits each `QUEUED`, unlike Jedis.
     is_stepwise: bool,
     /// Whether its last command was an `EXEC` that failed, and may have been a `RedisCluster`'s.
     has_exec_failed: bool,
@@ -119,6 +119,7 @@ impl Quirks {
                 && session.settings.may_be_phpredis()
                 && name.iter().all(u8::is_ascii_uppercase)
         };
+        self.is_stepwise = self.is_stepwise && is_alone && is_first;
         match spec.action {
             Action::Own(Own::Echo)
                 if words.first().is_some_and(|it| it.starts_with(b"phpredis:")) =>

@@ -554,6 +554,26 @@ fn phpredis_gets_an_error_for_each_command_of_a_failed_transaction() {
     }
 }
 
+/// The reply to a failed `EXEC` outside database 0, whose commands were sent together, as Jedis 3 does.
+fn failed_exec_of_jedis(commands: &str) -> String {
+    let mut bench = Bench::new();
+    bench.steps_in_time_max = 0;
+    let [.., reply] = ["SELECT 1", "MULTI", commands, "EXEC"].map(|it| bench.ask(it));
+    reply
+}
+
+#[test]
+fn jedis_gets_one_error_for_a_failed_transaction() {
+    assert_eq!(failed_exec_of_jedis("INCR a, INCR down"), "-UNAVAILABLE a down");
+}
+
+// Expected to fail: bug 628. With one command, it sends just what phpredis does.
+#[test]
+#[should_panic(expected = "it looks done")]
+fn so_it_does_if_that_has_one_command() {
+    assert_eq!(failed_exec_of_jedis("INCR down"), "-UNAVAILABLE down", "it looks done");
+}
+
 #[test]
 fn a_connection_that_ends_finishes_a_transaction_only_if_that_has_committed() {
     for (batches, reply) in [(1, ""), (2, "*5 :0 +OK +OK +OK :1 ")] {
