@@ -572,3 +572,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [601](601-stream-fails-when-its-gateway-restarts.md) | A streamed backup fails if its gateway is away for over 12 s | fixed |
 | [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | fixed |
 | [628](628-jedis-takes-a-failed-exec-for-done.md) | Outside database 0, Jedis 3 takes a failed transaction for done | **fixed in part** |
+| [629](629-joins-report-too-few-servers.md) | A query of large unions reports too few servers | fixed |

@@ -307,8 +307,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         if !task.kind.changes_subscriptions() {
             self.socket.begin_notices();
         }
-        let holding = &self.holding;
-        let setting = tasks::Setting { worker, record, holding, reserved_bytes, ends_by, is_hasty };
+        let (holding, contacts) = (&self.holding, &Contacts::default());
+        let setting =
+            tasks::Setting { worker, record, holding, reserved_bytes, ends_by, is_hasty, contacts };
         let done = match task.kind {
             TaskKind::FlushDb | TaskKind::FlushAll => {
                 super::flush::run(&task, &setting, &mut self.socket, other_bytes).await
@@ -329,6 +330,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             }
         };
         self.socket.notices = None;
+        self.connection.note_joins_contacts(&contacts.take());
         if done.ends_connection {
             self.connection.take_no_more();
         }

@@ -32,6 +32,7 @@ pub async fn run(join: &Arc<Join>, setting: &Setting<'_>) -> Replied {
 async fn fetch(join: &Join, setting: &Setting<'_>) -> Result<Join, Error> {
     let reading = async {
         let client = setting.worker.client(setting.ends_by).await?.hasty(setting.is_hasty);
+        let client = client.noting(setting.contacts);
         client.records(join.command.keys().to_vec(), setting.worker.gateway.reply_bytes_max()).await
     };
     let all = reading.await.map_err(|error| match error {

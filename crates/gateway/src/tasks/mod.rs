@@ -53,6 +53,8 @@ pub struct Setting<'a> {
     /// [`Time::NEVER`], unless it follows a write.
     pub ends_by: Time,
     pub is_hasty: bool,
+    /// The requests that count toward the fan-out of its query, if it is a join.
+    pub contacts: &'a huddle_client::Contacts,
 }
 
 /// How a task has ended.

@@ -23,6 +23,8 @@ pub(super) struct Fanout {
     servers: Vec<ServerId>,
     /// The servers of commits and of dropped tries, by query, until that is answered.
     dropped: BTreeSet<(u64, ServerId)>,
+    /// The same for the queries of one batch that have their values, and wait for a join.
+    set_aside: BTreeSet<(u64, ServerId)>,
     /// The last one that was counted as an answer.
     counted: Option<u64>,
 }
@@ -75,6 +77,17 @@ impl Fanout {
 
     pub fn note_dropped(&mut self, number: u64, servers: &[ServerId]) {
         self.dropped.extend(servers.iter().map(|&server| (number, server)));
+    }
+
+    /// A read of that query has its values, but is answered only after a join, which may ask more servers.
+    pub fn set_aside(&mut self, number: u64) {
+        self.note_answered(number, &[]);
+        self.set_aside.extend(self.servers.iter().map(|&server| (number, server)));
+    }
+
+    /// Their batch has ended.
+    pub fn put_back(&mut self) {
+        self.dropped.append(&mut self.set_aside);
     }
 
     /// A read has been refused, and contacted no server.

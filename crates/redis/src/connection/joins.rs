@@ -11,6 +11,7 @@ use std::sync::Arc;
 use huddle_base::{SeededSet, probe};
 use huddle_commands::dump::{digest_call, record_call};
 use huddle_commands::{Combine, Error, Join, KeyPlaces, Limit, Reply};
+use huddle_router::Contact;
 use huddle_wire::step::Action;
 
 use super::Connection;
@@ -50,11 +51,8 @@ impl Connection {
     /// The oldest request has its values, but it or an earlier one of its batch is yet to be worked out.
     pub(super) fn set_oldest_aside(&mut self) {
         let mut entry = self.queue.pop_front().expect("only a request that it has is answered");
-        if std::mem::take(&mut entry.reads) {
-            self.fanout.note_answered(entry.query, &[]);
-        }
-        if matches!(entry.request, Request::Last) {
-            entry.request = Request::Reply(Reply::count(self.fanout.last()));
+        if entry.reads {
+            self.fanout.set_aside(entry.query);
         }
         (entry.run, entry.arrived_at) = (None, None);
         self.set_aside.push(entry);
@@ -63,6 +61,7 @@ impl Connection {
     /// Puts those back, and counts what the oldest `span` requests keep. An item counts for the last that has it.
     pub(super) fn keep_unjoined(&mut self, span: usize) {
         let span = span.max(self.set_aside.len());
+        self.fanout.put_back();
         std::mem::take(&mut self.set_aside)
             .into_iter()
             .rev()
@@ -77,6 +76,14 @@ impl Connection {
             room_bytes -= bytes;
             entry.held_bytes += bytes;
             self.queued.held_bytes += bytes;
+        }
+    }
+
+    /// The join that is under way has read its items again, by these requests.
+    pub fn note_joins_contacts(&mut self, contacts: &[Contact]) {
+        if let Some(entry) = self.queue.front().filter(|it| it.reads) {
+            let servers = Vec::from_iter(contacts.iter().map(|it| it.server));
+            self.fanout.note_dropped(entry.query, &servers);
         }
     }
 

@@ -145,6 +145,11 @@ impl Bench {
                 let error = if task.kind.only_looks() { "UNAVAILABLE" } else { "UNKNOWN" };
                 ('T', Outcome::Replied(Reply::Error(error.into()), None))
             }
+            Work::Task(task) if task.join.as_ref().is_some_and(|it| it.has_only_digests()) => {
+                let contact = Contact { server: ServerId(0), positions: Vec::new() };
+                self.connection.note_joins_contacts(&[contact]);
+                ('J', Outcome::Replied(Reply::Integer(1), None))
+            }
             Work::Task(_) => {
                 let count = self.items.values().filter(|it| it.0.is_some()).count();
                 let letter = if batch.ends_by == Time::NEVER { 'T' } else { 't' };
@@ -772,6 +777,18 @@ fn a_query_counts_its_servers_across_batches_and_apart_from_the_next() {
     assert!(bench.ask("GET a, SET z 1, MGET b a, HUDDLE.LAST").ends_with(" :2"));
     assert_eq!(bench.ask("GET a, HUDDLE.FETCH z z, HUDDLE.LAST"), "$-1 *2 :1 *2 $1 1 $1 1 :1");
     assert_eq!(bench.ask("HUDDLE.FETCH a down z"), "-UNAVAILABLE down MISSING a");
+}
+
+#[test]
+fn so_it_does_the_servers_from_which_its_joins_read_their_items_again() {
+    let mut bench = Bench::new();
+    for key in ["a", "b", "c", "d", "e"] {
+        bench.ask(&format!("SADD {key} {}", "x".repeat(900_000)));
+    }
+    let joins = "SINTERCARD 1 a, SINTERCARD 1 b, SINTERCARD 1 c, SINTERCARD 1 d, SINTERCARD 1 e";
+    let replies = bench.ask(&format!("{joins}, HUDDLE.LAST, GET z, HUDDLE.LAST"));
+    assert!(bench.batches.contains(&"J1".into()), "set-up: {:?}", bench.batches);
+    assert_eq!(replies, ":1 :1 :1 :1 :1 :6 $-1 :1");
 }
 
 #[test]
