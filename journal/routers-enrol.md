@@ -17,7 +17,7 @@ They rely on no clock. Timers only decide when a step begins.
 6. A router that stops cleanly **withdraws,** for good, and is forgotten at once.
 7. A server that a recovery locks tells routers to withdraw. If some cell could go on by itself, **no charter is written until every router on a whole cell's roster has,** or the operator has given `--others-are-off`. The plan lists those that no server has heard for 4 s.
 8. The plan also asks if the cells that aren't whole could be half of *any* map of the generation (`Map::could_fool_a_router`). A salvaged cell now counts among those, since its disk may lack an enrolment.
-9. A **ban** is a log entry. It is confirmed once every router on the roster has it, and each later enrolment brings it. A cell keeps one for each server. `huddle admin confirm-off` has all cells forget the routers that have held one up for 5 s.
+9. A **ban** is a log entry. It is confirmed once every router on the roster has it, and each later enrolment brings it. A cell keeps one for each server. `huddle admin confirm-off` has all cells forget the routers that have held one up for 5 s, [once their leases have run out](bugs/552-confirm-off-leaves-old-values.md).
 
 *Why it is safe.* Take a router that believes a given-up cell. If it used the guard, half of the cells answered, so a whole one did, before its lock. If it stood, a whole cell had enrolled it. Either that cell still had it, and then it has withdrawn. Or it was forgotten, and then
 the given-up cell's replies show a higher floor.

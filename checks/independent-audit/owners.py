@@ -98,6 +98,7 @@ def answers_in(frame):
     if take_varint(file):  # stamps
         _born, _through = skip_option(file, 2), skip_option(file, 2)
         _no_copies, _nothing_past, _lacks_none = (take_varint(file) for _ in range(3))
+    _no_looks = take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))

@@ -56,8 +56,8 @@ enum Order {
     /// After clocks were set back, stop refusing what could contradict earlier answers. While
     /// under half of the servers are heard, this lets any fast clocks delete keys early
     AcceptClocks,
-    /// Say that the silent gateways for which writes wait are off. `huddle status` names them. One that
-    /// still runs may then return old values
+    /// Say that the silent gateways for which writes wait are off. `huddle status` names them. Writes go
+    /// on within 33 s. One whose machine is frozen with its clock may later return old values
     ConfirmOff,
     /// Begin no more moves or bundles, except moves that make room for a waiting write
     Pause,

@@ -12,4 +12,4 @@
 
 **Cost.** Such a permit returns later, by the copy's wait and up to a second until the next report. Each report counts the waiting copies.
 
-**Not covered.** A leader that is deposed while it is paused may still send copies when it wakes, after its successor has reported their permits. We didn't test that.
+**Not covered.** A leader that is deposed while it is paused may still send copies when it wakes, after its successor has reported their permits. That is [bug 555](555-deposed-leader-sends-late-copies.md).

@@ -26,4 +26,5 @@ Three assertions guard this: no counted item is granted, no key is in two moves,
 
 **Cost.** Each write adds its keys to a table and removes them, under a lock that nobody contends for. We didn't measure that.
 
-**Tests.** `changing_items.rs` in the node's tests moves eight keys of one hash beside a holder that always asks again. It catches the planted `GrantBesideRound`, which opens the same gap. Both finders' cases pass on real processes.
+**Tests.** `changing_items.rs` in the node's tests moves eight keys of one hash beside a holder that always asks again. It catches the planted `GrantBesideRound`, which opens the same gap. The simulation's `ambushes.rs` runs keys with one hash, gives every plan of a ledger twice, and catches `OfferTwice`.
+Both finders' cases pass on real processes.

@@ -573,3 +573,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | fixed |
 | [628](628-jedis-takes-a-failed-exec-for-done.md) | Outside database 0, Jedis 3 takes a failed transaction for done | **fixed in part** |
 | [629](629-joins-report-too-few-servers.md) | A query of large unions reports too few servers | fixed |
+| [552](552-confirm-off-leaves-old-values.md) | After `confirm-off`, a gateway that was only cut off gives old values | **fixed in part** |
+| [553](553-script-reports-others-servers.md) | A script reports the servers that other clients' scripts asked | fixed |
+| [554](554-looks-are-left-out-of-fanout.md) | The reported fan-out leaves out the servers behind a look | **fixed in part** |
+| [555](555-deposed-leader-sends-late-copies.md) | A leader that was deposed during a pause sends copies whose minute has begun | fixed |
+| [556](556-copied-folder-speaks-for-a-frozen-holder.md) | A copy of a folder at its server's address speaks for that frozen server | **open** |

@@ -75,6 +75,16 @@ impl Clients {
         }
     }
 
+    /// Those first eight bytes make the hash ignore the next eight of a key of 64.
+    pub fn make_keys_collide(&mut self, seed: u64) {
+        for (number, key) in (0..).zip(&mut self.keys) {
+            let words = [0xBE4B_A423_396C_FEB8, number % 3, number / 3, seed, 0, 0, 0, 0];
+            *key = words.map(u64::to_le_bytes).concat().into();
+        }
+        let hash = |key: &Bytes| huddle_wire::KeyHash::of(key);
+        assert!(self.keys.chunks(3).all(|keys| keys.iter().all(|it| hash(it) == hash(&keys[0]))));
+    }
+
     pub fn is_idle(&self) -> bool {
         self.reads.is_empty() && self.writes.is_empty()
     }
@@ -216,12 +226,12 @@ impl World {
     /// A read has stayed over a cutoff, so it must have sent nothing.
     pub fn refused(&mut self, router: usize, ticket: Ticket) -> Checked {
         self.clients.reads.remove(&(router, ticket)).expect("it was begun");
-        self.checks.fanout.ended(router, ticket, 0)
+        self.checks.fanout.ended(router, ticket, None)
     }
 
     pub fn answered(&mut self, router: usize, ticket: Ticket, answered: &Answered) -> Checked {
         self.note(format_args!("router {router} answers {ticket:?}: {answered:?}"));
-        self.checks.fanout.ended(router, ticket, answered.fanout)?;
+        self.checks.fanout.ended(router, ticket, Some(answered))?;
         let (start, keys) = self.clients.reads.remove(&(router, ticket)).expect("it was begun");
         ensure(answered.found.len() == keys.len(), Promise::Latest, || "a key was dropped".into())?;
         let end = self.clients.tick();

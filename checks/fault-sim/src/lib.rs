@@ -142,6 +142,8 @@ pub struct Options {
     pub siblings: bool,
     /// Whether an operator keeps ordering bundles in every run, and not only in two of five.
     pub bundles: bool,
+    /// Whether every three keys have one hash. Only with the workload of strings.
+    pub colliding_keys: bool,
     /// Whether the queries beside transactions ask for whole items, as a script does that only reads.
     pub reads_items: bool,
     /// Whether keys are written so often that most queries are overtaken. Only with a workload of transactions.

@@ -36,6 +36,9 @@ struct Args {
     /// Keep ordering bundles, beside the few that ledgers buy.
     #[arg(long)]
     bundles: bool,
+    /// Give every three keys one hash.
+    #[arg(long, conflicts_with = "workload")]
+    colliding_keys: bool,
     /// Have the queries beside transactions ask for whole items, as a script does that only reads.
     #[arg(long)]
     reads_items: bool,
@@ -122,6 +125,7 @@ fn main() -> ExitCode {
         siblings: args.siblings,
         evicts: args.evicts,
         bundles: args.bundles,
+        colliding_keys: args.colliding_keys,
         reads_items: args.reads_items,
         hot_keys: args.hot_keys,
         looks: args.looks,

@@ -268,6 +268,9 @@ impl World {
         let (connection, what) = match output {
             Output::Peer(to, message) => {
                 self.checks.note_sent(self.now, &message);
+                if let huddle_wire::peer::PeerMessage::Look(look) = &message {
+                    self.checks.fanout.saw_look(to, look);
+                }
                 let sender = self.as_in_handshake(server, to.0 as usize, sender);
                 return self.send_to_peer(server, sender, to.0 as usize, message);
             }

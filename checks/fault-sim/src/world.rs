@@ -221,6 +221,9 @@ impl World {
         }
         let looks = options.looks.then(|| Looks::plan(&mut scenario));
         let mut clients = Clients::new(seed, scenario.keys);
+        if options.colliding_keys {
+            clients.make_keys_collide(seed);
+        }
         let flushes =
             (workload == Workload::Flushes).then(|| Flushes::new(seed, &mut clients.keys));
         let commands =

@@ -65,6 +65,27 @@ fn nor_is_one_old_when_a_holders_peers_are_ambushed() {
 }
 
 #[test]
+#[ignore = "long"]
+fn nor_is_one_old_when_keys_share_a_hash_or_an_item_is_planned_for_two_moves() {
+    let options = Options { colliding_keys: true, ..usual() };
+    check(40, options, &["bundles: answered from a copy"]);
+    let twice = Options { bug: Some(Bug::PlanTwice), ambushes: false, ..options };
+    check(20, twice, &["cell: an item was planned for two moves"]);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "long"]
+fn a_second_offer_of_an_item_is_caught() {
+    let options = Options { bug: Some(Bug::OfferTwice), stop_at_first: true, ..Options::default() };
+    let found = run_all(0..100, threads(), options).violations;
+    assert!(
+        found.values().any(|it| it.to_string().contains("an item is in two moves")),
+        "{found:?}"
+    );
+}
+
+#[test]
 #[cfg(debug_assertions)]
 #[ignore = "long"]
 fn a_planted_bug_in_any_rule_for_copies_is_caught() {

@@ -515,8 +515,15 @@ fn every_planted_bug_is_caught() {
             | Bug::HideUseOfCopies
             | Bug::EvictBetweenReports
             | Bug::RefillVictims => continue,
-            // `changing_items::` in the node's tests catches these.
-            Bug::GrantBesideRound | Bug::OfferTwice => continue,
+            // The node's `changing_items::`, `confirming_off::` and `hot_fanout::` catch these.
+            Bug::GrantBesideRound
+            | Bug::BorrowWithoutLease
+            | Bug::ForgetWithinLease
+            | Bug::UncountedLook => continue,
+            // `bundles::` in the node's tests catches this.
+            Bug::PushWithoutLease => continue,
+            // `ambushes.rs` shows that the first does no harm, and catches the second.
+            Bug::PlanTwice | Bug::OfferTwice => continue,
             // No run publishes. `lost_turns::` in the node's tests catches these, and `hub::` the last.
             Bug::ForgetLostTurn
             | Bug::ForgetUnknownCommit
@@ -626,6 +633,7 @@ fn every_planted_bug_is_caught() {
         };
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
+            colliding_keys: false,
             rolling: false,
             evicts: false,
             workload,

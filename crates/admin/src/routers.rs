@@ -8,7 +8,8 @@ use huddle_wire::enrolment::Named;
 use huddle_wire::{Group, RouterId};
 
 /// Has every cell forget the routers for which any cell's writes have long been waiting, and returns their names.
-/// **They must be off.** One that still runs may return old values.
+/// That takes up to [`FORGET_AFTER`](huddle_wire::enrolment::FORGET_AFTER), by when one that still runs has stopped using copies.
+/// **None may be frozen with its clock,** or it could return old values.
 pub async fn confirm_off(client: &Client) -> Result<Vec<String>, Error> {
     let overdue = forget(client, Vec::new()).await?;
     if !overdue.is_empty() {

@@ -57,7 +57,11 @@ pub enum Bug {
     GrantWhileChanging,
     /// It does so while the item's Release waits in the round.
     GrantBesideRound,
-    /// A leader offers an item that is on offer already.
+    /// A leader sends the copies that it has bought, though it may have been deposed long ago.
+    PushWithoutLease,
+    /// Every plan of a ledger is given twice, which must do no harm.
+    PlanTwice,
+    /// The same, and the leader offers those items again.
     OfferTwice,
     /// A holder keeps a grant that a revocation or a later leader has overtaken.
     TakeLateGrant,
@@ -89,6 +93,10 @@ pub enum Bug {
     AnswerForOtherFolder,
     /// A router takes copies of a banned session.
     IgnoreBan,
+    /// A router uses a cell's copies after its lease has run out.
+    BorrowWithoutLease,
+    /// A leader forgets a router that is said to be off, though its lease still runs.
+    ForgetWithinLease,
     /// A server takes no notice of the time of day in its peers' messages.
     IgnorePeersClock,
     /// It says that its copies held together, though one came after the check was sent.
@@ -129,6 +137,8 @@ pub enum Bug {
     OverlookSharedQueue,
     /// A router leaves the servers that it was redirected to out of the fan-out.
     UncountedRedirect,
+    /// Nor does it count the servers that were sent a look for it.
+    UncountedLook,
     /// A follower serves a key although its log holds a write to it that isn't applied yet.
     ReadPastPendingWrite,
     /// A server shows its reading threads a state only after it has sent messages about it.

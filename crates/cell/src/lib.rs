@@ -373,7 +373,7 @@ impl Cell {
     }
 
     fn advance_routers(&mut self, now: Time) {
-        self.routers.follow_role(self.leader.as_ref().map(|it| it.term));
+        self.leader.iter().for_each(|leader| self.routers.lead(now, leader.term));
         if self.routers.advance(now, &mut self.context) {
             self.leader.iter_mut().for_each(Leader::report_now);
         }
@@ -526,7 +526,7 @@ impl Cell {
         if let Some(leader) = self.leader.take() {
             self.ledger_handover.keep(leader.term, leader.step_down(&mut self.context));
         }
-        self.routers.follow_role(None);
+        self.routers.stop_leading();
         self.context.abandon_round();
         std::mem::take(&mut self.flushing).refuse_waiting(&mut self.context);
         self.writing().refuse_waiting();

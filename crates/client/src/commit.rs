@@ -7,9 +7,12 @@ use std::pin::Pin;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
+use huddle_router::Contact;
 use huddle_router::{Resolution, Terms, Uncommitted};
+use huddle_wire::KeyHash;
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed, Lock, Locked};
 use huddle_wire::keyspace::unqualified;
+use std::collections::BTreeSet;
 use tokio::sync::watch;
 
 use crate::driver::{Call, Patience};
@@ -79,8 +82,15 @@ impl Client {
         let commit = Commit { era: self.era, ..commit };
         let usual = Terms::new(clock::now(), ends_by.unwrap_or(Time::NEVER));
         let terms = Terms { span, is_hasty, keeps_to_one_cell, ..usual };
+        let items =
+            self.notes_items().then(|| Vec::from_iter(commit.keys().map(|it| KeyHash::of(it))));
         let (result, outcome, contacts) =
             self.call(|caller| Call::Commit(commit, terms, caller)).await?;
+        if let Some(items) = items {
+            for Contact { server, positions } in &contacts {
+                self.note_items(positions.iter().map(|&at| (*server, items[at as usize])));
+            }
+        }
         self.note_contacts(contacts);
         match (result, outcome) {
             (Ok(committed), _) => Ok(committed),
@@ -94,8 +104,9 @@ impl Client {
     /// Reads whole records for a commit that will expect their versions, and keeps other writers away
     /// meanwhile. Its keys must be qualified too.
     pub async fn lock(&self, lock: Lock) -> Result<Locked, Error> {
-        let (locked, servers) = self.call(|caller| Call::Lock(lock, caller)).await?;
-        self.note_servers(&servers);
+        let (locked, sent) = self.call(|caller| Call::Lock(lock, caller)).await?;
+        self.note_servers(&Vec::from_iter(BTreeSet::from_iter(sent.iter().map(|it| it.0))));
+        self.note_items(sent);
         locked.map_err(|keys| {
             let keys = keys.iter().map(unqualified).collect();
             Error::Unreachable { keys, absent: Vec::new(), fanout: 0 }

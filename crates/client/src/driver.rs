@@ -41,7 +41,7 @@ pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 pub(crate) type CommitEnd =
     (Result<Committed, Uncommitted>, Option<watch::Receiver<Option<Resolution>>>, Vec<Contact>);
 /// A lock's result, and the servers that it asked.
-pub(crate) type LockEnd = (Result<Locked, Vec<Bytes>>, Vec<ServerId>);
+pub(crate) type LockEnd = (Result<Locked, Vec<Bytes>>, Vec<(ServerId, huddle_wire::KeyHash)>);
 
 pub(crate) enum Call {
     Query(QueryRequest, Caller<Answered>),

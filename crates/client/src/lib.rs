@@ -43,7 +43,7 @@ use tokio::sync::oneshot;
 pub use backup::BackupError;
 pub use bytes::Bytes;
 pub use commit::{CommitError, Pending};
-pub use contacts::Contacts;
+pub use contacts::{Contacts, narrowed};
 pub use dump::DumpPage;
 pub use flush::Flush;
 #[doc(hidden)]
@@ -304,8 +304,9 @@ impl Client {
     async fn ask(&self, request: QueryRequest) -> Result<Answered, Error> {
         // The wait for the task counts too.
         let ends_by = self.patience.ends_by.unwrap_or_else(|| clock::now() + self.inner.deadline);
-        let answered =
-            self.call(|caller| Call::Query(QueryRequest { ends_by, ..request }, caller)).await?;
+        let request = QueryRequest { ends_by, lists_items: self.notes_items(), ..request };
+        let mut answered = self.call(|caller| Call::Query(request, caller)).await?;
+        self.note_items(std::mem::take(&mut answered.sent_items));
         self.note_servers(&answered.servers);
         Ok(answered)
     }

@@ -13,7 +13,7 @@ use huddle_wire::framed::Span;
 use huddle_wire::keys::Keys;
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::{CellId, Port, ServerId};
+use huddle_wire::{CellId, KeyHash, Port, ServerId};
 
 use crate::Dating;
 
@@ -48,6 +48,8 @@ pub struct QueryRequest {
     pub is_medley: bool,
     /// Whether its caller takes values as [`Found::Framed`].
     pub keeps_framing: bool,
+    /// Whether its caller wants [`Answered::sent_items`].
+    pub lists_items: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
     /// limit. From the size of the largest commit on, only the whole of that limit holds.
     pub value_bytes_max: usize,
@@ -64,6 +66,7 @@ impl QueryRequest {
             want,
             is_medley: false,
             keeps_framing: false,
+            lists_items: false,
             value_bytes_max: usize::MAX,
             ends_by: Time::NEVER,
         }
@@ -141,13 +144,15 @@ pub struct Answered {
     pub found: Vec<Found>,
     /// What the framed values lie in.
     pub blocks: Vec<Bytes>,
-    /// The distinct servers that were sent a request for the query.
+    /// The distinct servers that were sent a request for the query, or a look for its hot keys.
     pub fanout: u32,
     /// Those servers, in order.
     pub servers: Vec<ServerId>,
+    /// If that was asked for, each item after each of those servers that was sent it.
+    pub sent_items: Vec<(ServerId, KeyHash)>,
     /// All that were sent for it: every round, redirect, retry, hedge and release, and its part of the pings.
     pub requests: u32,
-    /// The servers of its fan-out, and those that get no keys but must confirm its answers.
+    /// The servers that it has asked itself, and those that get no keys but must confirm its answers.
     pub servers_waited_for: u32,
     /// The distinct homes of its keys: the least that it would have cost under hashing.
     pub hashed_fanout: u32,
@@ -167,7 +172,7 @@ pub struct Answered {
 pub struct Contact {
     /// The server.
     pub server: ServerId,
-    /// For a commit's share, its positions in the commit.
+    /// For a commit's share, its positions in the commit. For a program's request, the places of its tasks.
     pub positions: Vec<u32>,
 }
 
@@ -246,8 +251,8 @@ pub enum Output {
     Committed(Ticket, Result<Committed, Uncommitted>, Vec<Contact>),
     /// One that ended as unknown can take no effect from now on.
     Resolved(Ticket, Resolution),
-    /// A lock has ended, after requests to these servers. The error has the keys that weren't reached.
-    Locked(Ticket, Result<Locked, Vec<Bytes>>, Vec<ServerId>),
+    /// A lock has ended, after these servers were sent these items. The error has the keys that weren't reached.
+    Locked(Ticket, Result<Locked, Vec<Bytes>>, Vec<(ServerId, KeyHash)>),
     /// A page of a scan has come, or else its deadline has.
     Listed(Ticket, Option<Page>),
 }

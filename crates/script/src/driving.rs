@@ -29,6 +29,7 @@ use crate::performing::perform_if_light;
 use crate::runners::{Caller, Runners};
 use crate::slow_runs::{guard, patience_with};
 use crate::slowest_clock::SlowestClock;
+use crate::visits::Visits;
 use crate::work::{Ending, Lacks, Ran, Stop, Task, Work, too_much};
 
 /// The most that the records of one attempt may take. Derived: it may write them all back.
@@ -46,6 +47,9 @@ const LATE: &str = "the script missed an expiry that it had set";
 
 /// An attempt's result, and whether another writer got in its way.
 pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
+
+/// Who is told what an attempt lacks, and who which items its tasks use.
+type Observers<'a> = (&'a (dyn Fn(Lacks) + Sync), Option<&'a Visits>);
 
 /// Why some parts have no replies.
 #[derive(Clone, Debug)]
@@ -126,10 +130,12 @@ impl Driver {
 
     /// `seeks` is told what is lacking when a fetch of undeclared keys begins, and that nothing is when it has ended.
     pub async fn drive(&self, call: &Call, seeks: &(dyn Fn(Lacks) + Sync)) -> Driven {
-        let mut driven = self.make_attempt(call, call.given.is_contended, seeks).await;
+        let (visits, traced) = (call.tasks.len() > 1).then(|| Visits::trace(call)).unzip();
+        let (call, observers) = (traced.as_ref().unwrap_or(call), (seeks, visits.as_ref()));
+        let mut driven = self.make_attempt(call, call.given.is_contended, observers).await;
         // The next has a new rank, and so waits for all who have waited for this one.
         while is_late(&driven.0) && !call.is_queued {
-            driven = (self.make_attempt(call, true, seeks).await.0, true);
+            driven = (self.make_attempt(call, true, observers).await.0, true);
         }
         driven
     }
@@ -138,7 +144,7 @@ impl Driver {
         &self,
         call: &Call,
         is_contended: bool,
-        seeks: &(dyn Fn(Lacks) + Sync),
+        observers: Observers<'_>,
     ) -> Driven {
         let count = call.tasks.len().min(999) as u64;
         let micros = (self.tasks.fetch_add(count, Relaxed) % (1001 - count)) as u16;
@@ -155,7 +161,7 @@ impl Driver {
             ..call.given.clone()
         };
         let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
-        let result = self.go_on(call, &mut attempt, next, &mut last_run, seeks).await;
+        let result = self.go_on(call, &mut attempt, next, &mut last_run, observers).await;
         last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
         attempt.suits_query().into_iter().for_each(|it| self.habits.note(&call.tasks, it));
         let has_conflicted = attempt.has_conflicted();
@@ -172,7 +178,7 @@ impl Driver {
         attempt: &mut Attempt,
         mut next: Next,
         last_run: &mut Option<Ran>,
-        seeks: &(dyn Fn(Lacks) + Sync),
+        (seeks, visits): Observers<'_>,
     ) -> Result<Vec<Reply>, Unrun> {
         let (mut clock, mut room) = (SlowestClock::default(), None);
         let mut is_after_guesses = false;
@@ -253,12 +259,13 @@ impl Driver {
                     let (mut bytes, mut ran) = (attempt.record_bytes(), None);
                     if self.extend_room(&mut room, bytes) {
                         let began = Instant::now();
-                        let Some(ended) = self.run(call, attempt, &mut work).await? else {
+                        let Some(mut ended) = self.run(call, attempt, &mut work).await? else {
                             (self.observe)(Note::Conflict);
                             attempt.note_run_time(HOLD_MAX);
                             next = attempt.conflicted();
                             continue;
                         };
+                        visits.inspect(|it| it.note_uses(std::mem::take(&mut ended.uses)));
                         bytes += bytes_of(&ran.insert(ended).ending);
                         attempt.note_run_time(began.elapsed());
                     }
@@ -365,7 +372,7 @@ impl Driver {
     }
 
     /// Counts what the scripts lack, and forgets those that don't compile.
-    fn take_note(&self, tasks: &[Task], Ran { ending, mut lacks, invalid }: Ran) {
+    fn take_note(&self, tasks: &[Task], Ran { ending, mut lacks, invalid, .. }: Ran) {
         let script = |place: usize| match tasks.get(place) {
             Some(Task::Script(script)) => Some(script),
             _ => None,

@@ -37,6 +37,7 @@ mod seeking;
 mod slow_runs;
 mod slowest_clock;
 mod stand_ins;
+mod visits;
 mod work;
 
 pub use attempt::{Attempt, Circumstances, Lateness, Next};

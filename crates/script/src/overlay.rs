@@ -11,6 +11,7 @@ use bytes::Bytes;
 use huddle_base::{Seeded, SeededSet, UnixMillis};
 use huddle_commands::limits::COMMAND_KEYS_MAX;
 use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
+use huddle_wire::KeyHash;
 use huddle_wire::step::Step;
 use indexmap::IndexMap;
 
@@ -39,6 +40,8 @@ pub(crate) struct Overlay<'a> {
     /// With the last task to touch each.
     touched: IndexMap<Bytes, usize, Seeded>,
     ties: BTreeSet<(usize, usize)>,
+    /// As in [`Ran::uses`](crate::work::Ran::uses). None if there is only one task.
+    pub uses: Option<Vec<(KeyHash, u32)>>,
     /// The run's own expiry when the first task had ended.
     first_expiry: Option<UnixMillis>,
     /// None until a key was missing.
@@ -69,6 +72,7 @@ impl<'a> Overlay<'a> {
             task: 0,
             touched,
             ties: BTreeSet::new(),
+            uses: (work.tasks.len() > 1).then(Vec::new),
             first_expiry: None,
             stand_ins,
             scout,
@@ -165,8 +169,11 @@ impl<'a> Overlay<'a> {
     }
 
     fn touch(&mut self, key: &Bytes) {
-        let earlier = self.touched.insert(key.clone(), self.task).filter(|&it| it != self.task);
-        self.ties.extend(earlier.map(|it| (it, self.task)));
+        let earlier = self.touched.insert(key.clone(), self.task);
+        if earlier != Some(self.task) {
+            self.ties.extend(earlier.map(|it| (it, self.task)));
+            self.uses.iter_mut().for_each(|uses| uses.push((KeyHash::of(key), self.task as u32)));
+        }
     }
 
     fn unless_too_much(&self, reply: Reply) -> Result<Reply, Error> {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use huddle_base::SeededSet;
-use huddle_client::{CommitError, Uncommitted};
+use huddle_client::{CommitError, Contact, Uncommitted};
 use huddle_commands::{Combine, Reply};
 use huddle_wire::step::Step;
 
@@ -67,6 +67,12 @@ impl Passing {
             combine.apply(std::iter::from_fn(own))
         };
         Ok(self.combines.iter().enumerate().map(reply).collect())
+    }
+
+    /// The request as the transaction's own tasks have it.
+    pub fn contact(&self, mut contact: Contact) -> Contact {
+        contact.positions.iter_mut().for_each(|at| *at = self.origins[*at as usize].0 as u32);
+        contact
     }
 
     fn blame(&self, mut unrun: Unrun) -> Unrun {

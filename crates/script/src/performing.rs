@@ -77,12 +77,13 @@ pub(crate) fn perform_with(
         }
         Ok(())
     });
+    let uses = overlay.uses.take().unwrap_or_default();
     let ending = match result {
-        _ if overlay.is_guessing() => return overlay.wants().into(),
+        _ if overlay.is_guessing() => return Ran { uses, ..overlay.wants().into() },
         Ok(()) => overlay.done(replies),
         Err(error) => Ending::stopped(overlay.task, error),
     };
-    Ran { ending, lacks: lacks.into_iter().collect(), invalid }
+    Ran { ending, lacks: lacks.into_iter().collect(), invalid, uses }
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
-use huddle_client::{CommitError, Contacts, Error as ClientError, Uncommitted};
+use huddle_client::{CommitError, Contacts, Error as ClientError, Uncommitted, narrowed};
 use huddle_commands::Reply;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -104,8 +104,11 @@ impl Queues {
                 }
                 _ => seeking.within(patience).await,
             };
-            let contacts = contacts.take();
-            group.iter().for_each(|job| job.call.client.note_contacts(contacts.clone()));
+            let (contacts, mut start) = (contacts.take(), 0);
+            for Job { call, .. } in &group {
+                call.client.note_contacts(narrowed(&contacts, start..start + call.tasks.len()));
+                start += call.tasks.len();
+            }
             is_contended |= has_conflicted;
             let is_stalled = matches!(result, Err(Unrun::Stalled(_)));
             tasks_max = match is_stalled || began.elapsed() <= QUICK_GROUP_TIME_MAX {

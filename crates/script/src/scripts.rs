@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_client::{Client, Error as ClientError};
+use huddle_client::{Client, Contacts, Error as ClientError};
 use huddle_commands::{Error, Reply};
 use huddle_wire::commit::Version;
 use tokio::time::Instant;
@@ -77,8 +77,12 @@ impl Scripts {
             && let Some((passing, tasks, passed)) = Passing::of(&call.tasks)
         {
             let given = Circumstances { passed, units: Vec::new(), ..call.given };
-            let call = Call { tasks: tasks.into(), given, ..call };
-            passing.result(Box::pin(drive_alone(&self.driver, call)).await)?
+            let contacts = Contacts::default();
+            let noting = client.clone().noting(&contacts);
+            let call = Call { client: noting, tasks: tasks.into(), given, ..call };
+            let result = Box::pin(drive_alone(&self.driver, call)).await;
+            client.note_contacts(contacts.take().into_iter().map(|it| passing.contact(it)));
+            passing.result(result)?
         } else {
             result?
         };

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::{Access, Command, Error, TimeUse, only_reads};
+use huddle_wire::KeyHash;
 use huddle_wire::commit::COMMIT_BYTES_MAX;
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
@@ -86,6 +87,8 @@ pub struct Ran {
     pub lacks: BTreeSet<(usize, String)>,
     /// The places of the scripts that don't compile.
     pub invalid: Vec<usize>,
+    /// If there are several tasks, each item with the place of each that touched it.
+    pub uses: Vec<(KeyHash, u32)>,
 }
 
 /// How a run ended. Only the first way can change anything.
@@ -164,7 +167,7 @@ impl Ending {
 
 impl From<Ending> for Ran {
     fn from(ending: Ending) -> Self {
-        Self { ending, lacks: BTreeSet::new(), invalid: Vec::new() }
+        Self { ending, lacks: BTreeSet::new(), invalid: Vec::new(), uses: Vec::new() }
     }
 }
 

@@ -207,6 +207,8 @@ pub enum ReplyBody {
         lent: Option<Box<Lent>>,
         /// None if it has no keys.
         stamps: Option<Box<ReplyStamps>>,
+        /// The servers that were sent a [look](crate::looks) for a key, each after its position. They count as read.
+        looks: Box<[(u16, ServerId)]>,
     },
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
@@ -244,6 +246,7 @@ impl ReplyBody {
             word,
             lent: None,
             stamps: None,
+            looks: Box::default(),
         }
     }
 }

@@ -86,6 +86,7 @@ fn read_reply() -> Reply {
         Answer::InDoubt,
     ];
     reply(ReplyBody::Read {
+        looks: [(1, huddle_wire::ServerId(9))].into(),
         word: Default::default(),
         lent: Some(Box::new(huddle_wire::bundles::Lent {
             witnesses: Some([None, Some(huddle_wire::RouterId(7))]),

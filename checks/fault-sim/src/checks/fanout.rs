@@ -1,12 +1,16 @@
 //! Promise 5: an observer that sees only the traffic counts the fan-out that each query reports.
+//!
+//! Queries share looks, so the traffic doesn't show which look served which. A query may report a server that it didn't reach
+//! itself only if that was sent a look for one of its keys meanwhile. The node's `hot_fanout.rs` has the exact count.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use huddle_router::Ticket;
+use huddle_router::{Answered, Ticket};
 use huddle_wire::ServerId;
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::looks::{LookBody, LookMessage};
 
 use super::{Checked, Promise, Violation, ensure};
 
@@ -15,6 +19,7 @@ pub(crate) struct Observer {
     /// The open query that asks each router for each key.
     asked: BTreeMap<(usize, Bytes), Ticket>,
     reached: BTreeMap<(usize, Ticket), BTreeSet<ServerId>>,
+    looked_at: BTreeMap<(usize, Ticket), BTreeSet<ServerId>>,
 }
 
 impl Observer {
@@ -46,10 +51,24 @@ impl Observer {
         Ok(())
     }
 
-    pub fn ended(&mut self, router: usize, ticket: Ticket, reported: u32) -> Checked {
+    pub fn saw_look(&mut self, server: ServerId, look: &LookMessage) {
+        let (LookBody::Forward(sought) | LookBody::Read(sought)) = &look.body else { return };
+        for ((router, key), &ticket) in &self.asked {
+            if sought.iter().any(|it| it.key == key) {
+                self.looked_at.entry((*router, ticket)).or_default().insert(server);
+            }
+        }
+    }
+
+    /// `answered` is none if the query was refused.
+    pub fn ended(&mut self, router: usize, ticket: Ticket, answered: Option<&Answered>) -> Checked {
         self.asked.retain(|(at, _), asker| (*at, *asker) != (router, ticket));
-        let reached = self.reached.remove(&(router, ticket)).unwrap_or_default();
-        ensure(reached.len() == reported as usize, Promise::Fanout, || {
+        let mut reached = self.reached.remove(&(router, ticket)).unwrap_or_default();
+        let looked_at = self.looked_at.remove(&(router, ticket)).unwrap_or_default();
+        let (reported, servers) = answered.map_or((0, &[][..]), |it| (it.fanout, &it.servers));
+        reached.extend(servers.iter().filter(|it| looked_at.contains(it)));
+        let is_right = reached.len() == reported as usize && reached.iter().eq(servers);
+        ensure(is_right, Promise::Fanout, || {
             format!("router {router} reported {reported} for {ticket:?}, but reached {reached:?}")
         })
     }
@@ -57,5 +76,6 @@ impl Observer {
     pub fn forget(&mut self, router: usize) {
         self.asked.retain(|(at, _), _| *at != router);
         self.reached.retain(|(at, _), _| *at != router);
+        self.looked_at.retain(|(at, _), _| *at != router);
     }
 }

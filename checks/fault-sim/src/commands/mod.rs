@@ -242,7 +242,7 @@ impl World {
         ticket: Ticket,
         answered: &Answered,
     ) -> Checked {
-        self.checks.fanout.ended(router, ticket, answered.fanout)?;
+        self.checks.fanout.ended(router, ticket, Some(answered))?;
         let open = self.close(router, ticket);
         if matches!(open.asked, Asked::Guarded(_)) {
             self.guarded_answered(open, &answered.found[0]);

@@ -115,7 +115,7 @@ impl World {
         self.tally.operations += 1;
         let end = self.now;
         if let Output::Answered(ticket, answered) = &output {
-            self.checks.fanout.ended(router, *ticket, answered.fanout)?;
+            self.checks.fanout.ended(router, *ticket, Some(answered))?;
         }
         let flushes = self.flushes();
         match output {

@@ -116,7 +116,7 @@ impl World {
         let (start, asked) = self.races().open.remove(&(router, ticket)).expect("it began");
         match (output, asked) {
             (Output::Answered(_, answered), Asked::Read(key)) => {
-                self.checks.fanout.ended(router, ticket, answered.fanout)?;
+                self.checks.fanout.ended(router, ticket, Some(&answered))?;
                 match &answered.found[0] {
                     Found::Value(value) => self.note_sight(start, key, value),
                     Found::Absent(_) => self.note_sight(start, key, &Bytes::new()),

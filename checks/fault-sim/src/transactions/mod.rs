@@ -349,7 +349,7 @@ impl World {
             .map_err(|it| Violation::new(Promise::Latest, it))?;
         match output {
             Output::Answered(ticket, answered) => {
-                self.checks.fanout.ended(router, ticket, answered.fanout)?;
+                self.checks.fanout.ended(router, ticket, Some(&answered))?;
                 self.transactions().answered((router, ticket), &answered).map_err(not_atomic)?;
             }
             Output::Committed(ticket, ended, _) => {

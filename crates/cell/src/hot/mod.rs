@@ -8,6 +8,8 @@
 //! 3. The looks that wait there share one more (`sharing`), which any server of the owner answers as it would a checked read
 //!    (`read/looking`). Only values that have changed are sent (`versions`).
 //!
+//! The read's reply names the servers that its looks went to, which count toward the query's fan-out.
+//!
 //! Invariant: a read is answered by a read of the owner that began after it came. So nothing is held, revoked or fenced,
 //! no write waits, and a server's death only has a look sent another way. `journal/hot-keys.md` has the reasons.
 
@@ -116,19 +118,24 @@ impl Hot {
 
     /// Answers a look as its owner.
     pub fn answer(&mut self, context: &mut Context, asker: &Asker, sights: Vec<Sight>) {
-        self.send(context, asker.server, (context.state.id, asker.number), LookBody::Seen(sights));
+        let seen = LookBody::Seen(sights, Vec::new());
+        self.send(context, asker.server, (context.state.id, asker.number), seen);
     }
 
     fn handle_seen(
         &mut self,
         now: Time,
         context: &mut Context,
-        look: (CellId, u64),
-        sights: Vec<Sight>,
+        (from, look): (ServerId, (CellId, u64)),
+        (sights, asked_further): (Vec<Sight>, Vec<ServerId>),
     ) {
+        let asked = self.routes.end(now, look.1, Some(from));
         if let Some(batch) = self.own_looks.take_answered(now, look, sights.len()) {
             let (shares, found) = self.take_sights(now, context, (look.0, batch), sights);
-            shares.into_iter().for_each(|share| self.end_share(share, context.state.id, &found));
+            for share in shares {
+                share.note_servers(&mut self.readers, &asked_further);
+                self.end_share(share, context.state.id, &found);
+            }
         } else if let Some(batch) = self.forwarded_looks.take_answered(now, look, sights.len()) {
             let (askers, found) = self.take_sights(now, context, (look.0, batch), sights);
             for Asker { server, number, sought } in askers {
@@ -139,7 +146,7 @@ impl Hot {
                     Some(Found::Unknown) | None => Sight::Unknown,
                 };
                 let sights = sought.iter().map(sight).collect();
-                self.send(context, server, (look.0, number), LookBody::Seen(sights));
+                self.send(context, server, (look.0, number), LookBody::Seen(sights, asked.clone()));
             }
         }
     }
@@ -181,6 +188,9 @@ impl Hot {
             match step {
                 Step::Send(number, sought) => {
                     let to = self.routes.forwarder(now, (owner, number), context);
+                    for share in self.own_looks.askers_of((owner, number)) {
+                        share.note_servers(&mut self.readers, &[to]);
+                    }
                     self.send(context, to, (owner, number), LookBody::Forward(sought));
                 }
                 Step::GiveUp(number, shares) => {
@@ -267,11 +277,12 @@ impl Cell {
             LookBody::Read(sought) if is_own && sought.len() <= sharing::KEYS_MAX => {
                 self.reading().read_for_look(now, asker(sought))
             }
-            LookBody::Seen(sights) if !is_own => {
-                hot.routes.end(now, number, Some(from));
-                hot.handle_seen(now, context, (owner, number), sights)
+            LookBody::Seen(sights, asked)
+                if !is_own && asked.len() <= sharing::SENDINGS_MAX as usize =>
+            {
+                hot.handle_seen(now, context, (from, (owner, number)), (sights, asked))
             }
-            LookBody::Forward(_) | LookBody::Read(_) | LookBody::Seen(_) => {}
+            LookBody::Forward(_) | LookBody::Read(_) | LookBody::Seen(..) => {}
         }
     }
 

@@ -12,10 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::CellId;
 use huddle_wire::data::Read;
 use huddle_wire::looks::{Looked, Pull, Sought, Version};
 use huddle_wire::signs::SET_KEYS_MIN;
+use huddle_wire::{CellId, ServerId};
 
 use super::versions::Versions;
 use super::{Found, Hot};
@@ -50,6 +50,16 @@ pub(super) struct Reader {
     /// The positions that the most fruitful of them has found.
     main: Vec<u16>,
     has_news: bool,
+}
+
+impl Share {
+    /// Its look has been sent to these.
+    pub fn note_servers(&self, readers: &mut BTreeMap<u64, Reader>, servers: &[ServerId]) {
+        if let Some(reader) = readers.get_mut(&self.reader) {
+            let of_key = |&(at, _): &(u16, _)| servers.iter().map(move |&server| (at, server));
+            reader.looked.servers.extend(self.keys.iter().flat_map(of_key));
+        }
+    }
 }
 
 impl Hot {

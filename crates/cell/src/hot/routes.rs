@@ -48,13 +48,14 @@ impl Routes {
     }
 
     /// The look has been answered by that server, or given up. Lateness alone says nothing of a forwarder: a slow owner would
-    /// have all of a group's servers forward, and be slower still.
-    pub fn end(&mut self, now: Time, number: u64, answerer: Option<ServerId>) {
+    /// have all of a group's servers forward, and be slower still. Returns the servers that it was sent to.
+    pub fn end(&mut self, now: Time, number: u64, answerer: Option<ServerId>) -> Vec<ServerId> {
         let asked = self.ways.remove(&number).unwrap_or_default();
-        for server in asked.into_iter().take_while(|&it| Some(it) != answerer) {
+        for &server in asked.iter().take_while(|&&it| Some(it) != answerer) {
             self.late.retain(|_, until| now < *until);
             self.late.insert(server, now + PASSED_OVER_FOR);
         }
+        asked
     }
 
     /// It may be this server. None is of the owner, which has enough to do.

@@ -22,7 +22,7 @@ const PATIENCE_INTERVALS_MIN: u32 = 3;
 const WIDE_PATIENCE: Duration = Duration::from_millis(150);
 const NARROW_OWNERS_MAX: u8 = 4;
 /// It is sent so often at most. Derived: once to each server of the owner.
-const SENDINGS_MAX: u32 = 3;
+pub(super) const SENDINGS_MAX: u32 = 3;
 /// It is given up after this long. Derived: as long as a read waits for an entry.
 const WAIT_MAX: Duration = Duration::from_millis(300);
 /// Reads that need many owners share their looks for longer, by one interval for each two of those, up to so many. Derived:
@@ -176,6 +176,13 @@ impl<Asker> Sharing<Asker> {
             }
         }
         steps
+    }
+
+    /// Those who wait for the look with that number.
+    pub fn askers_of(&self, (owner, number): (CellId, u64)) -> &[Asker] {
+        let sent =
+            self.lines.get(&owner).and_then(|line| line.sent.iter().find(|it| it.number == number));
+        sent.map_or(&[], |it| &it.batch.askers)
     }
 
     /// The look with that number has had an answer for so many keys. Only the first counts.

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_placement::{Held, Holdings, Kind};
 use huddle_state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
 use huddle_wire::moves::OfferedItem;
@@ -92,10 +93,14 @@ impl Leader {
                 State::with_owned(context.replica.table(), hash, copy)
             };
             let items = plan.items.iter().filter_map(|&(hash, tag)| Some((key_of(hash)?, tag)));
-            let items = items.collect();
+            let items = Vec::from_iter(items);
             let (target, reason, rent_per_second) =
                 (plan.target, plan.reason, plan.gain_visits_per_second);
-            self.begin(now, context, Route { target, reason, rent_per_second, order: None }, items);
+            let route = Route { target, reason, rent_per_second, order: None };
+            if planted::is_on(Bug::PlanTwice) || planted::is_on(Bug::OfferTwice) {
+                self.begin(now, context, route, items.clone());
+            }
+            self.begin(now, context, route, items);
         }
     }
 

@@ -439,8 +439,10 @@ impl Reading<'_> {
         self.unchecked.count_answers(&answers);
         self.traffic.absences.count_misses(now, &missed_keys(read, &answers));
         let word = self.word(now, read);
-        self.context
-            .reply(requester, ReplyBody::Read { answers, framed, dates, word, lent, stamps });
+        let looked = read.borrow.as_ref().and_then(|it| it.looked.as_ref());
+        let looks = looked.map(|it| it.servers[..].into()).unwrap_or_default();
+        let body = ReplyBody::Read { answers, framed, dates, word, lent, stamps, looks };
+        self.context.reply(requester, body);
         self.hot.heat.note_read(now, [&served, &lent_items]);
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);

@@ -299,7 +299,18 @@ impl Reader {
             value_bytes,
         };
         Attempt::Answered(
-            self.reply(id, ReplyBody::Read { answers, framed, dates, word, lent, stamps }),
+            self.reply(
+                id,
+                ReplyBody::Read {
+                    answers,
+                    framed,
+                    dates,
+                    word,
+                    lent,
+                    stamps,
+                    looks: Box::default(),
+                },
+            ),
             served,
         )
     }

@@ -32,8 +32,8 @@ impl Reading<'_> {
             return;
         }
         let Some(mut grantor) = self.copies.grantor.take() else { return };
-        for wish in grantor.take_wishes(|grantor, wish| !self.must_wait(grantor, wish)) {
-            if self.must_wait(&grantor, &wish) {
+        for wish in grantor.take_wishes(|grantor, wish| !self.must_wait(now, grantor, wish)) {
+            if self.must_wait(now, &grantor, &wish) {
                 grantor.postpone(wish);
                 continue;
             }
@@ -63,7 +63,19 @@ impl Reading<'_> {
     }
 
     /// Whether a change to the item is on its way: to the log, in it, or prepared. Nobody need wait for a delete.
-    fn must_wait(&self, grantor: &Grantor, &Wish { item, ref key, .. }: &Wish) -> bool {
+    fn must_wait(
+        &self,
+        now: Time,
+        grantor: &Grantor,
+        wish @ &Wish { item, ref key, .. }: &Wish,
+    ) -> bool {
+        // A successor may have reported the permits as spent, and their minute would have begun.
+        if wish.pushes() > 0
+            && !self.context.replica.may_read(now)
+            && !planted::is_on(Bug::PushWithoutLease)
+        {
+            return true;
+        }
         let is_awaited = grantor.is_changing(item) && !self.copies.is_to_be_deleted(item)
             || self.pending.index_for(item).is_some();
         is_awaited && !planted::is_on(Bug::GrantWhileChanging)

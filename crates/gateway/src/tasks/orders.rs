@@ -42,7 +42,10 @@ async fn confirm_off(client: &Client) -> Replied {
     tracing::info!(?result, "passed on an operator's word that gateways are off");
     Ok(Reply::Bulk(match result.map_err(|it| describe(&it))?.join(", ").as_str() {
         "" => "no write waits for a gateway".into(),
-        names => format!("no write waits any more for {names}").into(),
+        names => {
+            let seconds = huddle_wire::enrolment::FORGET_AFTER.as_secs();
+            format!("within {seconds} s, writes stop waiting for {names}").into()
+        }
     }))
 }
 

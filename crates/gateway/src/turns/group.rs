@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use huddle_base::{SeededSet, Time};
-use huddle_client::{CommitError, Contact, Error, Uncommitted};
+use huddle_client::{CommitError, Contact, Error, Uncommitted, narrowed};
 use huddle_commands::only_reads;
 use huddle_net::clock;
 use huddle_redis::Work;
@@ -193,25 +193,23 @@ fn has_done_nothing(unrun: &Unrun) -> bool {
 
 /// Answers those that lack a key, and gives the others.
 fn end_stalled<W: Writer>(jobs: Vec<Job<W>>, lacks: &Lacks, contacts: &[Contact]) -> Vec<Job<W>> {
-    let mut start = 0;
+    let (mut start, is_shared) = (0, jobs.len() > 1);
     let unless_lacking = |job: Job<W>| {
         let own = start..start + job.parts().len();
         start = own.end;
         let Some(key) = first_lack(lacks, own.clone()) else { return Some(job) };
-        job.end((Err(Unrun::Stalled(vec![(0, key)])), narrowed(contacts, own)), None);
+        job.end(
+            (Err(Unrun::Stalled(vec![(0, key)])), own_contacts(contacts, own, is_shared)),
+            None,
+        );
         None
     };
     jobs.into_iter().filter_map(unless_lacking).collect()
 }
 
-/// The requests as one transaction sees them, whose steps or parts are at `own`.
-fn narrowed(contacts: &[Contact], own: Range<usize>) -> Vec<Contact> {
-    let own = own.start as u32..own.end as u32;
-    let narrow = |Contact { server, positions }: &Contact| {
-        let positions = positions.iter().filter(|it| own.contains(it)).map(|it| it - own.start);
-        Contact { server: *server, positions: positions.collect() }
-    };
-    contacts.iter().map(narrow).collect()
+/// The requests of a program with one task have no positions.
+fn own_contacts(contacts: &[Contact], own: Range<usize>, is_shared: bool) -> Vec<Contact> {
+    if is_shared { narrowed(contacts, own) } else { contacts.to_vec() }
 }
 
 /// Gives each its own part of what they have written.
@@ -221,13 +219,13 @@ fn answer<W: Writer>(jobs: Vec<Job<W>>, (mut result, contacts): Written, turn: &
     {
         keys.clear();
     }
-    let (mut replies, mut start) = (result.map(Vec::into_iter), 0);
+    let (mut replies, mut start, is_shared) = (result.map(Vec::into_iter), 0, jobs.len() > 1);
     for job in jobs {
         let count = job.steps().len() + job.parts().len();
         let result = replies.as_mut().map(|it| it.take(count).collect()).map_err(|it| it.clone());
         let place = (!result.as_ref().is_err_and(has_done_nothing))
             .then(|| turn.next_place(job.transaction.audience.clone()));
-        job.end((result, narrowed(&contacts, start..start + count)), place);
+        job.end((result, own_contacts(&contacts, start..start + count, is_shared)), place);
         start += count;
     }
 }

@@ -10,6 +10,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::{Change, Edit, Written};
 use huddle_node::Node;
 use huddle_router::{Found, Options, Output, Port, Want};
+use huddle_state::Command;
 use huddle_wire::bundles::{BundleCounts, COPIES_PER_PERMIT};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
@@ -383,6 +384,45 @@ fn the_minute_of_a_copy_that_waits_begins_only_once_it_is_sent() {
     shop.loses = Box::new(|_| false);
     shop.run(seconds(3));
     assert_eq!((counts(&shop, holder.0).copies, spent(&mut shop)), (10, 1));
+}
+
+#[test]
+fn a_leader_that_was_deposed_during_a_pause_sends_no_copy_whose_minute_has_begun() {
+    let mut shop = open(9, hashed());
+    let (leader, holder) = (shop.leader_of(CellId(2)).unwrap(), 5);
+    bundle(&mut shop, SET, holder);
+    let unbundled = (SET.end..ITEMS.end).filter(|&item| home(&shop, item) == CellId(2));
+    let keys = unbundled.map(key).collect();
+    shop.tell(leader, Control::Copy { id: RequestId(1), holder: ServerId(holder), keys });
+    let is_push = |packet: &Packet| {
+        matches!(packet, Packet::Peer { message: PeerMessage::ToHolder(it), .. }
+            if matches!(it.body, GrantorSays::Push(..)))
+    };
+    let is_for_leader = move |it: &Packet| matches!(it, Packet::Peer { to, .. } if to.0 == leader);
+    shop.wait_until("it proposes the payment", |cluster| {
+        let replica = cluster.node(leader).cell().unwrap().replica();
+        let mut commands = replica.unapplied(0).map(|it| Command::decode(&it.command));
+        commands.any(|it| matches!(it, Some(Command::PayForCopies { .. })))
+    });
+    let paused = shop.servers[leader as usize].node.take();
+    shop.step();
+    let unread = Vec::from_iter(shop.network.iter().filter(|it| is_for_leader(it)).cloned());
+    shop.run(seconds(5));
+    shop.loses = Box::new(is_for_leader);
+    shop.servers[leader as usize].node = paused;
+    unread.into_iter().for_each(|packet| _ = shop.deliver(packet));
+    for _ in 0..1000 {
+        shop.step();
+        assert!(!shop.network.iter().any(is_push), "a copy was sent late");
+    }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "a copy was sent late")]
+fn a_leader_that_sends_them_without_its_lease_is_caught() {
+    planted::plant(Some(Bug::PushWithoutLease));
+    a_leader_that_was_deposed_during_a_pause_sends_no_copy_whose_minute_has_begun();
 }
 
 #[test]

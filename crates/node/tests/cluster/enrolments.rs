@@ -10,7 +10,9 @@ use huddle_router::Port;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::Refusal;
-use huddle_wire::enrolment::{Ban, CellSays, FromRouter, RouterSays, Standing, ToRouter};
+use huddle_wire::enrolment::{
+    Ban, CellSays, FORGET_AFTER, FromRouter, RouterSays, Standing, ToRouter,
+};
 use huddle_wire::generation::Generation;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -72,7 +74,12 @@ fn say(shop: &mut Shop, cell: CellId, router: u64, body: RouterSays) {
 
 fn enrol(shop: &mut Shop, cell: CellId, router: u64) {
     let wanted = Standing { epoch: 0, cells: shop.map().cells.len() as u16 };
-    say(shop, cell, router, RouterSays::Enrol { wanted, name: "other".into(), bans_through: 0 });
+    say(
+        shop,
+        cell,
+        router,
+        RouterSays::Enrol { wanted, name: "other".into(), bans_through: 0, sent_micros: 0 },
+    );
 }
 
 #[test]
@@ -263,7 +270,7 @@ fn a_ban_waits_for_a_silent_router_until_the_operator_says_that_it_is_off() {
     let mut shop = settled(9, 9);
     (7..9).for_each(|server| shop.kill(server));
     shop.freeze_router();
-    assert!(!bans_within(&mut shop, seconds(20)), "a silent router was passed over");
+    assert!(!bans_within(&mut shop, FORGET_AFTER), "a silent router was passed over");
 
     let (leader, now) = (shop.leader_of(OWNER).unwrap(), shop.now);
     assert!(shop.node(leader).waits(now).iter().any(|it| it.cause.contains("confirm-off")));

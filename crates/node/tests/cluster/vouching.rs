@@ -359,9 +359,21 @@ fn a_recovery_that_gives_up_a_holders_cell_frees_the_items_that_it_blocked() {
 
 #[test]
 fn another_machine_with_a_frozen_holders_id_does_not_speak_for_it() {
+    stand_in_for_frozen_holder(false);
+}
+
+// Expected to fail: bug 556.
+#[test]
+#[should_panic(expected = "a copy was old")]
+fn nor_does_one_that_has_its_address_and_its_folders_id() {
+    stand_in_for_frozen_holder(true);
+}
+
+fn stand_in_for_frozen_holder(has_folders_id: bool) {
     let Scene { mut shop, holder, item, .. } = scene();
     let server = &mut shop.servers[holder as usize];
     let (frozen, folder) = (server.node.take(), std::mem::take(&mut server.folder));
+    server.folder.borrow_mut().id = folder.borrow().id.filter(|_| has_folders_id);
     // Its cell hears neither of the second machine, nor from the owner.
     let leaves_cell = move |from: u32, to: u32| (from / 3 == holder / 3) != (to / 3 == holder / 3);
     shop.loses = Box::new(move |packet| {

@@ -1,8 +1,7 @@
 //! Which reads are one query, as the client sees it, and how many servers that has contacted.
 //!
 //! A query may be sent in several batches, and some of those may be dropped. The servers of them all count.
-//! Reads inside a commit count the servers that were sent their steps. A batch that runs beside the gateway reads all
-//! its keys, and so counts all its servers.
+//! Reads inside a commit or a program count the servers that were sent their keys.
 
 use std::collections::BTreeSet;
 
@@ -105,19 +104,17 @@ impl Connection {
     pub fn note_contacts(&mut self, contacts: &[Contact]) {
         let Some(running) = self.running else { return };
         let entries = self.queue.range(..running.span).filter(|it| !it.request.is_ready());
-        let readers = entries.clone().filter(|it| it.reads).map(|it| it.query);
-        if running.kind == Kind::Program {
-            let visits =
-                readers.flat_map(|query| contacts.iter().map(move |it| (query, it.server)));
-            return self.fanout.dropped.extend(visits);
-        }
-        // The query of each step that is a read.
+        // The query of each step or part that is a read.
         let mut queries = Vec::new();
         for entry in entries {
             match data(&entry.request) {
                 Some(Data::Steps(steps)) => queries.extend(
                     steps.iter().map(|it| (entry.reads && only_reads(it)).then_some(entry.query)),
                 ),
+                Some(Data::Parts(parts)) if running.kind == Kind::Program => {
+                    queries.extend(parts.iter().map(|_| entry.reads.then_some(entry.query)))
+                }
+                None if running.kind == Kind::Program => {}
                 _ => {
                     queries.extend(entry.request.keys().map(|_| entry.reads.then_some(entry.query)))
                 }
@@ -125,7 +122,10 @@ impl Connection {
         }
         for Contact { server, positions } in contacts {
             let own = positions.iter().filter_map(|&position| *queries.get(position as usize)?);
-            self.fanout.dropped.extend(own.map(|query| (query, *server)));
+            // No part is named if there is only one, or the request was for a watched key.
+            let is_for_all = positions.is_empty() && running.kind == Kind::Program;
+            let all = queries.iter().take_while(|_| is_for_all).flatten().copied();
+            self.fanout.dropped.extend(own.chain(all).map(|query| (query, *server)));
         }
     }
 }

@@ -111,7 +111,7 @@ impl Bench {
                 ('Q', Outcome::Answered(waves.finish()))
             }
             Work::Commit(commit) => {
-                self.note_contacts(commit.keys());
+                self.note_contacts((0..).zip(commit.keys()));
                 let keys =
                     commit.steps.iter().map(|it| &it.key).chain(&commit.watched).cloned().collect();
                 let run =
@@ -125,7 +125,10 @@ impl Bench {
                 ('C', outcome)
             }
             Work::Program { parts, expected, .. } => {
-                self.note_contacts(parts.iter().flat_map(Part::keys));
+                let places = (0..).zip(parts.iter());
+                self.note_contacts(
+                    places.flat_map(|(at, part)| part.keys().iter().map(move |key| (at, key))),
+                );
                 let run = |keys: &mut Keys, at: usize| match &parts[at] {
                     Part::Command(command) => keys.execute(command),
                     Part::Step(step) => keys.run(step).map(Reply::decode),
@@ -176,12 +179,12 @@ impl Bench {
     }
 
     /// Each key is on the server of its first letter.
-    fn note_contacts<'a>(&mut self, keys: impl Iterator<Item = &'a Bytes>) {
+    fn note_contacts<'a>(&mut self, keys: impl Iterator<Item = (u32, &'a Bytes)>) {
         let contact = |(at, key): (u32, &Bytes)| Contact {
             server: ServerId(key[0].into()),
             positions: vec![at],
         };
-        self.connection.note_contacts(&Vec::from_iter((0..).zip(keys).map(contact)));
+        self.connection.note_contacts(&Vec::from_iter(keys.map(contact)));
     }
 
     fn version(&self, key: &Bytes) -> Version {

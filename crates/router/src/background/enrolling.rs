@@ -9,7 +9,9 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::control::Control;
-use huddle_wire::enrolment::{CALL_INTERVAL, CellSays, FromRouter, RouterSays, Standing, ToRouter};
+use huddle_wire::enrolment::{
+    CALL_INTERVAL, CellSays, FromRouter, LEASE, RouterSays, Standing, ToRouter,
+};
 use huddle_wire::{CellId, Map};
 
 use crate::background::subscriptions::Subscriptions;
@@ -22,6 +24,8 @@ const INTERVALS_PER_HALF: usize = 3;
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// An enrolment is repeated after this long. Guessed: many syncs.
 const REPEAT_AFTER: Duration = Duration::from_millis(900);
+/// A lease is renewed at this age. Derived: what is left outlasts the search for a new leader.
+const RENEW_AFTER: Duration = LEASE.checked_div(3).unwrap();
 
 #[derive(Default)]
 pub(crate) struct Enrolling {
@@ -38,6 +42,8 @@ pub(crate) struct Enrolling {
 struct CellRecord {
     standing: Standing,
     bans_through: u64,
+    /// When its lease began.
+    renewed_at: Option<Time>,
     /// It doesn't ask for an enrolment again before this.
     quiet_until: Time,
     /// When it sent the first call that has no answer yet, and the last that has one.
@@ -110,13 +116,19 @@ impl Enrolling {
                 }
                 self.follow_epoch(now, epoch, subscriptions, shared);
             }
-            CellSays::Enrolled { standing, bans, bans_through } => {
+            CellSays::Enrolled { standing, bans, bans_through, renewed_micros } => {
                 // A former leader's word may come last.
                 if standing.includes(record.standing) {
                     record.standing = standing;
                 }
                 let must_confirm = !bans.is_empty();
-                shared.common.enrolment.note_enrolled(cell, record.standing, bans);
+                let renewed_at = renewed_micros.map(|micros| Time { micros }.min(now));
+                record.renewed_at = record.renewed_at.max(renewed_at);
+                shared.common.enrolment.note_enrolled(
+                    cell,
+                    (record.standing, record.renewed_at),
+                    bans,
+                );
                 record.bans_through = record.bans_through.max(bans_through);
                 if must_confirm {
                     probe::hit("router: confirmed a ban");
@@ -139,7 +151,7 @@ impl Enrolling {
         self.call_some(now, usize::MAX, subscriptions, shared);
     }
 
-    /// Asks the cell's leader for an enrolment, if it lacks that and hasn't just asked.
+    /// Asks the cell's leader for an enrolment, if it lacks that or its lease is old, and it hasn't just asked.
     pub fn enrol(
         &mut self,
         now: Time,
@@ -148,7 +160,9 @@ impl Enrolling {
         shared: &mut Shared,
     ) {
         let record = self.cells[usize::from(cell.0)];
-        if !record.standing.includes(self.wanted())
+        let must_renew = record.renewed_at.is_none_or(|at| now - at >= RENEW_AFTER)
+            && !shared.common.enrolment.has_withdrawn();
+        if (must_renew || !record.standing.includes(self.wanted()))
             && record.quiet_until <= now
             && subscriptions.has_leader(cell)
         {
@@ -184,7 +198,8 @@ impl Enrolling {
         let (wanted, record) = (self.wanted(), &mut self.cells[usize::from(cell.0)]);
         record.quiet_until = now + REPEAT_AFTER;
         let (name, bans_through) = (shared.common.name().to_owned(), record.bans_through);
-        say(cell, RouterSays::Enrol { wanted, name, bans_through }, subscriptions, shared);
+        let enrol = RouterSays::Enrol { wanted, name, bans_through, sent_micros: now.micros };
+        say(cell, enrol, subscriptions, shared);
     }
 
     fn count_standing(&self, subscriptions: &Subscriptions, shared: &mut Shared) {

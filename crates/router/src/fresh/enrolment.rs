@@ -5,7 +5,7 @@
 //! the cells.
 //!
 //! Invariants: a reply's floor is noted before anything else in it is used. A ban is here before it is confirmed, and
-//! before the standing that came with it.
+//! before the standing and the lease that came with it.
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_copies::Lock;
-use huddle_wire::enrolment::{Ban, Floor, Standing};
+use huddle_wire::enrolment::{Ban, Floor, LEASE, Standing};
 use huddle_wire::{CellId, ServerId};
 use rustc_hash::FxHashMap;
 
@@ -32,6 +32,8 @@ pub(crate) struct Enrolment {
 #[derive(Default)]
 struct Owner {
     standing: Standing,
+    /// Once its lease has run out, an operator may have had the cell forget this process.
+    lease_ends_at: Time,
     bans: FxHashMap<ServerId, u64>,
 }
 
@@ -62,15 +64,16 @@ impl Enrolment {
     }
 
     /// Says of each owner whether its copies may be used, which were lent in the session with that number.
-    pub fn may_borrow(&self, lender: Lender, session: u64) -> impl Fn(CellId) -> bool {
+    pub fn may_borrow(&self, now: Time, lender: Lender, session: u64) -> impl Fn(CellId) -> bool {
         let owners = self.owners.read();
         let may_use_any = (!lender.floor.is_sealed || planted::is_on(Bug::BorrowFromSealedCell))
             && (!self.has_withdrawn() || planted::is_on(Bug::StandAfterWithdrawing));
         move |owner| {
-            let Some(Owner { standing, bans }) = owners.get(&owner) else {
+            let Some(Owner { standing, lease_ends_at, bans }) = owners.get(&owner) else {
                 return planted::is_on(Bug::BorrowWithoutEnrolling);
             };
             may_use_any
+                && (now < *lease_ends_at || planted::is_on(Bug::BorrowWithoutLease))
                 && (lender.cell.0 < standing.cells || planted::is_on(Bug::StandForAddedCell))
                 && (lender.floor.epoch <= standing.epoch || planted::is_on(Bug::StandBelowFloor))
                 && (bans.get(&lender.server).is_none_or(|&through| through < session)
@@ -87,7 +90,12 @@ impl Enrolment {
         self.highest_floor.load(SeqCst)
     }
 
-    pub fn note_enrolled(&self, cell: CellId, standing: Standing, bans: Vec<Ban>) {
+    pub fn note_enrolled(
+        &self,
+        cell: CellId,
+        (standing, renewed_at): (Standing, Option<Time>),
+        bans: Vec<Ban>,
+    ) {
         let mut owners = self.owners.write();
         let owner = owners.entry(cell).or_default();
         for Ban { holder, through } in bans {
@@ -95,6 +103,7 @@ impl Enrolment {
             *known = through.max(*known);
         }
         owner.standing = standing;
+        owner.lease_ends_at = renewed_at.map_or(Time::ZERO, |at| at + LEASE);
     }
 
     /// It has no cells until the process first stands.
@@ -134,7 +143,11 @@ mod tests {
         let (enrolment, owner) = (Enrolment::default(), CellId(0));
         let bans =
             [(3, 4), (4, 5)].map(|(holder, through)| Ban { holder: ServerId(holder), through });
-        enrolment.note_enrolled(owner, Standing { epoch: 2, cells: 3 }, bans.into());
+        enrolment.note_enrolled(
+            owner,
+            (Standing { epoch: 2, cells: 3 }, Some(Time::ZERO)),
+            bans.into(),
+        );
         let lenders = [
             (1, 3, 2, false),
             (1, 4, 2, false),
@@ -145,7 +158,7 @@ mod tests {
         lenders.map(|(cell, server, epoch, is_sealed)| {
             let floor = Floor { epoch, is_sealed };
             let lender = Lender { cell: CellId(cell), server: ServerId(server), floor };
-            enrolment.may_borrow(lender, 5)(owner)
+            enrolment.may_borrow(Time::ZERO, lender, 5)(owner)
         })
     }
 

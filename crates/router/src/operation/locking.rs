@@ -44,6 +44,7 @@ impl Locking {
     pub fn new(now: Time, ticket: Ticket, lock: Lock, shared: &mut Shared) -> Self {
         let mut search = Search::new(now, ticket, lock.keys.len(), |at| &lock.keys[at], shared);
         search.consult_hints(shared);
+        search.sent_items = Some(Vec::new());
         let rank = lock.rank.unwrap_or_else(|| shared.lanes.next_rank());
         let seen = vec![None; lock.keys.len()];
         Self {
@@ -203,6 +204,11 @@ impl Locking {
         }
         let seen: Option<_> = self.seen.into_iter().collect();
         let locked = seen.map(|seen| Locked { rank: self.rank, seen });
-        Output::Locked(self.search.ticket, locked.ok_or(unreachable), self.search.take_servers())
+        let servers = self.search.take_servers();
+        Output::Locked(
+            self.search.ticket,
+            locked.ok_or(unreachable),
+            self.search.take_items(&servers),
+        )
     }
 }

@@ -1,5 +1,6 @@
 //! What queries and writes have in common: a [`KeySearch`] for each key, a deadline, and the list
-//! of servers contacted. Every request is sent from here, so that list is the fan-out.
+//! of servers contacted. Every request is sent from here, so that list is the fan-out, with the servers that were sent
+//! a look for it.
 
 use std::hash::Hash;
 use std::time::Duration;
@@ -27,6 +28,9 @@ const FALLBACK_DIVISOR: u32 = 3;
 /// An operation that has run this long copies its values, which would each keep a whole buffer. Guessed: few do.
 const UNSHARE_AFTER: Duration = Duration::from_millis(30);
 
+/// The servers that were sent looks, and the items that were sent.
+pub(crate) type Trail = (Vec<ServerId>, Option<Vec<(ServerId, KeyHash)>>);
+
 /// Some keys that are ready for one cell, and the server that will be asked.
 pub(super) struct SubRequest {
     pub cell: CellId,
@@ -49,6 +53,10 @@ pub(super) struct Search {
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
+    /// Those that other servers have asked for its hot keys.
+    looked_at: Vec<ServerId>,
+    /// Each item that was sent, after its server, if the caller wants to know.
+    pub sent_items: Option<Vec<(ServerId, KeyHash)>>,
 }
 
 impl Search {
@@ -99,6 +107,8 @@ impl Search {
             rank: Rank::FIRST,
             fall_back_at,
             contacted,
+            looked_at: Vec::new(),
+            sent_items: None,
         }
     }
 
@@ -255,6 +265,9 @@ impl Search {
         if !(planted::is_on(Bug::UncountedRedirect) && positions.iter().all(redirected)) {
             self.contacted.push(server);
         }
+        if let Some(items) = &mut self.sent_items {
+            items.extend(positions.iter().map(|&at| (server, self.per_key[at as usize].hash)));
+        }
         let ticket = self.ticket;
         let mut sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
         if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, borrow, as_of, .. }) =
@@ -293,9 +306,49 @@ impl Search {
         }
     }
 
-    /// These servers have been sent its keys by another search.
-    pub fn count_also(&mut self, servers: &[ServerId]) {
-        self.contacted.extend_from_slice(servers);
+    /// Takes over the requests that another search has sent for its keys, and returns their servers.
+    pub fn count_also(&mut self, other: &mut Self) -> Vec<ServerId> {
+        let (servers, items) = (other.take_servers(), other.sent_items.replace(Vec::new()));
+        self.sent_items.iter_mut().for_each(|own| own.extend(items.iter().flatten()));
+        self.contacted.extend_from_slice(&servers);
+        servers
+    }
+
+    /// The server that got `sent` has passed some of its keys on.
+    pub fn count_looks(&mut self, sent: &SentRequest, looks: &[(u16, ServerId)]) {
+        for &(at, server) in looks.iter().filter(|_| !planted::is_on(Bug::UncountedLook)) {
+            let Some(&position) = sent.positions.get(usize::from(at)) else { continue };
+            if !self.looked_at.contains(&server) {
+                self.looked_at.push(server);
+            }
+            let item = self.per_key[position as usize].hash;
+            self.sent_items.iter_mut().for_each(|items| items.push((server, item)));
+        }
+    }
+
+    /// Adds the servers that were sent looks to those of [`Self::take_servers`].
+    pub fn add_looked_at(&mut self, servers: &mut Vec<ServerId>) {
+        if !self.looked_at.is_empty() {
+            servers.append(&mut self.looked_at);
+            servers.sort_unstable();
+            servers.dedup();
+        }
+    }
+
+    /// Only `servers` count, since a request may never have left.
+    pub fn take_items(&mut self, servers: &[ServerId]) -> Vec<(ServerId, KeyHash)> {
+        let mut items = self.sent_items.take().unwrap_or_default();
+        items.retain(|(server, _)| servers.binary_search(server).is_ok());
+        items
+    }
+
+    /// Takes over what an earlier search for the same keys has counted, but for its requests.
+    pub fn inherit(&mut self, (looked_at, sent_items): Trail) {
+        (self.looked_at, self.sent_items) = (looked_at, sent_items);
+    }
+
+    pub fn take_trail(&mut self) -> Trail {
+        (std::mem::take(&mut self.looked_at), self.sent_items.clone())
     }
 
     /// A request never left this process, so it doesn't count.

@@ -26,7 +26,8 @@ impl Router {
         for (ticket, mut operation) in std::mem::take(&mut self.operations) {
             let (deadline, _) = operation.patience();
             if let Operation::Query(mut query) = operation {
-                queries.push((ticket, deadline, query.take_servers(), query.into_request()));
+                let counted = (query.take_servers(), query.take_trail());
+                queries.push((ticket, deadline, counted, query.into_request()));
                 continue;
             }
             if !self.shared.guard.has_passed(now, ticket) {
@@ -50,8 +51,9 @@ impl Router {
         if self.background.is_some() {
             self.background = Some(Background::new(now, &mut self.shared));
         }
-        for (ticket, deadline, (servers, requests), request) in queries {
+        for (ticket, deadline, ((servers, requests), trail), request) in queries {
             let mut query = Query::new(now, ticket, request, &mut self.shared);
+            query.inherit(trail);
             query.cost.add_requests(requests - servers.len() as u32);
             let mut operation = Operation::Query(query.into());
             servers.into_iter().for_each(|server| operation.set_counted(server, true));

@@ -116,7 +116,7 @@ impl Message for Request {
 
 impl Message for Reply {
     fn encode_head(&self, head: &mut BytesMut) {
-        let ReplyBody::Read { answers, dates, word, lent, stamps, .. } = &self.body else {
+        let ReplyBody::Read { answers, dates, word, lent, stamps, looks, .. } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
@@ -140,6 +140,7 @@ impl Message for Reply {
                 word,
                 lent,
                 stamps,
+                looks,
             ),
         );
         head.put_u32_le(answers.len() as u32);
@@ -160,8 +161,20 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, waited_millis, cutoffs, floor, dates, word, lent, stamps) =
-            cursor.postcard()?;
+        let (
+            id,
+            term,
+            leader,
+            load,
+            waited_millis,
+            cutoffs,
+            floor,
+            dates,
+            word,
+            lent,
+            stamps,
+            looks,
+        ) = cursor.postcard()?;
         let count = cursor.count()?;
         let block_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
@@ -202,7 +215,7 @@ impl Message for Reply {
             waited_millis,
             cutoffs,
             floor,
-            body: ReplyBody::Read { answers, framed, dates, word, lent, stamps },
+            body: ReplyBody::Read { answers, framed, dates, word, lent, stamps, looks },
         })
     }
 }

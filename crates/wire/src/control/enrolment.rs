@@ -21,6 +21,11 @@ use crate::{CellId, RouterId, ServerId};
 pub const CALL_INTERVAL: Duration = Duration::from_secs(1);
 /// One that hasn't called for this long is silent. Derived: two calls may be lost, and a report be late.
 pub const SILENCE: Duration = Duration::from_secs(4);
+/// A router uses a cell's copies for this long after it has sent an enrolment that was renewed. Guessed: it outlasts
+/// an election and an overload's delays, and an operator takes as long to come.
+pub const LEASE: Duration = Duration::from_secs(30);
+/// A router that is said to be off is forgotten this long after its last renewal. Derived: a tenth more, for clocks' rates.
+pub const FORGET_AFTER: Duration = Duration::from_secs(33);
 /// A roster takes no more. Guessed: forty times the routers of the largest cluster that was tried.
 pub const ROUTERS_MAX: usize = 1 << 14;
 /// A router with a longer name isn't enrolled. Derived: a program's, a host's and a number.
@@ -87,8 +92,8 @@ pub struct FromRouter {
 pub enum RouterSays {
     /// It runs, and can be reached here. Half of the cells have enrolled it in this `epoch`, if any.
     Call { epoch: Option<u32> },
-    /// It wants at least this standing, and has the cell's bans up to that log entry.
-    Enrol { wanted: Standing, name: String, bans_through: u64 },
+    /// It wants at least this standing, and has the cell's bans up to that log entry. `sent_micros` is by its own clock.
+    Enrol { wanted: Standing, name: String, bans_through: u64, sent_micros: u64 },
     /// It relies on no enrolment, and never will again.
     Withdrawn,
 }
@@ -111,7 +116,8 @@ pub enum CellSays {
     /// The answer to a call, from a replica that works with another. It knows of this `epoch`.
     Heard { epoch: u32 },
     /// The cell's log has this standing. With `bans`, the router has all that the log had up to `bans_through`.
-    Enrolled { standing: Standing, bans: Vec<Ban>, bans_through: u64 },
+    /// Its [`LEASE`] runs from `renewed_micros`, which it has sent.
+    Enrolled { standing: Standing, bans: Vec<Ban>, bans_through: u64, renewed_micros: Option<u64> },
     /// A recovery has locked the server, and waits for the router to withdraw.
     Withdraw,
 }

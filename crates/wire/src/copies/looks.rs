@@ -7,9 +7,9 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::CellId;
 use crate::snapshot::Origin;
 use crate::stamps::Change;
+use crate::{CellId, ServerId};
 
 /// About the items of one cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,8 @@ pub enum LookBody {
     /// To any server of the owner, which answers as it would a checked read.
     Read(Vec<Sought>),
     /// One for each key. The items all held at one instant, which was after the look had been sent.
-    Seen(Vec<Sight>),
+    /// A forwarder adds the owner's servers to which it has sent the look.
+    Seen(Vec<Sight>, Vec<ServerId>),
 }
 
 /// A key of a look.
@@ -109,4 +110,6 @@ pub struct Looked {
     pub since: (u32, u64),
     /// As in [`Lent::apart`](crate::bundles::Lent::apart). The other items held at one instant since then.
     pub apart: Vec<u16>,
+    /// Each server that is known to have been sent a look for a key, after that key's position.
+    pub servers: Vec<(u16, ServerId)>,
 }

@@ -112,7 +112,13 @@ impl Leader {
         let freeze = FREEZE_FIRST.saturating_mul(2_u32.saturating_pow(self.homing.short_freezes));
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
         // The ledger plans its evictions and its gathering from one view, so both may name an item.
-        items.retain(|(key, _)| !self.in_flight.has_key(key) || planted::is_on(Bug::OfferTwice));
+        items.retain(|(key, _)| {
+            let is_on_offer = self.in_flight.has_key(key) && !planted::is_on(Bug::OfferTwice);
+            if is_on_offer {
+                probe::hit("cell: an item was planned for two moves");
+            }
+            !is_on_offer
+        });
         let mut begun = 0;
         for (items, sizes) in split(context, items) {
             let (hashes, size) = (hashes(&items), Size::of(sizes));

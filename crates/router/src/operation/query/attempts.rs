@@ -96,9 +96,7 @@ impl Query {
             Some((Preparation::Locks(locking, servers), _)) => {
                 locking.repeat_unless_still(now);
                 locking.advance(now, shared);
-                let asked = locking.search.take_servers();
-                self.search.count_also(&asked);
-                servers.extend(asked);
+                servers.extend(self.search.count_also(&mut locking.search));
                 !locking.has_ended(now)
             }
         }

@@ -109,14 +109,16 @@ impl Query {
         self.pass_over_holder(&unawaited);
     }
 
-    /// Takes back the copies whose owners haven't enrolled this router, or have banned their session.
+    /// Takes back the copies whose owners haven't lately enrolled this router, or have banned their session.
     pub(super) fn refuse_banned(
+        now: Time,
         lender: Lender,
         lent: &mut bundles::Lent,
         answers: &mut [Answer],
         shared: &Shared,
     ) {
-        let may_borrow = shared.common.enrolment.may_borrow(lender, lent.session.number.into());
+        let may_borrow =
+            shared.common.enrolment.may_borrow(now, lender, lent.session.number.into());
         for (at, _) in lent.copies.extract_if(.., |(_, origin)| !may_borrow(origin.cell)) {
             probe::hit("router: a copy was refused");
             answers.get_mut(usize::from(at)).into_iter().for_each(|it| *it = Answer::Again);

@@ -40,7 +40,7 @@ use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
-use crate::operation::search::Search;
+use crate::operation::search::{Search, Trail};
 use crate::operation::waits::WaitRecord;
 use crate::overload::{Ranking, Sample};
 use crate::shared::Shared;
@@ -95,9 +95,18 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn new(now: Time, ticket: Ticket, request: QueryRequest, shared: &mut Shared) -> Self {
-        let QueryRequest { keys, asks, want, is_medley, keeps_framing, value_bytes_max, .. } =
-            request;
+        let QueryRequest {
+            keys,
+            asks,
+            want,
+            is_medley,
+            keeps_framing,
+            lists_items,
+            value_bytes_max,
+            ..
+        } = request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
+        search.sent_items = lists_items.then(Vec::new);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
         if is_medley {
@@ -239,6 +248,15 @@ impl Query {
         (self.search.take_servers(), requests)
     }
 
+    /// What else counts toward its fan-out, for the query that begins in its place.
+    pub fn take_trail(&mut self) -> Trail {
+        self.search.take_trail()
+    }
+
+    pub fn inherit(&mut self, trail: Trail) {
+        self.search.inherit(trail);
+    }
+
     /// Undoes a query that has sent nothing, so that it can begin later.
     pub fn put_off(self, shared: &mut Shared) -> QueryRequest {
         shared.value_bytes -= self.value_bytes;
@@ -252,6 +270,7 @@ impl Query {
             asks: self.asks.map(Asks::into_asks).unwrap_or_default(),
             is_medley: self.is_medley,
             keeps_framing: self.keeps_framing,
+            lists_items: self.search.sent_items.is_some(),
             value_bytes_max: self.value_bytes_max,
             ..QueryRequest::new(self.keys, self.want)
         }
@@ -279,8 +298,9 @@ impl Query {
         if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
             asks.distribute(&mut self.found, self.rounds.time().unwrap_or_default());
         }
-        let (servers, requests) = self.take_servers();
+        let (mut servers, requests) = self.take_servers();
         let servers_waited_for = self.cost.servers_waited_for(&servers, &shared.cluster);
+        self.search.add_looked_at(&mut servers);
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
         let (waits, counters) = (self.waits.end(now, &shared.cluster), &mut shared.counters);
@@ -297,6 +317,7 @@ impl Query {
             found: self.found,
             blocks: self.blocks,
             fanout,
+            sent_items: self.search.take_items(&servers),
             servers,
             requests,
             servers_waited_for,

@@ -42,10 +42,12 @@ impl Query {
         shared.counters.read_bytes_from_other_domains +=
             bytes * u64::from(shared.cluster.server(sent.server).is_remote);
         let round = self.rounds.round_of(reply.id);
-        let ReplyBody::Read { mut answers, framed, dates, mut lent, stamps, .. } = reply.body
+        let ReplyBody::Read { mut answers, framed, dates, mut lent, stamps, looks, .. } =
+            reply.body
         else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
+        self.search.count_looks(&sent, &looks);
         self.blocks.extend((!framed.is_empty()).then_some(framed));
         match sent.purpose {
             Purpose::Read { borrows, .. }
@@ -54,7 +56,7 @@ impl Query {
                 if let Some(lent) = &mut lent {
                     let lender =
                         Lender { cell: sent.cell, server: sent.server, floor: reply.floor };
-                    Self::refuse_banned(lender, lent, &mut answers, shared);
+                    Self::refuse_banned(now, lender, lent, &mut answers, shared);
                 }
                 let loan = borrows.then(|| {
                     let (request, stamps) = ((reply.id, &sent, round), stamps.as_deref());

@@ -72,6 +72,7 @@ impl FakeCluster {
                         dates: Default::default(),
                         lent,
                         stamps: None,
+                        looks: Box::default(),
                     }
                 }
             },
@@ -135,9 +136,14 @@ impl FakeCluster {
         let is_answered = self.map.has_losses_of(history) || self.given_up.contains(&cell);
         let body = match body {
             RouterSays::Call { .. } => CellSays::Heard { epoch: self.floor },
-            RouterSays::Enrol { wanted, .. } if leads => {
+            RouterSays::Enrol { wanted, sent_micros, .. } if leads => {
                 let standing = wanted.with(Standing { epoch: self.floor, cells: 0 });
-                CellSays::Enrolled { standing, bans: Vec::new(), bans_through: 0 }
+                CellSays::Enrolled {
+                    standing,
+                    bans: Vec::new(),
+                    bans_through: 0,
+                    renewed_micros: Some(sent_micros),
+                }
             }
             _ => return None,
         };

@@ -7,6 +7,8 @@
 //! Invariant: a router is told of its standing only together with every ban that the same applied state has. So it
 //! either has a ban from the start, or is on the roster when that ban is applied.
 
+mod leases;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +23,7 @@ use huddle_wire::enrolment::{
 };
 use huddle_wire::{ConnectionId, RouterId, ServerId};
 
+use self::leases::Leases;
 use crate::log::context::Context;
 
 /// A router that hasn't confirmed a ban is told again this often. Guessed: a few round trips under load.
@@ -57,6 +60,7 @@ struct Leading {
     callers: BTreeMap<RouterId, Option<u32>>,
     /// When it last heard each router on the roster.
     heard_at: BTreeMap<RouterId, Time>,
+    leases: Leases,
     reported_floor: u32,
 }
 
@@ -69,11 +73,15 @@ struct Awaited {
 }
 
 impl Routers {
-    /// Call it whenever the replica may have begun or ceased to lead.
-    pub fn follow_role(&mut self, term: Option<u64>) {
-        if self.leading.as_ref().map(|it| it.term) != term {
-            self.leading = term.map(|term| Leading { term, ..Leading::default() });
+    /// Call it whenever the replica may have begun to lead.
+    pub fn lead(&mut self, now: Time, term: u64) {
+        if self.leading.as_ref().is_none_or(|it| it.term != term) {
+            self.leading = Some(Leading { term, leases: Leases::new(now), ..Leading::default() });
         }
+    }
+
+    pub fn stop_leading(&mut self) {
+        self.leading = None;
     }
 
     /// Has a ban logged and sent to every router. A new leader must be told again.
@@ -110,8 +118,11 @@ impl Routers {
         match body {
             RouterSays::Call { epoch } => leading.note_call(router, epoch),
             RouterSays::Enrol { name, .. } if name.len() > NAME_BYTES_MAX => {}
-            RouterSays::Enrol { wanted, name, bans_through } => {
+            RouterSays::Enrol { wanted, name, bans_through, sent_micros } => {
                 leading.note_call(router, None);
+                if context.replica.may_read(now) {
+                    leading.leases.renew(now, router, sent_micros);
+                }
                 if known.is_some() {
                     let confirmed = leading.confirmed.entry(router).or_default();
                     (*confirmed, leading.has_news) = (bans_through.max(*confirmed), true);
@@ -141,11 +152,11 @@ impl Routers {
         self.leading.iter_mut().for_each(|it| it.may_dismiss = true);
     }
 
-    /// Takes an operator's word that these are off.
+    /// Takes an operator's word that these are off. Each is forgotten once its lease has run out.
     pub fn forget(&mut self, context: &Context, routers: Vec<RouterId>) {
         let is_known = |&it: &_| context.state.routers.get(context.map.generation(), it).is_some();
         if let Some(leading) = &mut self.leading {
-            leading.removes.extend(routers.into_iter().filter(is_known));
+            leading.leases.end(routers.into_iter().filter(is_known));
         }
     }
 
@@ -169,6 +180,7 @@ impl Routers {
             leading.heard_at.extend(enrolled.iter().map(|&it| (it, now)));
             leading.heard_at.retain(|it, _| is_known(it));
             leading.confirmed.retain(|it, _| is_known(it));
+            leading.leases.keep_only(is_known, |it| leading.enrols.contains_key(it));
             leading.has_news = true;
             for (&to, &router) in self.connections.iter().filter(|it| enrolled.contains(it.1)) {
                 leading.tell(context, to, router);
@@ -177,6 +189,7 @@ impl Routers {
         leading.follow_bans(now, context, &self.connections);
         // Until it is founded, three empty disks could start the cell again.
         if leading.proposed.is_none() && context.state.totals.phase != Phase::Unfounded {
+            leading.removes.extend(leading.leases.ended(now));
             leading.propose(context, self.turnover);
         }
         let floor = context.state.routers.floor();
@@ -216,7 +229,8 @@ impl Leading {
             false => confirmed,
         };
         let bans = routers.bans(generation).filter(|it| it.1 > after).map(|it| it.0).collect();
-        let body = CellSays::Enrolled { standing, bans, bans_through };
+        let renewed_micros = self.leases.start_of(router);
+        let body = CellSays::Enrolled { standing, bans, bans_through, renewed_micros };
         context.notify(to, Notice::Enrolment(ToRouter { router, cell: context.state.id, body }));
     }
 
