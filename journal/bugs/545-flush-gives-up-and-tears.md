@@ -1,6 +1,6 @@
 # 545. A flush that loses its deciding cell for 8 s leaves half of a confirmed write
 
-**Fixed in part.** It was the remainder of [bug 492](492-flush-tears-a-write.md), which the promises named and the simulation's judge excused.
+**Fixed.** It was the remainder of [bug 492](492-flush-tears-a-write.md), which the promises named and the simulation's judge excused.
 
 **How it showed.** In a scripted test, the deciding cell marked a flush and went down before any other cell had heard of that. The others gave their holds up after 8 s.
 Once it was back, its keys of an earlier `MSET` were gone, and the other cells' stayed for good. The flush had ended as `UNKNOWN`.
@@ -20,8 +20,7 @@ The last two were only argued.
 **Cost.** If the first cell fails between a flush's holds and the news of its mark, no cell takes writes to that database until it is back, or a recovery has run. That window is a few entries long. Reads and other databases go on.
 A flush that finds the cell down already holds nothing, and one whose gateway sees it fail before the mark releases its holds.
 
-**What the fix leaves.** An operator can drain the deciding cell while a cell that holds is down. That one then gives up when it returns, and keeps its part of older writes.
-`a_deciding_cell_may_be_drained_while_a_cell_that_holds_is_down` is expected to fail so. Flush again after any flush that ends as `UNKNOWN`.
+**What the fix left.** A drain or a recovery could still take the deciding cell's word away. Those are bugs [580](580-drain-takes-a-flushes-word-away.md) and [581](581-recovery-tears-a-flush-between-whole-cells.md).
 
 **Tests.** `the_others_wait_for_a_deciding_cell_that_is_down_and_then_do_as_it_did` and the two after it, in the node's `flushes/whole_writes.rs`. They and the simulation catch `GiveUpHoldUnasked`.
 Three tests had required writes to go on beside a silent deciding cell. They now require that once it is back.

@@ -551,6 +551,8 @@ fn every_planted_bug_is_caught() {
             | Bug::AskForHoldsOnce
             | Bug::WriteUnderOldHold
             | Bug::GiveUpHoldUnasked => continue,
+            // `whole_writes::` in the node's tests catches these, and `commits::recoveries::` the last.
+            Bug::LeaveWithUntoldMark | Bug::TrustLostDecider | Bug::ConfirmUnsettled => continue,
             // `salvaged_tails::` in the node's tests catches these, and a test above the last two.
             Bug::CompareSalvagedEpochs
             | Bug::ForgetAdoptions

@@ -239,6 +239,12 @@ pub enum Bug {
     AskForHoldsOnce,
     /// A cell gives a flush up once the deciding cell has been silent for 8 s.
     GiveUpHoldUnasked,
+    /// A cell ends its drain though another has yet to hear of a flush that it has decided.
+    LeaveWithUntoldMark,
+    /// A cell gives a flush up for a deciding cell that was lost or salvaged, though a third has marked.
+    TrustLostDecider,
+    /// A commit is confirmed while only its deciding cell knows the verdict.
+    ConfirmUnsettled,
     /// A salvaged cell's item outranks a whole cell's if its epoch is no lower.
     CompareSalvagedEpochs,
     /// A salvaged cell has its targets adopt what its disk says that it has released.

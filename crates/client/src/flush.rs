@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
 use huddle_base::planted::{self, Bug};
-use huddle_wire::CellId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::flush::{CALLER_SILENCE_MAX, FlushId, FlushReply, FlushRequest};
 use huddle_wire::keyspace::Database;
+use huddle_wire::{CellId, CellStage};
 use tokio::time::Instant;
 
 use crate::flush_caller::FlushCaller;
@@ -64,12 +64,12 @@ impl<C: FlushCaller> Flush<C> {
             let reminding = async {
                 loop {
                     client.sleep(REMINDER_INTERVAL).await;
-                    ask(client, id, decider, request).await;
+                    ask(client, id, decider, request.clone()).await;
                 }
             };
             let held = tokio::select! {
                 biased;
-                held = flush.hold(request, released_at) => held,
+                held = flush.hold(&request, released_at) => held,
                 never = reminding => never,
             };
             match held {
@@ -84,12 +84,17 @@ impl<C: FlushCaller> Flush<C> {
     }
 
     fn new(client: &C) -> Result<Self, Error> {
-        let cells = BTreeSet::from_iter(client.map().stocked_cells());
+        let map = client.map();
+        let cells = BTreeSet::from_iter(map.stocked_cells());
+        // One at the end of its drain decides nothing.
+        let is_leaving =
+            |&&it: &&CellId| map.cell(it).is_some_and(|it| it.stage == CellStage::Draining);
         Ok(Self {
             client: client.clone(),
             id: client.new_id(),
             decider: *cells
-                .first()
+                .iter()
+                .min_by_key(is_leaving)
                 .ok_or_else(|| Error::Unavailable("there is no cell yet".into()))?,
             cells,
             holds: BTreeMap::new(),
@@ -100,11 +105,11 @@ impl<C: FlushCaller> Flush<C> {
 
     /// It asks all cells once more after the last has held. One that answered early may have given slots to a new
     /// cell since, and a commit have written both there and in a cell that answered late.
-    async fn hold(&mut self, request: FlushRequest, end: Instant) -> Result<(), String> {
+    async fn hold(&mut self, request: &FlushRequest, end: Instant) -> Result<(), String> {
         let mut held_before = 0;
         while held_before < self.cells.len() {
             held_before = self.holds.len();
-            let requests = self.cells.iter().map(|&cell| (cell, request)).collect();
+            let requests = self.cells.iter().map(|&cell| (cell, request.clone())).collect();
             for (cell, reply) in self.ask_all(requests, Some(end)).await? {
                 match reply {
                     FlushReply::Held { held_at, targets } => {
@@ -138,13 +143,21 @@ impl<C: FlushCaller> Flush<C> {
         self.may_be_marked.store(true, Relaxed);
         // Each round waits for a sync, so each has a deadline of its own.
         let end = || Some(self.client.now() + self.client.deadline());
-        let mark = |held_at| FlushRequest::Mark { held_at };
-        let first = vec![(self.decider, mark(self.holds[&self.decider]))];
+        let others = self.holds.keys().copied().filter(|&it| it != self.decider).collect();
+        let first = FlushRequest::Mark { held_at: self.holds[&self.decider], others };
+        let first = vec![(self.decider, first)];
         if self.ask_all(first, end()).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
             self.may_be_marked.store(false, Relaxed);
             return Err(too_late());
         }
-        self.confirm(mark, end()).await
+        match self.client.is_removed(self.decider) {
+            // It may have left without a mark. The others know, or will find out.
+            true => self.confirm(|held_at| FlushRequest::End { held_at }, None).await,
+            false => {
+                let mark = |held_at| FlushRequest::Mark { held_at, others: Vec::new() };
+                self.confirm(mark, end()).await
+            }
+        }
     }
 
     /// After [`Self::mark`], waits until the keys are gone, for as long as every cell answers.
@@ -157,7 +170,7 @@ impl<C: FlushCaller> Flush<C> {
     pub async fn settle(self) {
         for (&cell, &held_at) in &self.holds {
             let request = FlushRequest::End { held_at };
-            while ask(&self.client, self.id, cell, request).await.is_none() {}
+            while ask(&self.client, self.id, cell, request.clone()).await.is_none() {}
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: once a flush is marked, no further item becomes doomed by it. So one pass over the records finds them all.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
@@ -14,7 +14,7 @@ use huddle_wire::keyspace::Database;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemHeader, ItemKey, Section};
-use super::{Applier, State};
+use super::{Applier, Phase, State};
 
 /// Any more wait for their hold. Guessed.
 const OPEN_MAX: usize = 1024;
@@ -28,6 +28,8 @@ pub struct Flushes {
     pub swept: VecDeque<FlushId>,
     #[serde(skip)]
     decisions: Decisions,
+    #[serde(skip)]
+    untold: BTreeMap<FlushId, BTreeSet<CellId>>,
 }
 
 /// It is stored apart, since format 9 lacks it.
@@ -70,6 +72,16 @@ pub enum FlushCommand {
     },
     /// Gives it up for good, unless it is marked. Its hold may be yet to come.
     Lapse(FlushId),
+    /// The deciding cell's mark. A sealed cell gives the flush up instead, since it may leave before `others` hear of it.
+    Decide {
+        id: FlushId,
+        held_at: u64,
+        others: BTreeSet<CellId>,
+    },
+    /// Another cell has marked it. So does this one, if it holds, and else it never will.
+    Hear(FlushId),
+    /// All the others have logged that.
+    Told(FlushId),
 }
 
 impl Flush {
@@ -81,7 +93,8 @@ impl Flush {
 impl Flushes {
     pub(super) fn load(table: &dyn Table) -> Self {
         let decisions = layout::load(table, Section::FlushDecisions, ()).unwrap_or_default();
-        Self { decisions, ..layout::load(table, Section::Flushes, ()).unwrap_or_default() }
+        let untold = layout::load_all(table, Section::UntoldFlushes);
+        Self { decisions, untold, ..layout::load(table, Section::Flushes, ()).unwrap_or_default() }
     }
 
     /// The holds that await their marks, each with its deciding cell.
@@ -89,8 +102,14 @@ impl Flushes {
         &self.decisions.deciders
     }
 
+    /// The flushes that this cell has decided, each with the other cells that held, until all of those have heard.
+    pub fn untold(&self) -> &BTreeMap<FlushId, BTreeSet<CellId>> {
+        &self.untold
+    }
+
     pub fn is_marked(&self, id: FlushId) -> bool {
-        self.open.get(&id).map_or_else(|| self.swept.contains(&id), |it| it.marked_at.is_some())
+        let has_ended = || self.swept.contains(&id) || self.untold.contains_key(&id);
+        self.open.get(&id).map_or_else(has_ended, |it| it.marked_at.is_some())
     }
 
     pub fn has_lapsed(&self, id: FlushId) -> bool {
@@ -136,7 +155,7 @@ impl Flushes {
     }
 
     pub fn has_room(&self) -> bool {
-        self.open.len() < OPEN_MAX
+        self.open.len() + self.untold.len() < OPEN_MAX
     }
 }
 
@@ -144,6 +163,31 @@ impl Applier<'_> {
     pub(super) fn flush(&mut self, command: FlushCommand) {
         let flushes = &mut self.state.flushes;
         match command {
+            FlushCommand::Decide { id, .. }
+                if self.state.totals.phase == Phase::Sealed
+                    && !planted::is_on(Bug::LeaveWithUntoldMark) =>
+            {
+                return self.flush(FlushCommand::Lapse(id));
+            }
+            FlushCommand::Decide { id, held_at, others } => {
+                let is_due = |it: &Flush| it.held_at == held_at && it.marked_at.is_none();
+                if flushes.open.get(&id).is_some_and(is_due)
+                    && !planted::is_on(Bug::LeaveWithUntoldMark)
+                {
+                    layout::save(self.table, Section::UntoldFlushes, id, &others);
+                    flushes.untold.insert(id, others);
+                }
+                return self.flush(FlushCommand::Mark { id, held_at });
+            }
+            FlushCommand::Hear(id) => {
+                let mark = |it: &Flush| FlushCommand::Mark { id, held_at: it.held_at };
+                let command = flushes.open.get(&id).map_or(FlushCommand::Lapse(id), mark);
+                return self.flush(command);
+            }
+            FlushCommand::Told(id) => {
+                flushes.untold.remove(&id);
+                return layout::remove(self.table, Section::UntoldFlushes, id);
+            }
             FlushCommand::Hold { id, .. } | FlushCommand::Lapse(id)
                 if flushes.has_lapsed(id) || flushes.is_marked(id) =>
             {

@@ -86,6 +86,8 @@ pub enum Section {
     Flushes = 56,
     /// The cells that decide the former, and the latest that were given up.
     FlushDecisions = 57,
+    /// The flushes that this cell has decided, and of which other cells may not have heard.
+    UntoldFlushes = 58,
     /// The rules for eviction and events.
     Rules = 64,
     /// What each prepared share of a pool adds or frees.

@@ -14,6 +14,7 @@
 
 mod arrivals;
 mod backup;
+mod bad_values;
 mod changes;
 mod command;
 mod commits;
@@ -61,6 +62,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 pub use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
+pub use bad_values::drop_bad_values;
 pub use changes::Changes;
 pub use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub use commits::{
@@ -272,6 +274,7 @@ impl State {
             && self.incoming.is_empty()
             && self.shares.prepared().is_empty()
             && self.outcomes.unsettled(u64::MAX).next().is_none()
+            && self.flushes.untold().is_empty()
     }
 
     pub fn items_moved(&self) -> u64 {

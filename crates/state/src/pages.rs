@@ -186,6 +186,12 @@ fn names_after(table: &dyn Table, prefix: &[u8], count_max: usize) -> Vec<Vec<u8
     names
 }
 
+/// The key of the item whose page has this table key.
+pub(super) fn key_of_page(name: &[u8]) -> &[u8] {
+    let (length, rest) = name[1 + size_of::<u64>()..].split_first_chunk().expect("a page's name");
+    &rest[..u16::from_be_bytes(*length).into()]
+}
+
 /// The key's length keeps its pages apart from those of a longer key with the same hash.
 fn table_key(key: ItemKey<'_>, page: &[u8]) -> Vec<u8> {
     let (hash, length) = (key.hash.0.to_be_bytes(), (key.bytes.len() as u16).to_be_bytes());

@@ -169,9 +169,9 @@ impl World {
         }
         for server in entry.seats.servers.map(|it| it.0 as usize) {
             // Routers then find it before it has news.
-            let cuts =
-                deciding.iter().map(|&it| ((Process::Server(server), it), until + 3 * SECOND));
-            self.network.cuts.extend(cuts);
+            let own = Process::Server(server);
+            let links = deciding.iter().flat_map(|&it| [(own, it), (it, own)]);
+            self.network.cuts.extend(links.map(|link| (link, until + 3 * SECOND)));
             if pauses {
                 self.servers[server].paused_until = until;
             } else {

@@ -199,7 +199,8 @@ impl Recovering {
             }
             RecoveryStep::Stop => {
                 let is_done = context.state.incoming.is_empty()
-                    && context.orphaned_verdicts().next().is_none();
+                    && context.orphaned_verdicts().next().is_none()
+                    && context.state.flushes.deciders().is_empty();
                 is_done.then(|| finish(RecoveryStep::Settle))
             }
             // It announces only the items that are listed as displaced.

@@ -113,7 +113,7 @@ fn a_flush_ends_though_holders_of_uneven_speed_keep_asking_for_its_item() {
         matches!(shop.notices.remove(0), Notice::Flush { reply: FlushReply::Swept, .. })
     };
     for (cell, held_at) in holds {
-        ask(&mut shop, cell, FlushRequest::Mark { held_at });
+        ask(&mut shop, cell, FlushRequest::Mark { held_at, others: Vec::new() });
     }
     let has_ended = (0..10).any(|_| ask(&mut shop, owner, FlushRequest::End { held_at }));
     assert!(has_ended, "the flush doesn't end");

@@ -239,7 +239,7 @@ fn operate(shop: &mut Shop, keys: Vec<Bytes>, random: &mut SmallRng) {
         11 => Control::ForgetRouters { id, routers: vec![RouterId(1)] },
         // No mark follows, since its mutants could rightly delete the shop's keys.
         12 => flush(FlushRequest::Hold { database: Database::new(5), decider: target }),
-        13 => flush(*[FlushRequest::Begin, FlushRequest::Release].choose(random).unwrap()),
+        13 => flush([FlushRequest::Begin, FlushRequest::Release].choose(random).unwrap().clone()),
         14..19 => Control::Copy { id, holder: ServerId(random.random_range(0..FOUNDERS)), keys },
         _ => Control::Move { id, target, keys },
     };

@@ -12,7 +12,8 @@
 //!
 //! One cell *decides*. It marks first, or gives its hold up once the caller is silent. The others ask it what it has
 //! done, and do the same, so they need no caller. They wait for it for as long as it is in the map, since it may have
-//! marked. No cell holds one flush twice. Every request may be repeated, or come late.
+//! marked. It stays there until each has logged its mark. Only a recovery can take its word away, so in a mend a cell
+//! gives a hold up only if no other has marked. No cell holds one flush twice. Every request may be repeated, or come late.
 
 use std::time::Duration;
 
@@ -30,15 +31,15 @@ pub const CALLER_SILENCE_MAX: Duration = crate::commit::shares::SILENCE_MAX;
 pub struct FlushId(pub u64);
 
 /// What is asked of a leader. `held_at` is what its cell answered to `Hold`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the module explains the fields")]
 pub enum FlushRequest {
     /// Comes first, to the deciding cell, which makes a long run of flushes pause so that commits get through.
     Begin,
     /// For this database, or for all.
     Hold { database: Option<Database>, decider: CellId },
-    /// Is refused if the hold has been given up. The others get it only once the deciding cell has marked.
-    Mark { held_at: u64 },
+    /// Is refused if the hold has been given up. The deciding cell is told which `others` hold. They get it only once that has marked.
+    Mark { held_at: u64, others: Vec<CellId> },
     /// Waits until the flush will delete nothing more.
     End { held_at: u64 },
     /// Gives the hold up, for a caller that will never send a mark.
@@ -63,7 +64,7 @@ pub enum FlushReply {
     Lapsed,
 }
 
-/// What a cell that holds and the deciding cell say to each other.
+/// What cells say to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FlushMessage {
     /// What has become of the flush?
@@ -74,4 +75,10 @@ pub enum FlushMessage {
     Marked,
     /// It never will be.
     Lapsed,
+    /// The answer to `Marked`: the sender's log has that.
+    Heard,
+    /// In a mend, to any cell: have you marked it?
+    Poll,
+    /// It hasn't.
+    Unmarked,
 }

@@ -1,8 +1,9 @@
 //! Ends the holds whose caller sends no mark: the deciding cell gives its own up, and the others ask that one.
 //!
 //! Invariant: a cell that doesn't decide gives a hold up unasked only once the deciding one is removed. A silent one may have marked.
+//! So may one that was lost or salvaged. So in a mend, which waits for this, every other cell must first say that it hasn't.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_base::Time;
@@ -15,7 +16,7 @@ use huddle_wire::{CellId, CellStage};
 use crate::log::context::Context;
 
 /// Guessed: a caller's mark has mostly come by then.
-const ASK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Any more are attended to later. Derived: twice what a cell holds.
 const HOLDS_MAX: usize = 2048;
 
@@ -28,6 +29,10 @@ struct Hold {
     asked_at: Time,
     /// The questions since the last answer.
     unanswered: u32,
+    /// Whether the deciding cell has said that it will never mark.
+    has_lapsed_there: bool,
+    /// The cells that have answered a poll, and haven't marked.
+    unmarked: BTreeSet<CellId>,
 }
 
 impl Hold {
@@ -42,7 +47,8 @@ impl Holds {
     }
 
     fn note(&mut self, now: Time, id: FlushId) -> Option<&mut Hold> {
-        let new = Hold { heard_at: now, asked_at: now, unanswered: 0 };
+        let (unanswered, has_lapsed_there, unmarked) = Default::default();
+        let new = Hold { heard_at: now, asked_at: now, unanswered, has_lapsed_there, unmarked };
         (self.0.len() < HOLDS_MAX || self.0.contains_key(&id))
             .then(|| self.0.entry(id).or_insert(new))
     }
@@ -61,22 +67,35 @@ impl Holds {
     ) -> Option<FlushCommand> {
         let flushes = &context.state.flushes;
         let answer = match message {
-            FlushMessage::Ask if flushes.is_marked(id) => FlushMessage::Marked,
+            FlushMessage::Ask | FlushMessage::Poll if flushes.is_marked(id) => FlushMessage::Marked,
+            FlushMessage::Poll => {
+                context.replica.may_read(now).then_some(FlushMessage::Unmarked)?
+            }
             FlushMessage::Ask if flushes.has_lapsed(id) => FlushMessage::Lapsed,
             FlushMessage::Ask => {
                 // Its own hold may never come.
                 self.note(now, id)?;
                 context.replica.may_read(now).then_some(FlushMessage::Undecided)?
             }
-            _ if flushes.deciders().get(&id) != Some(&from) => return None,
-            FlushMessage::Marked if !planted::is_on(Bug::IgnoreDecidingMark) => {
-                return Some(FlushCommand::Mark { id, held_at: flushes.open[&id].held_at });
+            FlushMessage::Marked if flushes.is_marked(id) || flushes.has_lapsed(id) => {
+                FlushMessage::Heard
             }
-            FlushMessage::Marked | FlushMessage::Lapsed => return Some(FlushCommand::Lapse(id)),
-            FlushMessage::Undecided => {
-                self.0.get_mut(&id)?.unanswered = 0;
+            FlushMessage::Marked if planted::is_on(Bug::IgnoreDecidingMark) => {
+                return Some(FlushCommand::Lapse(id));
+            }
+            FlushMessage::Marked => return Some(FlushCommand::Hear(id)),
+            FlushMessage::Unmarked => {
+                self.0.get_mut(&id)?.unmarked.extend(context.map.cell(from).map(|_| from));
                 return None;
             }
+            FlushMessage::Lapsed | FlushMessage::Undecided => {
+                flushes.deciders().get(&id).filter(|&&decider| decider == from)?;
+                let hold = self.note(now, id)?;
+                hold.unanswered = 0;
+                hold.has_lapsed_there |= message == FlushMessage::Lapsed;
+                return None;
+            }
+            FlushMessage::Heard => return None,
         };
         context.outbox.send(from, MoveMessage::Flush(id, answer));
         None
@@ -91,22 +110,39 @@ impl Holds {
         self.0.retain(|&id, _| !flushes.is_marked(id) && !flushes.has_lapsed(id));
         let is_removed =
             |cell| context.map.cell(cell).is_some_and(|it| it.stage == CellStage::Removed);
+        let own = context.state.id;
+        let is_mending =
+            context.map.losses.step.is_some() && !planted::is_on(Bug::TrustLostDecider);
         for (&id, hold) in &mut self.0 {
-            match flushes.deciders().get(&id).filter(|&&it| it != context.state.id) {
-                None if hold.has_silent_caller(now) => lapsing.push(id),
-                Some(&decider) if is_removed(decider) => lapsing.push(id),
-                Some(_) if hold.unanswered >= 80 && planted::is_on(Bug::GiveUpHoldUnasked) => {
-                    lapsing.push(id);
+            let (question, cells) = match flushes.deciders().get(&id).filter(|&&it| it != own) {
+                None => {
+                    lapsing.extend(hold.has_silent_caller(now).then_some(id));
+                    continue;
                 }
-                Some(&decider) if now - hold.asked_at >= ASK_INTERVAL => {
+                Some(_) if hold.unanswered >= 80 && planted::is_on(Bug::GiveUpHoldUnasked) => {
+                    (FlushMessage::Ask, Vec::new())
+                }
+                Some(&decider) if hold.has_lapsed_there || is_removed(decider) => {
+                    let may_have_marked =
+                        |it: &CellId| is_mending && *it != own && !hold.unmarked.contains(it);
+                    (
+                        FlushMessage::Poll,
+                        context.map.stocked_cells().filter(may_have_marked).collect(),
+                    )
+                }
+                Some(&decider) => (FlushMessage::Ask, vec![decider]),
+            };
+            if cells.is_empty() {
+                lapsing.push(id);
+            } else if now - hold.asked_at >= ASK_INTERVAL {
+                for cell in cells {
                     // The link between the two leaders may be broken.
                     if hold.unanswered > 0 {
-                        context.outbox.add_detour(decider);
+                        context.outbox.add_detour(cell);
                     }
-                    context.outbox.send(decider, MoveMessage::Flush(id, FlushMessage::Ask));
-                    (hold.asked_at, hold.unanswered) = (now, hold.unanswered.saturating_add(1));
+                    context.outbox.send(cell, MoveMessage::Flush(id, question));
                 }
-                _ => {}
+                (hold.asked_at, hold.unanswered) = (now, hold.unanswered.saturating_add(1));
             }
         }
         lapsing

@@ -5,6 +5,7 @@
 mod holds;
 mod pace;
 mod sweep;
+mod telling;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use huddle_wire::keyspace::Database;
 use self::holds::Holds;
 use self::pace::Pace;
 use self::sweep::Sweep;
+use self::telling::Telling;
 use crate::copies::Copies;
 use crate::log::context::Context;
 use crate::log::proposal::Requester;
@@ -35,6 +37,7 @@ const INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Flushing {
     waiting: Vec<Waiting>,
     holds: Holds,
+    telling: Telling,
     pace: Pace,
     /// Each flush's entry that is yet to be applied.
     proposed: BTreeMap<FlushId, u64>,
@@ -80,6 +83,9 @@ impl Flushing {
         from: CellId,
         (id, message): (FlushId, FlushMessage),
     ) {
+        if message == FlushMessage::Heard {
+            self.telling.note_heard(id, from);
+        }
         if let Some(command) = self.holds.handle(now, context, from, (id, message)) {
             self.propose(context, id, command);
         }
@@ -88,7 +94,7 @@ impl Flushing {
 
     /// Only a leader may call it.
     pub fn advance(&mut self, now: Time, context: &mut Context, copies: &mut Copies) {
-        if self.due.is_none() && self.waiting.is_empty() && context.state.flushes.open.is_empty() {
+        if self.due.is_none() && !self.is_busy(context) {
             return;
         }
         self.proposed.retain(|_, index| *index > context.replica.applied());
@@ -98,9 +104,11 @@ impl Flushing {
         for id in self.holds.advance(now, context) {
             self.propose(context, id, FlushCommand::Lapse(id));
         }
-        for waiting @ Waiting { requester, id, request, until } in std::mem::take(&mut self.waiting)
-        {
-            match self.answer(now, context, id, request) {
+        for id in self.telling.advance(now, context) {
+            self.propose(context, id, FlushCommand::Told(id));
+        }
+        for waiting @ Waiting { requester, id, until, .. } in std::mem::take(&mut self.waiting) {
+            match self.answer(now, context, id, &waiting.request) {
                 Some(answer) => reply(context, requester, answer),
                 None if now < until => self.waiting.push(waiting),
                 None if context.replica.may_read(now) => {
@@ -112,10 +120,15 @@ impl Flushing {
         self.sweep.take_if(|sweep| sweep.has_ended(&context.state));
         self.sweep = self.sweep.take().or_else(|| Sweep::begin(&context.state));
         let hurries = self.sweep.as_mut().is_some_and(|it| it.advance(now, context, copies));
-        let is_busy = !self.waiting.is_empty()
+        self.due = self.is_busy(context).then_some(if hurries { now } else { now + INTERVAL });
+    }
+
+    fn is_busy(&self, context: &Context) -> bool {
+        let flushes = &context.state.flushes;
+        !self.waiting.is_empty()
             || !self.holds.is_empty()
-            || !context.state.flushes.open.is_empty();
-        self.due = is_busy.then_some(if hurries { now } else { now + INTERVAL });
+            || !flushes.open.is_empty()
+            || !flushes.untold().is_empty()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -128,7 +141,7 @@ impl Flushing {
         now: Time,
         context: &mut Context,
         id: FlushId,
-        request: FlushRequest,
+        request: &FlushRequest,
     ) -> Option<FlushReply> {
         use FlushRequest::{Begin, End, Hold, Mark, Release};
         let state = &context.state;
@@ -141,9 +154,9 @@ impl Flushing {
             {
                 return None;
             }
-            (_, None) if state.flushes.swept.contains(&id) => return Some(FlushReply::Swept),
+            (_, None) if state.flushes.is_marked(id) => return Some(FlushReply::Swept),
             (_, None) if state.flushes.has_lapsed(id) => return Some(FlushReply::Lapsed),
-            (Hold { database, decider }, None) => {
+            (&Hold { database, decider }, None) => {
                 state.flushes.has_room().then_some(FlushCommand::Hold { id, database, decider })?
             }
             (Hold { .. }, Some(flush)) => {
@@ -158,7 +171,7 @@ impl Flushing {
                 let held = || FlushReply::Held { held_at: flush.held_at, targets: state.targets() };
                 return (!awaited.any(|key| flush.covers(Database::of(key)))).then(held);
             }
-            (Mark { held_at } | End { held_at }, _)
+            (&Mark { held_at, .. } | &End { held_at }, _)
                 if context.replica.applied() < held_at && !may_have_forgotten =>
             {
                 return None;
@@ -170,8 +183,14 @@ impl Flushing {
                 let swept_through = self.sweep.as_ref().and_then(|it| it.swept_through(state));
                 return (flush.marked_at <= swept_through).then_some(FlushReply::Swept);
             }
-            (Mark { held_at }, Some(flush)) if flush.held_at == held_at => {
-                FlushCommand::Mark { id, held_at }
+            (&Mark { held_at, ref others }, Some(flush)) if flush.held_at == held_at => {
+                match state.flushes.deciders().get(&id) == Some(&state.id) {
+                    true => {
+                        let others = others.iter().copied().filter(|&it| it != state.id).collect();
+                        FlushCommand::Decide { id, held_at, others }
+                    }
+                    false => FlushCommand::Mark { id, held_at },
+                }
             }
             // The deciding cell may have marked it.
             (End { .. }, Some(_)) => return None,

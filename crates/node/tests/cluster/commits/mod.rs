@@ -95,6 +95,14 @@ impl Shop {
         self.end(ticket)
     }
 
+    /// Runs a commit until it has taken effect, and its router sends the first Settle.
+    pub fn decide(&mut self, commit: Commit) -> Ticket {
+        self.wait_until("no Settle is on its way", |shop| !shop.network.iter().any(is_settle));
+        let ticket = self.begin(commit);
+        self.wait_until("it is decided", |shop| shop.network.iter().any(is_settle));
+        ticket
+    }
+
     /// Each key's string, `-` if it is absent, or `?` if it can't be reached.
     pub fn values(&mut self, keys: &[Bytes]) -> Vec<String> {
         let text = |found| match found {

@@ -40,11 +40,15 @@ fn ask(shop: &mut Shop, cell: CellId, request: FlushRequest) -> FlushReply {
 }
 
 fn insist(shop: &mut Shop, cell: CellId, request: FlushRequest) -> FlushReply {
-    (0..50).map(|_| ask(shop, cell, request)).find(|it| *it != FlushReply::NotYet).unwrap()
+    (0..50).map(|_| ask(shop, cell, request.clone())).find(|it| *it != FlushReply::NotYet).unwrap()
 }
 
 fn holding(database: Option<Database>) -> FlushRequest {
     FlushRequest::Hold { database, decider: CELLS[0] }
+}
+
+fn marking(held_at: u64) -> FlushRequest {
+    FlushRequest::Mark { held_at, others: CELLS[1..].to_vec() }
 }
 
 pub fn hold(shop: &mut Shop) -> [(CellId, u64); 3] {
@@ -68,7 +72,7 @@ fn hold_for(shop: &mut Shop, database: Option<Database>) -> [(CellId, u64); 3] {
 pub fn mark(shop: &mut Shop, holds: &[(CellId, u64)]) {
     for &(cell, held_at) in holds {
         // It may have heard of the deciding cell's mark.
-        let reply = insist(shop, cell, FlushRequest::Mark { held_at });
+        let reply = insist(shop, cell, marking(held_at));
         assert!(matches!(reply, FlushReply::Marked | FlushReply::Swept), "{reply:?}");
     }
 }
@@ -177,11 +181,11 @@ fn a_cell_does_not_hold_until_the_items_on_their_way_have_arrived() {
 }
 
 #[test]
-fn a_confirmed_write_that_was_only_prepared_at_the_mark_is_deleted() {
+fn a_decided_write_that_was_only_prepared_at_the_mark_is_deleted() {
     let mut shop = Shop::open_with(9, 9, hashed());
     let keys = shop.spread_keys();
     shop.loses = Box::new(is_settle);
-    shop.commit(on_all("incr", &keys, &[])).unwrap();
+    shop.decide(on_all("incr", &keys, &[]));
     let holds = hold(&mut shop);
     mark(&mut shop, &holds);
     end(&mut shop, &holds);
@@ -195,16 +199,14 @@ fn a_mark_that_comes_after_its_hold_has_ended_deletes_nothing() {
     shop.commit(on_all("set", &keys, &["kept"])).unwrap();
     let holds = hold(&mut shop);
     let (cell, held_at) = holds[0];
-    for request in
-        [FlushRequest::Release, FlushRequest::End { held_at }, FlushRequest::Mark { held_at }]
-    {
+    for request in [FlushRequest::Release, FlushRequest::End { held_at }, marking(held_at)] {
         assert_eq!(ask(&mut shop, cell, request), FlushReply::Lapsed);
     }
     shop.run(seconds(9));
     assert!(moves(&mut shop, &keys[1], CELLS[1], CELLS[2]));
     for (cell, held_at) in holds {
         assert_eq!(ask(&mut shop, cell, holding(None)), FlushReply::Lapsed);
-        assert_eq!(ask(&mut shop, cell, FlushRequest::Mark { held_at }), FlushReply::Lapsed);
+        assert_eq!(ask(&mut shop, cell, marking(held_at)), FlushReply::Lapsed);
     }
     assert_eq!(count_left(&mut shop, &keys), 3);
 }

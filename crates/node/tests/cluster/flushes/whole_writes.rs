@@ -11,7 +11,9 @@ use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::step::Step;
 use huddle_wire::{CellId, Group, RequestId};
 
-use super::{CELLS, ask, call, count_left, end, hold, hold_for, holding, insist, mark, moves};
+use super::{
+    CELLS, ask, call, count_left, end, hold, hold_for, holding, insist, mark, marking, moves,
+};
 use crate::commits::{is_decide, on_all, step};
 use crate::harness::Packet;
 use crate::recovery::order;
@@ -170,10 +172,13 @@ fn a_cell_that_was_down_for_the_marks_deletes_its_old_keys_and_no_new_one() {
     mark(&mut shop, &[holds[0], holds[2]]);
     shop.run(seconds(16));
     (3..6).for_each(|server| shop.start(server));
+    // Writes reach it before the news does.
+    shop.loses = Box::new(|it| says(it, |_| true));
     let tickets = Vec::from_iter(new.chunks(1).map(|key| {
         shop.run(seconds(1) / 25);
         (shop.begin(on_all("set", key, &["1"])), key[0].clone())
     }));
+    shop.loses = Box::new(|_| false);
     let confirmed =
         Vec::from_iter(tickets.into_iter().filter_map(|(it, key)| shop.end(it).ok().map(|_| key)));
     end(&mut shop, &holds);
@@ -206,8 +211,7 @@ fn a_deciding_cell_whose_disks_hang_costs_the_others_no_later_write() {
         let held_at = hold(&mut shop)[0].1;
         set_syncs(&shop, false);
         if is_marking {
-            let (leader, request) =
-                (shop.leader_of(CELLS[0]).unwrap(), FlushRequest::Mark { held_at });
+            let (leader, request) = (shop.leader_of(CELLS[0]).unwrap(), marking(held_at));
             shop.tell(leader, Control::Flush { id: RequestId(1), flush: FlushId(7), request });
         }
         shop.run(seconds(2));
@@ -305,9 +309,57 @@ fn a_recovery_ends_that_wait_whether_it_salvages_the_cell_or_gives_it_up() {
     }
 }
 
-/// What is left of bug 545: its removal takes its word away.
+/// Bug 581.
 #[test]
-#[should_panic(expected = "a write was left in part")]
+fn whole_cells_do_alike_if_the_deciding_cell_is_lost_or_forgets_its_mark() {
+    for is_salvaged in [false, true] {
+        let mut shop = Shop::open(11, 9);
+        let keys = shop.spread_keys();
+        shop.commit(on_all("set", &keys, &["1"])).unwrap();
+        shop.run(seconds(1));
+        shop.kill(0);
+        shop.run(seconds(3));
+        let holds = hold(&mut shop);
+        shop.loses = Box::new(|it| says(it, |_| true));
+        mark(&mut shop, &[holds[0], holds[2]]);
+        (1..3).for_each(|server| shop.kill(server));
+        if is_salvaged {
+            shop.start(0);
+        }
+        shop.run(seconds(5));
+        // The second cell has no news for longer than a mend takes.
+        shop.loses = Box::new(|it| says(it, |it| *it == FlushMessage::Marked));
+        try_recover(&mut shop, &[]).unwrap();
+        shop.run(seconds(30));
+        shop.loses = Box::new(|_| false);
+        wait_until_mended(&mut shop);
+        shop.restart_router(Default::default());
+        shop.run(seconds(3));
+        assert_whole(&mut shop, &keys[1..]);
+        shop.commit(on_all("set", &keys, &["2"])).unwrap();
+    }
+}
+
+/// Bug 580.
+#[test]
+fn a_deciding_cell_ends_its_drain_only_once_all_have_heard_of_its_mark() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["1"])).unwrap();
+    let holds = hold(&mut shop);
+    shop.loses = Box::new(|it| says(it, |_| true));
+    mark(&mut shop, &[holds[0], holds[2]]);
+    order(&mut shop, Order::DrainCell(CELLS[0])).unwrap();
+    shop.run(seconds(60));
+    kill_leader(&mut shop, 1);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(20));
+    assert_eq!(count_left(&mut shop, &keys), 0, "a write was left in part");
+    assert!(shop.is_removed(CELLS[0]), "the drain ends");
+}
+
+/// Bug 580.
+#[test]
 fn a_deciding_cell_may_be_drained_while_a_cell_that_holds_is_down() {
     let mut shop = Shop::open(9, 9);
     let keys = shop.spread_keys();
@@ -399,6 +451,20 @@ mod planted_bugs {
     fn a_cell_that_gives_up_unasked_is_caught() {
         planted::plant(Some(Bug::GiveUpHoldUnasked));
         the_others_wait_for_a_deciding_cell_that_is_down_and_then_do_as_it_did();
+    }
+
+    #[test]
+    #[should_panic(expected = "a write was left in part")]
+    fn a_cell_that_leaves_with_its_mark_untold_is_caught() {
+        planted::plant(Some(Bug::LeaveWithUntoldMark));
+        a_deciding_cell_may_be_drained_while_a_cell_that_holds_is_down();
+    }
+
+    #[test]
+    #[should_panic(expected = "a write was left in part")]
+    fn a_cell_that_gives_up_for_a_lost_one_is_caught() {
+        planted::plant(Some(Bug::TrustLostDecider));
+        whole_cells_do_alike_if_the_deciding_cell_is_lost_or_forgets_its_mark();
     }
 
     #[test]
