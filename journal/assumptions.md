@@ -7,14 +7,14 @@
 | bugs | assumption | why no system does better | tests |
 |---|---|---|---|
 | [3](bugs/03-backup-and-two-former-members.md) | one bad disk at a time | Three disks that went back unseen are what an earlier power cut would have left, and a cell must serve after that. | `unseen_rollbacks.rs` |
-| [334](bugs/334-salvage-knows-only-its-disk.md) | no two disks lost | The two that confirmed a write may be the lost ones. The third is the same whether or not it happened. | `salvages.rs`, `commits/recoveries.rs` |
+| [334](bugs/334-salvage-knows-only-its-disk.md) | no two disks lost | The two that confirmed a write may be the lost ones. The third is the same whether or not it happened. | `salvages.rs` |
 | [29](bugs/29-written-off-while-cut-off.md), [98](bugs/98-frozen-written-off-cell-serves.md) | given-up servers are off | Cells that are cut off hear what they would if the rest had died, and must serve in that case. | `write_offs.rs`, `frozen_clocks.rs` |
 | [92](bugs/92-init-founds-a-second-cluster.md) | founded once | Three emptied hosts and `init` have the inputs of the first founding. | `founding.rs` |
 | [258](bugs/258-two-fast-clocks.md), [260](bugs/260-snapshot-misses-a-commit-before-expiry.md), the rest of [426](bugs/426-reads-in-turn-miss-a-commit.md) | two right clocks in each cell | Two fast clocks look like two right ones beside a slow one. Cells that can't hear each other must each go on, so only a bound on their clocks makes keys expire at one instant. | `wrong_clocks.rs`, `many_clocks.rs`, `commits/last_moment.rs` |
 | [158](bugs/158-silent-pipeline.md) | the client's retries are off | After a pause of 7 s, default redis-py 8.2.1 applied one `INCR` twice on Redis 7.0.15 too. | `hanging_up.rs` |
 | [184](bugs/184-phpredis-misreads-errors.md) | phpredis sends its `ECHO` | phpredis 5.3.7 gives the same empty result for Redis's errors. | `phpredis.rs` |
 
-A few corners are choices and have no proof: four frozen cells of nine (98), the moment after a lost election (3), the share that a third sync would save (334), a forgotten majority of clocks (258), and clocks that are set back (260). Each begins with a fault that its assumption excludes.
+A few corners are choices and have no proof: four frozen cells of nine (98), the moment after a lost election (3), a forgotten majority of clocks (258), and clocks that are set back (260). Each begins with a fault that its assumption excludes.
 
 ## The steps that still narrowed one
 

@@ -35,7 +35,7 @@ Counting records toward the capacity would break "a delete always fits". They ha
 | Move the keys together, then run | unbounded | A written item stays, so contended keys starve. Writes would depend on permits. |
 | All cells prepare, and that is the decision (CockroachDB's parallel commits) | 1 | The quickest, and survivors of a lost cell could agree among themselves. But *any* cell that is down then makes the outcome unknown and keeps the others' keys locked, and every cell must remember every verdict. |
 | **All but one prepare, and that one decides** | 2 | Chosen. Only the deciding cell's failure, in the milliseconds between prepare and decide, locks anything. |
-| The same, but answer after the settles | 3 | It would close the last gap in a recovery (below), for half as much latency again. |
+| The same, but answer after the settles | 3 | It would close the last gap in a recovery (below), for half as much latency again. We have since [chosen it](bugs/582-whole-cell-drops-a-confirmed-share.md). |
 
 The router settles its own shares, and the decision is just the lane's outcome record, which is kept until the router uses the lane again. So the usual commit takes no message between cells, and no entry for cleaning up.
 Cells talk to each other only if the router is silent, has hung up, or is in the way. A verdict names the *entry* that prepared the share. With only the id, a late copy of a Prepare would be committed a second time; the model finds that in a few steps.
@@ -63,9 +63,7 @@ and a `DEL` of absent keys could find no room. Cancelling the handover would sta
 
 ## When a cell is lost
 
-Shares that wait for a lost deciding cell are dropped. A router that had heard "committed" settles its shares by itself. So a confirmed commit misses a surviving key only if its router died with the deciding cell,
-or couldn't reach that key's cell before the recovery. Committing such shares instead would apply transactions whose condition had failed. A salvaged cell answers from its disk, and its outcomes go back in time with its data.
-A recovery's plan says that a transaction which had a key in such a cell may have taken effect in part.
+Shares that wait for a lost deciding cell are dropped. A router that had heard "committed" settles its shares by itself. And no commit is confirmed until [each of its cells has heard](bugs/582-whole-cell-drops-a-confirmed-share.md).
 
 ## What it costs
 

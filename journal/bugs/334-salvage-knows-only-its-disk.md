@@ -25,10 +25,10 @@ It is kept until its lane is used again, or its deciding cell says that all is s
 
 **Options that lost.** Cells could be asked for a verdict by the commit's id alone, which needs no list. But they couldn't tell a late copy from the share that was decided. Confirming a commit only once all shares are settled would cover more, but adds a third sync to every commit on several cells, and a cell that dies just then would make it `UNKNOWN`.
 
-**What is left of that.** If no other cell has heard the verdict, a whole cell drops its share of a confirmed commit. In the twin history the lost cell refused it, for a conflict, and the client was told so. That takes the router's death too, or its being cut off, within a round trip of the decision.
+**What is left of that.** If no other cell has heard the verdict, a whole cell drops its share. Since [bug 582](582-whole-cell-drops-a-confirmed-share.md), no such commit has been confirmed.
 A refusal isn't passed on, so a write that the salvaged disk revives may take effect in only some cells. Nor is a verdict kept beyond the drain of the cell that heard it.
 
-**Tests.** `commits::recoveries::whole_cells_keep_all_their_shares_…` and `so_they_do_if_the_deciding_cell_is_salvaged_…` fail without the fix. `salvages::no_key_returns_that_only_the_lost_disks_had_deleted` and `a_whole_cell_keeps_its_share_even_if_only_the_lost_cell_knew_the_verdict` are expected to fail.
+**Tests.** `commits::recoveries::whole_cells_keep_all_their_shares_…` and `so_they_do_if_the_deciding_cell_is_salvaged_…` fail without the fix. `salvages::no_key_returns_that_only_the_lost_disks_had_deleted` is expected to fail.
 
 **Cost.** A commit with three shares or more stores one small record in each cell but the deciding one, and each Settle is about six bytes longer for each other share. No entry or round trip is added. A cell keeps at most 16 MiB of these records, and adds none beyond that.
 After a recovery, keys that a lost cell's commit had locked are freed a step later.

@@ -106,19 +106,19 @@ fn it_has_the_items_of_its_instant_through_writes_deletes_moves_and_an_election(
     assert!(saved == expected, "{} of {}", saved.len(), expected.len());
 }
 
-/// A transfer has been confirmed, and another prepared, but no share of either is settled.
+/// A transfer has been decided, and another prepared, but no share of either is settled.
 fn total_beside_open_transfers() -> i64 {
     let mut shop = Shop::open_with(9, 9, hashed());
     let [first, second] = [0, 1].map(|at| CELLS.map(|cell| shop.keys_of(cell.0, 2).remove(at)));
     let transfer =
         |keys: &[Bytes]| Commit::of(vec![step("incr", &keys[0], &[]), step("decr", &keys[1], &[])]);
     shop.loses = Box::new(is_settle);
-    shop.commit(transfer(&first)).unwrap();
+    shop.decide(transfer(&first));
     shop.begin(transfer(&second));
     shop.intercept(is_decide);
     begin(&mut shop);
     let saved = read(&mut shop, |_| {});
-    assert!(first.iter().any(|key| saved.contains_key(key)), "a confirmed write is missing");
+    assert!(first.iter().any(|key| saved.contains_key(key)), "a decided write is missing");
     saved.values().filter_map(|value| value.parse::<i64>().ok()).sum()
 }
 

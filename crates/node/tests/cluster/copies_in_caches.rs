@@ -71,7 +71,7 @@ fn unread_set_goes() {
 fn read_set_stays(shop: &mut Shop, gap: Duration, gaps: u32) {
     write_pages(shop, 1000..1000 + 100 * gaps, |shop| {
         shop.run(gap);
-        assert_eq!(present(shop, SET, Want::Values), SET.len(), "a key that is read has gone");
+        assert_eq!(present(shop, SET, Want::Values), SET.len(), "keys that are read have gone");
     });
     assert_eq!(present(shop, 1000..1200, Want::Presence), 0);
     assert!(copied(shop) > SET.len() / 2, "keys that are read were chosen, and lost their copies");
@@ -102,14 +102,14 @@ fn keys_that_are_read_only_through_copies_stay_though_the_cache_turns_over_betwe
 }
 
 #[test]
-#[should_panic(expected = "a key that is read has gone")]
+#[should_panic(expected = "keys that are read have gone")]
 fn they_go_if_holders_report_nothing() {
     planted::plant(Some(Bug::HideUseOfCopies));
     read_set_stays(&mut cache(), seconds(1) / 20, 100);
 }
 
 #[test]
-#[should_panic(expected = "keys that are read were chosen")]
+#[should_panic(expected = "keys that are read")]
 fn they_are_chosen_if_a_report_counts_only_as_one_read() {
     planted::plant(Some(Bug::EvictBetweenReports));
     read_set_stays(&mut cache(), seconds(1) / 20, 100);

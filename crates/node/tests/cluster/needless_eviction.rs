@@ -347,7 +347,7 @@ fn a_pool_keeps_its_room_through_a_change_of_leaders() {
     let (mut shop, mut commits) = replacements(1);
     shop.loses = Box::new(is_settle);
     let keys = Vec::from_iter(commits[0].keys().cloned());
-    shop.commit(commits.remove(0)).unwrap();
+    shop.decide(commits.remove(0));
     for cell in [0, 1] {
         let leader = shop.leader_of(CellId(cell)).unwrap();
         shop.kill(leader);

@@ -82,7 +82,7 @@ fn readers_and_scans_wait_for_a_share_that_is_decided() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     shop.loses = Box::new(is_settle);
-    shop.commit(on_all("set", &keys, &["new"])).unwrap();
+    shop.decide(on_all("set", &keys, &["new"]));
     let (now, from) = (shop.now, Cursor::of(KeyHash::of(&keys[0])));
     let scan =
         shop.router().list(now, List { from, after: None, database: None, count: 1 }).unwrap();
@@ -181,8 +181,8 @@ fn nor_for_its_only_command_of_several_cells() {
     shop.kill_cell(2);
     assert_ne!(decide.cell, CellId(2), "its keys are locked");
     shop.deliver_late(decide);
-    shop.end(ticket).unwrap();
     assert_eq!(shop.values(&keys[..2]), ["new"; 2]);
+    assert!(matches!(shop.end(ticket), Err(Uncommitted::Unknown { .. })));
 }
 
 // Expected to fail: bug 392. No cell is in all three units.
@@ -223,12 +223,46 @@ fn a_commit_of_unknown_outcome_is_whole_too() {
     }
 }
 
+/// Bug 582.
+#[test]
+fn a_commit_is_confirmed_or_resolved_only_once_each_of_its_cells_has_logged_the_verdict() {
+    for is_decision_heard in [true, false] {
+        let mut shop = Shop::open(6, 6);
+        let keys = shop.spread_keys();
+        let ticket = shop.begin(on_all("set", &keys, &["new"]));
+        let decide = shop.intercept(is_decide);
+        let servers = shop.kill_cell(0);
+        if !is_decision_heard {
+            shop.loses = Box::new(|packet| request_in(packet).is_some());
+        }
+        shop.deliver_late(decide);
+        assert_eq!(shop.end(ticket), Err(Uncommitted::Unknown { keys: keys.clone() }));
+        shop.loses = Box::new(|_| false);
+        shop.run(seconds(10));
+        assert!(shop.resolved.is_empty() && shop.values(&keys[1..]) == ["new"]);
+        servers.into_iter().for_each(|server| shop.start(server));
+        shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
+        assert_eq!(shop.resolved[&ticket], Resolution::Committed);
+        assert_eq!(shop.values(&keys), ["new"; 2]);
+    }
+}
+
+#[test]
+fn the_death_of_a_leader_that_has_yet_to_hear_the_verdict_costs_no_error() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    let ticket = shop.decide(on_all("set", &keys, &["new"]));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.end(ticket).unwrap();
+}
+
 #[test]
 fn a_deciding_cell_keeps_its_verdict_for_a_cell_that_is_long_away() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
     shop.loses = Box::new(is_settle);
-    shop.commit(on_all("set", &keys, &["new"])).unwrap();
+    shop.decide(on_all("set", &keys, &["new"]));
     let servers = shop.kill_cell(0);
     shop.restart_router(Options::default());
     shop.run(seconds(300));

@@ -10,15 +10,13 @@ use super::*;
 use crate::moves::carries;
 use crate::tool::{recover, wait_until_mended};
 
-/// Confirms a commit on both keys. One cell's share stays prepared until `shop.loses` is reset.
-fn confirm_unsettled(shop: &mut Shop, keys: &[Bytes]) -> CellId {
+/// Decides a commit on both keys, and its router dies. One cell's share stays prepared until `shop.loses` is reset.
+fn decide_unsettled(shop: &mut Shop, keys: &[Bytes]) -> CellId {
     shop.run(seconds(3));
     shop.loses = Box::new(|packet| is_settle(packet) || carries(packet, |_| true));
-    let ticket = shop.begin(on_all("set", keys, &["paid"]));
-    shop.wait_until("it is decided", |it| it.network.iter().any(is_settle));
+    shop.decide(on_all("set", keys, &["paid"]));
     let settle = shop.network.iter().find(|it| is_settle(it)).unwrap();
     let (cell, _) = request_in(settle).unwrap();
-    shop.end(ticket).unwrap();
     shop.restart_router(Default::default());
     cell
 }
@@ -34,8 +32,8 @@ fn lose_other_disks(shop: &mut Shop, cell: CellId, survivor: u32) {
 fn a_plan_promises_no_time_after_a_commit_that_its_disk_has_only_prepared() {
     let mut shop = Shop::open(9, 9);
     let keys = shop.spread_keys().split_off(1);
-    let cell = confirm_unsettled(&mut shop, &keys);
-    let (confirmed_millis, survivor) = (shop.now.micros as i64 / 1000, u32::from(cell.0) * 3);
+    let cell = decide_unsettled(&mut shop, &keys);
+    let (decided_millis, survivor) = (shop.now.micros as i64 / 1000, u32::from(cell.0) * 3);
     let other = shop.native_of(cell);
     for _ in 0..5 {
         shop.run(seconds(1));
@@ -54,8 +52,8 @@ fn a_plan_promises_no_time_after_a_commit_that_its_disk_has_only_prepared() {
     };
     wait_until_mended(&mut shop);
     let (shown_millis, values) = (complete_at.unwrap().0, shop.values(&keys));
-    assert!(values == ["paid"; 2] || shown_millis < confirmed_millis, "{values:?} after {plan}");
-    assert!(shown_millis > confirmed_millis - 2000, "{plan}");
+    assert!(values == ["paid"; 2] || shown_millis < decided_millis, "{values:?} after {plan}");
+    assert!(shown_millis > decided_millis - 2000, "{plan}");
 }
 
 #[test]
@@ -63,7 +61,7 @@ fn a_commit_between_whole_cells_stays_whole_if_a_recovery_finds_it_unsettled() {
     for (salvaged, lost) in [(&[][..], &[][..]), (&[0], &[]), (&[], &[0])] {
         let mut shop = Shop::open(9, 9);
         let keys = shop.spread_keys().split_off(1);
-        confirm_unsettled(&mut shop, &keys);
+        decide_unsettled(&mut shop, &keys);
         salvaged.iter().for_each(|&cell| lose_other_disks(&mut shop, CellId(cell), 0));
         lost.iter().for_each(|&cell| _ = shop.kill_cell(cell));
         recover(&mut shop, salvaged, lost);
@@ -126,12 +124,12 @@ fn items_of_every_type_outlast_a_salvage_and_the_loss_of_their_home() {
 }
 
 /// Cell 2 decides a commit on three cells, and only cell 0 hears of that. Cell 1's share stays prepared.
-fn confirm_half_settled(shop: &mut Shop, keys: &[Bytes]) {
+fn decide_half_settled(shop: &mut Shop, keys: &[Bytes]) {
     shop.loses = Box::new(|packet| {
         is_settle(packet) && request_in(packet).is_some_and(|it| it.0 == CellId(1))
             || carries(packet, |it| matches!(it, MoveMessage::Share(ShareMessage::Settle(..))))
     });
-    shop.commit(on_all("set", keys, &["paid"])).unwrap();
+    shop.decide(on_all("set", keys, &["paid"]));
     shop.run(seconds(1));
     shop.restart_router(Default::default());
     assert_eq!(shop.values(&keys[..2]), ["paid", "?"]);
@@ -142,7 +140,7 @@ fn whole_cells_keep_all_their_shares_if_one_has_heard_the_verdict_of_a_lost_cell
     for (wait, restarts) in [(0, false), (300, false), (0, true)] {
         let mut shop = Shop::open(9, 9);
         let keys = shop.spread_keys();
-        confirm_half_settled(&mut shop, &keys);
+        decide_half_settled(&mut shop, &keys);
         shop.run(seconds(wait));
         shop.kill_cell(2);
         if restarts {
@@ -164,7 +162,7 @@ fn so_they_do_if_the_deciding_cell_is_salvaged_from_before_the_commit() {
     let keys = shop.spread_keys();
     shop.kill(6);
     shop.run(seconds(3));
-    confirm_half_settled(&mut shop, &keys);
+    decide_half_settled(&mut shop, &keys);
     lose_other_disks(&mut shop, CellId(2), 6);
     shop.loses = Box::new(|packet| {
         carries(packet, |it| {
@@ -188,17 +186,34 @@ fn a_verdict_that_was_kept_for_other_cells_is_forgotten_in_time() {
     assert_eq!(shop.commit_counts(), (0, 0));
 }
 
-/// What is left of bug 334. The whole cells have just what they would have, had the commit been refused.
-/// Outside the promises: it breaks assumption 2 of `docs/promises.md`.
+/// Bug 582. Whichever of the other cells have heard the verdict, they are lost with the router.
+#[test]
+fn a_whole_cell_keeps_its_share_of_every_confirmed_commit() {
+    for (first, is_cut_off) in [(1, true), (0, true), (0, false)] {
+        let mut shop = Shop::open(15, 15);
+        let keys = shop.spread_keys()[first..3].to_vec();
+        shop.loses = Box::new(move |packet| {
+            let is_for_it = request_in(packet).is_some_and(|it| it.0 == CellId(1));
+            is_cut_off && is_settle(packet) && is_for_it || carries(packet, |_| true)
+        });
+        let result = shop.commit(on_all("set", &keys, &["paid"]));
+        shop.restart_router(Default::default());
+        let lost = &[0, 2][first..];
+        lost.iter().for_each(|&cell| _ = shop.kill_cell(cell));
+        shop.loses = Box::new(|_| false);
+        recover(&mut shop, &[], lost);
+        wait_until_mended(&mut shop);
+        match result {
+            Ok(_) => assert_eq!(shop.values(&keys)[1 - first], "paid", "a confirmed write is gone"),
+            Err(error) => assert!(is_cut_off && matches!(error, Uncommitted::Unknown { .. })),
+        }
+    }
+}
+
+#[cfg(debug_assertions)]
 #[test]
 #[should_panic(expected = "a confirmed write is gone")]
-fn a_whole_cell_keeps_its_share_even_if_only_the_lost_cell_knew_the_verdict() {
-    let mut shop = Shop::open(9, 9);
-    let keys = shop.spread_keys().split_off(1);
-    confirm_unsettled(&mut shop, &keys);
-    shop.kill_cell(2);
-    shop.loses = Box::new(|_| false);
-    recover(&mut shop, &[], &[2]);
-    wait_until_mended(&mut shop);
-    assert_eq!(shop.values(&keys[..1]), ["paid"], "a confirmed write is gone");
+fn a_commit_that_is_confirmed_unsettled_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::ConfirmUnsettled));
+    a_whole_cell_keeps_its_share_of_every_confirmed_commit();
 }

@@ -249,7 +249,7 @@ fn failures_beside_old_commits() -> usize {
     let (mut shop, keys) = open(3);
     let mut writes = writes_of_short_lives(&keys, "40");
     writes[0].rank = Some(huddle_wire::commit::Rank { clock: 0, tie: 1 });
-    let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 40)).0;
+    let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 100)).0;
     all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count()
 }
 

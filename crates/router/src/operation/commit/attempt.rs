@@ -19,12 +19,12 @@ use super::call::{Call, PROMPT};
 use super::closing::{Ending, OpenShare};
 use super::cutting::{Cut, Cutter};
 use super::reserving::Reserving;
-use crate::Contact;
 use crate::health::in_flight::{Part, Purpose};
 use crate::operation::Failure;
 use crate::operation::search::Search;
 use crate::overload::write_windows::SMALL_WRITE_BYTES_MAX;
 use crate::shared::Shared;
+use crate::{Contact, Ticket};
 
 /// A commit may hold its locks for [`SILENCE_MAX`], and a second longer for each so many bytes.
 /// Guessed: a slow disk's rate.
@@ -80,6 +80,7 @@ impl ShareCall {
 
 pub(super) struct Attempt {
     pub id: CommitId,
+    ticket: Ticket,
     /// The last is decided.
     pub shares: Vec<ShareCall>,
     pub reserving: Reserving,
@@ -109,6 +110,7 @@ pub(super) struct Attempt {
 
 impl Attempt {
     pub fn new(
+        ticket: Ticket,
         (cuts, summary): (Vec<Cut>, Option<Box<Summary>>),
         cutter: &Cutter,
         shared: &mut Shared,
@@ -116,6 +118,7 @@ impl Attempt {
         let decider = cuts.last().expect("a commit that is attempted has a key").cell;
         Self {
             id: shared.lanes.begin(decider),
+            ticket,
             reserving: Reserving::new(cuts.iter().filter(|_| cutter.is_pooled).map(|it| it.cell)),
             shares: cuts.into_iter().map(|cut| ShareCall::new(cut, summary.clone())).collect(),
             cancel: Call::new(decider, PROMPT),
@@ -379,7 +382,7 @@ impl Attempt {
         let shares = Vec::from_iter(self.open_shares());
         match shares.is_empty() && !self.is_large && !matches!(ending, Ending::Unknown(_)) {
             true => shared.lanes.end(self.id),
-            false => shared.closings.add(self.id, ending, shares, self.is_large),
+            false => shared.closings.add((self.id, self.ticket), ending, shares, self.is_large),
         }
         let yielded = |share: ShareCall| match share.progress {
             Progress::Done(run) => Some((share.cut, run.yielded)),

@@ -48,6 +48,11 @@ impl Call {
         self.open_copies
     }
 
+    /// Its caller waits no longer.
+    pub fn relax(&mut self) {
+        self.pause_max = LAZY;
+    }
+
     /// Whether its cell can't take it just now.
     pub fn is_failing(&self) -> bool {
         self.failures > FAILURES_WITHOUT_PAUSE

@@ -1,10 +1,13 @@
-//! What is left of attempts once their callers have been answered, or have gone on to the next.
+//! What is left of attempts once they have been decided, or given up.
 //!
 //! An attempt whose outcome is unknown is cancelled, for as long as that takes. The answer tells
 //! whether it had taken effect. Then its shares are settled, and only then is its lane free. But *loose* shares are
 //! dropped at once, so that their keys don't wait for a cell which their commands don't need.
 //!
 //! Cells do all this by themselves if the router dies, only later.
+//!
+//! Invariant: nobody is told that a commit took effect until each of its cells has logged the verdict. So a cell that
+//! keeps its disks keeps its shares, whichever others are lost.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +20,7 @@ use huddle_wire::stamps::Effect;
 use huddle_wire::{CellId, CellStage, RequestId};
 
 use super::Lanes;
-use super::call::{Call, LAZY};
+use super::call::{Call, LAZY, PROMPT};
 use crate::health::cluster::Cluster;
 use crate::health::in_flight::{InFlight, Part, Purpose};
 use crate::operation::Failure;
@@ -58,6 +61,12 @@ struct Closing {
     ending: Ending,
     cancel: Call,
     shares: Vec<(OpenShare, Call)>,
+    /// The commit that waits for the verdict to reach its cells.
+    waiting: Option<Ticket>,
+    /// One that has ended as unknown, and is to be resolved then.
+    owed: Option<Ticket>,
+    /// The cells that would need the deciding one to keep their shares.
+    unaware: Vec<CellId>,
     /// Whether the deciding cell keeps an outcome that should soon be replaced.
     is_large: bool,
     /// Whether its outcome is not to be told: the guard withheld its results, or it may have taken effect in part.
@@ -89,17 +98,38 @@ impl Closings {
 
     pub(super) fn add(
         &mut self,
-        id: CommitId,
+        (id, ticket): (CommitId, Ticket),
         ending: Ending,
         shares: Vec<OpenShare>,
         is_large: bool,
     ) {
         let is_withheld = shares.iter().any(|share| share.is_loose);
-        let with_call = |share: OpenShare| (Call::new(share.cell, LAZY), share);
+        let tied =
+            shares.iter().filter(|it| !it.is_loose && !planted::is_on(Bug::ConfirmUnsettled));
+        let mut unaware = Vec::from_iter(tied.map(|it| it.cell).filter(|&it| it != id.decider));
+        unaware.dedup();
+        let waiting = matches!(ending, Ending::Decided(..)).then_some(ticket);
+        let pause_max = if waiting.is_some() && !unaware.is_empty() { PROMPT } else { LAZY };
+        let with_call = |share: OpenShare| (Call::new(share.cell, pause_max), share);
         let shares = shares.into_iter().map(with_call).map(|(call, share)| (share, call)).collect();
         let cancel = Call::new(id.decider, LAZY);
-        self.all.insert(id.number, Closing { id, ending, cancel, shares, is_large, is_withheld });
+        let owed = None;
+        let closing =
+            Closing { id, ending, cancel, shares, waiting, owed, unaware, is_large, is_withheld };
+        self.all.insert(id.number, closing);
         self.touched.push(id.number);
+    }
+
+    /// The cells that have yet to log the verdict of a decided attempt.
+    pub(super) fn unaware(&self, attempt: u64) -> &[CellId] {
+        self.all.get(&attempt).map_or(&[], |it| &it.unaware)
+    }
+
+    /// Its commit has stopped waiting for them, and is owed a [`Resolution`].
+    pub(super) fn resolve_later(&mut self, attempt: u64) {
+        let Some(closing) = self.all.get_mut(&attempt) else { return };
+        closing.owed = closing.waiting.take();
+        closing.shares.iter_mut().for_each(|(_, call)| call.relax());
     }
 
     pub(super) fn add_resolved(&mut self, ticket: Ticket) {
@@ -107,14 +137,17 @@ impl Closings {
     }
 
     pub(super) fn withhold(&mut self, ticket: Ticket) {
-        let is_its = |it: &&mut Closing| matches!(it.ending, Ending::Unknown(own) if own == ticket);
+        let is_its = |it: &&mut Closing| {
+            it.owed == Some(ticket) || matches!(it.ending, Ending::Unknown(own) if own == ticket)
+        };
         self.all.values_mut().rfind(is_its).into_iter().for_each(|it| it.is_withheld = true);
     }
 
     /// Resolves all, since their generation has ended. The cells settle what is left.
     pub fn forget(&mut self, cluster: &mut Cluster) {
         for mut closing in std::mem::take(&mut self.all).into_values() {
-            closing.resolve(Resolution::Forgotten, Ending::Aborted, cluster);
+            closing.resolve(Resolution::Forgotten, cluster);
+            closing.tell(Resolution::Forgotten, cluster);
         }
         self.tell_resolved(cluster);
     }
@@ -161,19 +194,19 @@ impl Closings {
         let Some(closing) = self.all.get_mut(&number) else { return };
         self.touched.push(number);
         match (part, &reply.outcome) {
-            (Part::Share(number), _) => closing.shares.retain(|(share, _)| share.number != number),
+            (Part::Share(number), _) => {
+                // Its cell keeps the verdict for any other shares that it has.
+                for (share, _) in closing.shares.extract_if(.., |it| it.0.number == number) {
+                    closing.unaware.retain(|&cell| share.is_loose || cell != share.cell);
+                }
+            }
             (_, &Outcome::Done { index, times, .. }) => {
-                closing.resolve(
-                    Resolution::Committed,
-                    Ending::Decided(index, times.from, reply.expiry_seen, reply.effect),
-                    cluster,
-                );
+                let decided = Ending::Decided(index, times.from, reply.expiry_seen, reply.effect);
+                closing.learn(decided);
             }
             // If it took effect, its shares were settled before that was forgotten.
-            (_, Outcome::TooOld) => {
-                closing.resolve(Resolution::Forgotten, Ending::Aborted, cluster)
-            }
-            _ => closing.resolve(Resolution::NotCommitted, Ending::Aborted, cluster),
+            (_, Outcome::TooOld) => closing.resolve(Resolution::Forgotten, cluster),
+            _ => closing.resolve(Resolution::NotCommitted, cluster),
         }
     }
 
@@ -191,9 +224,14 @@ impl Closing {
             cluster.map().cell(cell).is_some_and(|entry| entry.stage == CellStage::Removed)
         };
         if is_gone(self.id.decider, cluster) {
-            self.resolve(Resolution::Forgotten, Ending::Aborted, cluster);
+            self.resolve(Resolution::Forgotten, cluster);
         }
         self.shares.retain(|(share, _)| !is_gone(share.cell, cluster));
+        self.unaware.retain(|&cell| !is_gone(cell, cluster));
+        if self.unaware.is_empty() {
+            self.tell(Resolution::Committed, cluster);
+        }
+        let ticket = self.waiting.unwrap_or(Ticket(0));
         let (commit, attempt) = (self.id, self.id.number);
         let mut is_open = false;
         let effect = if let Ending::Decided(.., effect) = self.ending { effect } else { None };
@@ -233,16 +271,29 @@ impl Closing {
             let request =
                 CommitRequest::Settle { id: ShareId { commit, number }, verdict, others, effect };
             let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
-            call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));
+            call.send(now, (ticket, purpose), (server, request), (cluster, in_flight));
         }
     }
 
-    fn resolve(&mut self, resolution: Resolution, ending: Ending, cluster: &mut Cluster) {
+    fn learn(&mut self, ending: Ending) {
         if let Ending::Unknown(ticket) = self.ending {
+            (self.owed, self.ending) = (Some(ticket), ending);
+        }
+    }
+
+    /// If its outcome is still unknown, no share is left that takes effect.
+    fn resolve(&mut self, resolution: Resolution, cluster: &mut Cluster) {
+        if let Ending::Unknown(_) = self.ending {
+            self.learn(Ending::Aborted);
+            self.tell(resolution, cluster);
+        }
+    }
+
+    fn tell(&mut self, resolution: Resolution, cluster: &mut Cluster) {
+        if let Some(ticket) = self.owed.take() {
             probe::hit("router: an unknown outcome was resolved");
             let resolution = if self.is_withheld { Resolution::Forgotten } else { resolution };
             cluster.outputs.push_back(Output::Resolved(ticket, resolution));
-            self.ending = ending;
         }
     }
 }

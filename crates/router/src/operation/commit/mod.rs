@@ -5,7 +5,7 @@
 //! keys. Every request of an attempt is repeated until it is answered, so a leader's death costs time.
 //!
 //! Shortly before the deadline it cancels an attempt that is still open. So the outcome stays unknown
-//! only if the deciding cell doesn't answer even that.
+//! only if the deciding cell doesn't answer even that, or if another cell falls silent before it has logged the verdict.
 //!
 //! | module | what it does |
 //! |---|---|
@@ -14,7 +14,7 @@
 //! | `reserving` | gets room for an attempt whose shares didn't each find their own |
 //! | `call` | repeats one request |
 //! | `lanes` | makes ids and ranks |
-//! | `closing` | settles shares, and resolves unknown outcomes, in the background |
+//! | `closing` | settles shares, and resolves unknown outcomes |
 
 mod attempt;
 mod call;
@@ -73,6 +73,8 @@ pub(crate) struct Committing {
     cutter: Cutter,
     terms: Terms,
     attempt: Option<Attempt>,
+    /// The attempt that has taken effect, and what it has yielded, until all its cells have logged that.
+    decided: Option<(u64, Committed)>,
     /// The attempts that have met a busy or a failing cell, and when the next may begin.
     setbacks: u32,
     next_at: Time,
@@ -109,6 +111,7 @@ impl Committing {
             cutter,
             terms,
             attempt,
+            decided: None,
             setbacks,
             next_at,
             blamed,
@@ -179,6 +182,9 @@ impl Committing {
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        if self.decided.is_some() {
+            return self.confirm_if_heard(shared);
+        }
         if self.is_overdue || self.is_nearly_over(now, shared) {
             return match &mut self.attempt {
                 Some(attempt) if attempt.is_in_doubt() => {
@@ -201,6 +207,14 @@ impl Committing {
             }
         }
         self.drop_failed_attempt(now, shared);
+    }
+
+    fn confirm_if_heard(&mut self, shared: &Shared) {
+        let Some((number, _)) = self.decided else { return };
+        shared.closings.unaware(number).clone_into(&mut self.blamed);
+        if self.blamed.is_empty() {
+            self.result = self.decided.take().map(|(_, committed)| Ok(committed));
+        }
     }
 
     fn drop_failed_attempt(&mut self, now: Time, shared: &mut Shared) {
@@ -252,7 +266,8 @@ impl Committing {
         match unmarked.is_empty() {
             true => {
                 let (cuts, summary) = (self.cutter.cut(&keys), self.summarize(shared));
-                self.attempt = Some(Attempt::new((cuts, summary), &self.cutter, shared));
+                self.attempt =
+                    Some(Attempt::new(self.search.ticket, (cuts, summary), &self.cutter, shared));
             }
             false => self.blamed = unmarked,
         }
@@ -409,9 +424,10 @@ impl Committing {
                 if is_last {
                     let ending =
                         Ending::Decided(index, times.from, reply.expiry_seen, reply.effect);
-                    let shares = self.attempt.take().map(|it| it.close(ending, shared));
-                    self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
-                    return;
+                    let ended =
+                        self.attempt.take().map(|it| (it.id.number, it.close(ending, shared)));
+                    self.decided = ended.map(|(number, shares)| (number, self.cutter.join(shares)));
+                    return self.confirm_if_heard(shared);
                 }
                 if attempt.may_lack_twin() {
                     probe::hit("router: a commit was refused, since clocks were set back");
@@ -518,7 +534,13 @@ impl Committing {
 
     /// Its time has run out.
     fn give_up(&mut self, now: Time, shared: &mut Shared) {
-        let is_unknown = self.attempt.as_ref().is_some_and(Attempt::is_in_doubt);
+        self.confirm_if_heard(shared);
+        if matches!(self.result, Some(Ok(_))) {
+            return;
+        }
+        let unheard = self.decided.take().inspect(|it| shared.closings.resolve_later(it.0));
+        let is_unknown =
+            unheard.is_some() || self.attempt.as_ref().is_some_and(Attempt::is_in_doubt);
         if let Some(mut attempt) = self.attempt.take() {
             attempt.ties = self.cutter.ties(attempt.shares.iter().map(|share| &share.cut));
             let cells = attempt.awaited_cells();

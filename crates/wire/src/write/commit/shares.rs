@@ -3,7 +3,7 @@
 //! A router cuts a commit into *shares*, each for one cell and small enough for one log entry. All but
 //! the last are *prepared*: run, and stored under a lock. The last one's cell then *decides*: it runs
 //! its share, and records the outcome. That is the instant at which the commit takes effect. The other
-//! shares are then *settled*. Most commits have one share, and so take one entry.
+//! shares are then *settled*, and the commit is confirmed once each of its cells has logged that. Most commits have one share, and so take one entry.
 //!
 //! Each share reserves the room for what it adds. If one of several finds none, the next attempt is *pooled*: all its
 //! keys are prepared without room, and then each cell reserves what they add there, less what they free.
