@@ -9,7 +9,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_wire::control::survey::{CellDisk, Source, Survey};
 use huddle_wire::enrolment::Named;
 use huddle_wire::seeding::Condition;
-use huddle_wire::{Map, ServerId};
+use huddle_wire::{CellStage, Map, ServerId};
 
 use crate::verdicts::{Judged, Verdict};
 
@@ -28,8 +28,11 @@ pub(crate) fn may_serve_alone(map: &Map, cells: &[Judged], surveys: &[Survey]) -
 /// If none were, no roll call could tell this from a power cut, and the promises say so.
 pub(crate) fn would_pass_roll_call(map: &Map, cells: &[Judged], surveys: &[Survey]) -> bool {
     // Only two disks of one cell have surely heard of all growth. With more cells, a roll call does without more.
+    // But a draining cell may have been removed unawares. It then hears of nothing, and no roll call misses it.
+    let may_have_left =
+        |it: &Judged| map.cell(it.cell).is_some_and(|it| it.stage == CellStage::Draining);
     let is_silent = |server| survey_of(server, surveys).is_none();
-    let may_have_grown = cells.iter().all(|it| could_go_on(it, surveys))
+    let may_have_grown = cells.iter().all(|it| could_go_on(it, surveys) || may_have_left(it))
         && cells.iter().flat_map(|it| it.seats.servers).any(is_silent)
         && !planted::is_on(Bug::CountOnNewcomers);
     let are_too_few = |counts: &dyn Fn(&Judged, ServerId) -> bool| {

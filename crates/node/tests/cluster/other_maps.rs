@@ -112,6 +112,16 @@ fn the_kept_disk_has_missed_growth() -> Result<(), Obstacle> {
     recover_and_boot(shop, &[25, 26])
 }
 
+/// The recovery finds two servers of a drained cell and one of another. None has heard of the removal.
+fn the_only_kept_cell_has_been_removed() -> Result<(), Obstacle> {
+    let (mut shop, kept) = (Shop::open(13, 12), vec![8, 9, 10, 12]);
+    hide_maps(&mut shop, kept.clone(), |map| map.live_cells().count() == 3);
+    order(&mut shop, Order::DrainCell(CellId(3))).unwrap();
+    shop.wait_until("the cell is removed", |it| it.map().live_cells().count() == 3);
+    shop.run(seconds(1));
+    recover_and_boot(shop, &kept)
+}
+
 /// The recovery finds all but the leaver and one peer, which have never heard of the successor. Says whether it
 /// asks for the operator's word on account of a silent router.
 fn minds_routers_beside_a_successor(delay_ms: u64) -> bool {
@@ -180,6 +190,12 @@ fn a_recovery_counts_on_a_successor_that_has_caught_up() {
 #[test]
 fn a_recovery_from_single_disks_does_not_trust_their_number_of_cells() {
     assert_eq!(the_kept_disk_has_missed_growth(), Err(Obstacle::OthersMayBoot));
+}
+
+/// Bug 585.
+#[test]
+fn nor_does_it_rest_on_a_cell_that_may_have_left() {
+    assert_eq!(the_only_kept_cell_has_been_removed(), Err(Obstacle::OthersMayBoot));
 }
 
 #[test]
