@@ -49,7 +49,7 @@ It is in the same state as one whose disk goes bad a second after its start, whi
 | clean and free packs | each moved value is checked, as is the header of each pack that LMDB frees |
 | be the last copy | its disk is kept when the damage is found, and `salvage` still checks all, and refuses it as before |
 
-What is lost: for up to half an hour a cell may count on a disk that 0.7 would have refused, and `huddle recover` may choose it, which would need a second recovery. A server that restarts more often than that never checks its last packs. A copied pack is checked as a whole and not against each locator. So no two packs may share a number, even across a crash ([bug 516](bugs/516-old-pack-is-given-to-a-peer.md)). Tables of up to 256 MiB are still checked whole at the start.
+What is lost: for up to half an hour a cell may count on a disk that 0.7 would have refused, though `huddle recover` [waits for the check](bugs/583-plan-trusts-an-unchecked-disk.md). A server that restarts more often than that never checks its last packs. A copied pack is checked as a whole and not against each locator. So no two packs may share a number, even across a crash ([bug 516](bugs/516-old-pack-is-given-to-a-peer.md)). Tables of up to 256 MiB are still checked whole at the start.
 
 ### Slots, counts and backups
 

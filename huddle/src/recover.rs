@@ -9,6 +9,7 @@ use huddle_admin::Recoverer;
 use huddle_net::Security;
 use huddle_recover::{CellPlan, Obstacle, Options, Outcome, Plan, Verdict};
 use huddle_wire::control::survey::{Charter, PlanHash};
+use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::{CellId, ServerId};
 use serde_json::{Value, json};
 
@@ -212,10 +213,16 @@ fn describe_cell(plan: &CellPlan) -> Value {
         Verdict::Salvaged { from, complete_at, .. } => (Some(from), complete_at),
         Verdict::Whole | Verdict::Lost => (None, None),
     };
+    let name = |key| {
+        let text = unqualified(key).escape_ascii().to_string();
+        json!({"database": Database::of(key).number(), "key": text})
+    };
     json!({
         "cell": plan.cell,
         "verdict": plan.verdict.word(),
         "items": plan.items,
+        "lost_items": plan.lost_items,
+        "lost_keys": Vec::from_iter(plan.lost_keys.iter().map(name)),
         "rolled_back": plan.is_rolled_back,
         "from": from,
         "complete_at_unix_millis": complete_at,

@@ -541,7 +541,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [542](542-roll-call-counts-a-new-holder.md) | Given-up servers pass their roll call if a seat changed hands just before | fixed |
 | [543](543-hiccup-spreads-a-bad-release.md) | A hiccup as a roll begins hands the new release to a server of every cell | fixed |
 | [544](544-two-rolls-run-one-command.md) | Two rolls with `--exec` both run the command for one server | fixed |
-| [545](545-flush-gives-up-and-tears.md) | A flush that loses its deciding cell for 8 s leaves half of a confirmed write | **fixed in part** |
+| [545](545-flush-gives-up-and-tears.md) | A flush that loses its deciding cell for 8 s leaves half of a confirmed write | fixed |
 | [546](546-recovery-trusts-an-old-count-of-cells.md) | Given-up servers pass their roll call if the recovery's only disks have missed growth | fixed |
 | [550](550-copy-outlives-its-items-move.md) | With no fault, a bundle gives an overwritten value for good after its item has moved | fixed |
 | [551](551-flush-never-ends-beside-copies.md) | A flush never ends while its keys' copies are being read | fixed |
@@ -578,3 +578,9 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [554](554-looks-are-left-out-of-fanout.md) | The reported fan-out leaves out the servers behind a look | **fixed in part** |
 | [555](555-deposed-leader-sends-late-copies.md) | A leader that was deposed during a pause sends copies whose minute has begun | fixed |
 | [556](556-copied-folder-speaks-for-a-frozen-holder.md) | A copy of a folder at its server's address speaks for that frozen server | **open** |
+| [580](580-drain-takes-a-flushes-word-away.md) | A flush stays half done if its deciding cell is drained | fixed |
+| [581](581-recovery-tears-a-flush-between-whole-cells.md) | A recovery leaves a flush half done between two whole cells | fixed |
+| [582](582-whole-cell-drops-a-confirmed-share.md) | A whole cell drops its share of a confirmed commit | fixed |
+| [583](583-plan-trusts-an-unchecked-disk.md) | A plan calls a disk sound before its values are checked | fixed |
+| [584](584-bad-value-costs-its-cell.md) | One bad value on a cell's last disk costs the whole cell | fixed for values over 512 bytes |
+| [585](585-recovery-rests-on-a-removed-cell.md) | Given-up servers pass their roll call if the recovery's only pair of disks is of a removed cell | fixed |

@@ -24,6 +24,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Servers that have just been stopped still count as heard for three seconds. So a survey that finds
 /// one is repeated this often, a second apart.
 const SURVEYS_MAX: u32 = 5;
+/// The same while a server checks its disk. Derived: twice what that takes unhurried.
+const CHECKING_SURVEYS_MAX: u32 = 3600;
+/// The same if that server has fallen silent, as it does to start again once it finds damage. Guessed.
+const RESTART_SURVEYS_MAX: u32 = 20;
 /// The wait for the cells ends if they show no progress for this long. Guessed.
 const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 /// How often they are asked. Guessed.
@@ -53,14 +57,27 @@ impl Recoverer {
 
     /// Runs the tool to its end. `seeds` are peer addresses, and `random` must differ in every run.
     pub async fn run(&mut self, seeds: &[String], options: &Options, random: u64) -> Outcome {
-        let mut surveys = 1;
+        let ([mut checks, mut restarts, mut surveys], mut checking) = ([0; 3], BTreeSet::new());
         loop {
             let outcome = self.run_once(Recovery::new(seeds.into(), options.clone(), random)).await;
-            let is_heard = matches!(outcome, Outcome::Refused(Obstacle::StillRunning { .. }));
-            if !is_heard || surveys == SURVEYS_MAX {
+            let (count, count_max) = match &outcome {
+                Outcome::Refused(Obstacle::Checking(servers)) => {
+                    for (server, _) in servers.iter().filter(|it| checking.insert(it.1.clone())) {
+                        tracing::info!("waiting until server {server} has checked its disk");
+                    }
+                    (&mut checks, CHECKING_SURVEYS_MAX)
+                }
+                Outcome::Applied { .. } => return outcome,
+                _ if checking.iter().any(|it| self.failures.contains_key(it)) => {
+                    (&mut restarts, RESTART_SURVEYS_MAX)
+                }
+                Outcome::Refused(Obstacle::StillRunning { .. }) => (&mut surveys, SURVEYS_MAX),
+                _ => return outcome,
+            };
+            *count += 1;
+            if *count == count_max {
                 return outcome;
             }
-            surveys += 1;
             sleep(Duration::from_secs(1)).await;
         }
     }

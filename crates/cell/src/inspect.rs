@@ -33,6 +33,15 @@ pub struct Inspection {
     pub released_by: Vec<MoveId>,
 }
 
+/// What a salvage must know of a cell's table.
+pub const TABLE_CONTENTS: huddle_store::Contents = huddle_store::Contents {
+    applied: huddle_replica::last_applied,
+    drop_items: |table, names| {
+        let applied = huddle_replica::last_applied(table).index;
+        huddle_state::drop_bad_values(table, applied, names)
+    },
+};
+
 /// What the `table` of `cell` tells a survey. Its disk is of `generation`, and has seen `term`.
 pub fn survey_table(
     cell: CellId,
@@ -45,6 +54,8 @@ pub fn survey_table(
         items: state.totals.keys(),
         mend_serial: state.totals.recovery.serial,
         is_unmended: state.reconciling.is_unmended(generation, term),
+        is_unchecked: !table.finish_checking(),
+        lost_items: 0,
     }
 }
 

@@ -127,7 +127,7 @@ use health::reachability::Reachability;
 use health::starvation::Starvation;
 pub use hot::HeatConfig;
 pub use huddle_placement::LARGE_CELLS_MIN;
-pub use inspect::{Inspection, survey_routers, survey_table};
+pub use inspect::{Inspection, TABLE_CONTENTS, survey_routers, survey_table};
 use locate::feed::Feed;
 pub use locate::feed::Told;
 use locate::signs::OwnSigns;

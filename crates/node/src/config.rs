@@ -123,8 +123,12 @@ pub trait Storage {
     fn is_foreign(&self, _group: Group) -> bool {
         false
     }
-    /// Shows `look` a cell's disk that no replica has open, if it exists and can be read.
+    /// Shows `look` a cell's disk that no replica has open, if it exists and passes every check.
     fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk));
+    /// The keys of the items that a cell's damaged disk was found to lack, when it was last inspected.
+    fn lost_keys(&self, _cell: CellId) -> &[bytes::Bytes] {
+        &[]
+    }
     /// Makes what can be read of a cell's damaged disk the one that is opened next.
     fn salvage(&mut self, _cell: CellId) {}
     /// Keeps a cell's disk, which is closed, where nothing uses or deletes it. `by` is the generation

@@ -49,9 +49,10 @@ mod stopping;
 pub use config::{Config, Storage};
 pub use cutoff::{CutoffControl, Transit};
 pub use huddle_cell::{
-    Arrival, Attempt, BundleConfig, BundleMemory, HeatConfig, Reader, Served, WaitCounts,
+    Arrival, Attempt, BundleConfig, BundleMemory, HeatConfig, Reader, Served, TABLE_CONTENTS,
+    WaitCounts,
 };
-pub use huddle_replica::{Timing, last_applied};
+pub use huddle_replica::Timing;
 pub use huddle_wire::Group;
 pub use huddle_wire::counting::counter_candidates;
 pub use huddle_wire::founding::Host;

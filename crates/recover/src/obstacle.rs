@@ -28,6 +28,8 @@ pub enum Obstacle {
     TooFewServers(Option<CellId>),
     /// This server would refuse to join the running cluster, for this reason.
     OwnLimit(ServerId, String),
+    /// These servers, at these addresses, are still checking disks that the plan would go on from.
+    Checking(Vec<(ServerId, String)>),
     /// The tool can't reach `server`, though `by` hears it.
     StillRunning { server: ServerId, by: ServerId },
     /// The server at this address answers as one of an earlier release.
@@ -99,6 +101,12 @@ impl fmt::Display for Obstacle {
             Self::OwnLimit(server, reason) => {
                 write!(formatter, "server {server} can't take part: {reason}")
             }
+            Self::Checking(servers) => write!(
+                formatter,
+                "server {} is still checking the values on its disk, which the plan would rely on. \
+                 Run this again",
+                servers[0].0
+            ),
             Self::StillRunning { server, by } => write!(
                 formatter,
                 "server {server} doesn't answer here, but server {by} still hears it. Stop it, or \

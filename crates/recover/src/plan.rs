@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::control::survey::{PlanHash, Source, Survey};
 use huddle_wire::enrolment::Named;
@@ -64,6 +65,10 @@ pub struct CellPlan {
     pub verdict: Verdict,
     /// The items on the disk that it goes on from. For a lost cell, the last count that is known.
     pub items: Option<u64>,
+    /// How many more that disk has lost to damaged values.
+    pub lost_items: u64,
+    /// The first of their keys, with their databases.
+    pub lost_keys: Vec<Bytes>,
     /// Whether it is known to have gone on from old disks already.
     pub is_rolled_back: bool,
     /// Who sat in it.
@@ -118,7 +123,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
     let may_serve = routers::may_serve_alone(&map, &cells, surveys) || !silent_routers.is_empty();
     let plan = Plan {
         hash: hash(surveys, &map, &cells, &groups, keep),
-        cells: cells.iter().map(|it| plan_cell(it, &groups, counts)).collect(),
+        cells: cells.iter().map(|it| plan_cell(it, &groups, counts, surveys)).collect(),
         hosts: groups[&Group::Coordinator].servers,
         answering: running.keys().copied().collect(),
         silent: map.servers.iter().map(|it| it.id).filter(is_silent).collect(),
@@ -149,13 +154,19 @@ fn plan_cell(
     judged: &Judged,
     groups: &BTreeMap<Group, Seating>,
     counts: Option<&BTreeMap<CellId, u64>>,
+    surveys: &[Survey],
 ) -> CellPlan {
+    let mut sources =
+        surveys.iter().filter(|it| judged.kept.get(&it.server.id) == Some(&Source::Damaged));
+    let lost_keys = sources.find_map(|it| it.lost_keys.get(&judged.cell));
     let seating = groups.get(&Group::Cell(judged.cell));
     let reported = || counts?.get(&judged.cell).copied();
     CellPlan {
         cell: judged.cell,
         verdict: judged.verdict,
         items: seating.map(|_| judged.table.items).or_else(reported),
+        lost_items: judged.table.lost_items,
+        lost_keys: lost_keys.cloned().unwrap_or_default(),
         is_rolled_back: judged.table.is_unmended,
         former_servers: judged.seats.servers,
         servers: seating.map(|it| it.servers),

@@ -13,7 +13,7 @@ use huddle_wire::founding::ClusterId;
 
 use crate::history::maps_of;
 use crate::obstacle::Obstacle;
-use crate::plan::{self, Plan};
+use crate::plan::{self, Drawn, Plan};
 use crate::{charter, routers};
 
 /// How often a lock or a commit is sent to a server that doesn't answer. Guessed.
@@ -166,7 +166,19 @@ impl Recovery {
         if let Some(charter) = charters.clone().find(|it| self.waiting_for(it).next().is_some()) {
             return Ok(Step::Done(Outcome::Unfinished(Arc::clone(charter))));
         }
-        let plan = plan::draw(&surveys, &self.options.keep)?.plan;
+        let Drawn { plan, cells, .. } = plan::draw(&surveys, &self.options.keep)?;
+        let is_checking = |survey: &Survey| {
+            let mut unchecked = survey.disks.iter().filter(|it| it.table.is_unchecked);
+            unchecked.any(|disk| {
+                let judged = cells.iter().find(|it| it.cell == disk.cell);
+                judged.and_then(|it| it.kept.get(&survey.server.id)) == Some(&disk.source)
+            })
+        };
+        let checking = self.answers.iter().filter(|(_, (_, survey))| is_checking(survey));
+        let checking = Vec::from_iter(checking.map(|(&server, it)| (server, it.0.clone())));
+        if !checking.is_empty() {
+            return Err(Obstacle::Checking(checking));
+        }
         for survey in surveys.iter().filter(|it| it.generation == plan.map.generation()) {
             if let Some(&server) = plan.given_up.iter().find(|it| survey.heard.contains(it)) {
                 return Err(Obstacle::StillRunning { server, by: survey.server.id });

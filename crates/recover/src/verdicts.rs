@@ -158,6 +158,10 @@ fn salvage(
 ) -> Result<Judged, Obstacle> {
     let judge = |disks: &Disks| judge(&Vec::from_iter(disks.iter().map(|it| (it.0, it.1.log))));
     let (mut disks, all) = (disks.clone(), disks);
+    // No other disk could follow the log of one that has lost items, so that is the last resort.
+    if disks.iter().any(|it| it.1.table.lost_items == 0) {
+        disks.retain(|it| it.1.table.lost_items == 0);
+    }
     let mut judgement = judge(&disks);
     if let Some((latest, &rival)) = judgement.latest.zip(judgement.rivals.first()) {
         let servers = [disks[latest].0, disks[rival].0];

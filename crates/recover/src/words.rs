@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::time::{Duration, UNIX_EPOCH};
 
 use huddle_base::UnixMillis;
+use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::{CellStage, ServerId};
 
 use crate::plan::{CellPlan, Plan};
@@ -61,6 +62,7 @@ impl Plan {
                 "DAMAGED   the disk of cell {cell} on server {server}: it may lack writes of any age."
             )?;
         }
+        damaged.iter().try_for_each(|it| write_lost_keys(formatter, it))?;
         if !damaged.is_empty() {
             writeln!(
                 formatter,
@@ -203,6 +205,29 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
         )?;
     }
     writeln!(formatter)
+}
+
+fn write_lost_keys(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
+    let CellPlan { cell, lost_items, lost_keys, .. } = plan;
+    for key in lost_keys {
+        let (database, key) = (Database::of(key).number(), unqualified(key));
+        let key = key.escape_ascii();
+        writeln!(
+            formatter,
+            "LOST KEY  \"{key}\" of database {database}, in cell {cell}: its value is damaged."
+        )?;
+    }
+    let unnamed = lost_items.saturating_sub(lost_keys.len() as u64);
+    if unnamed > 0 {
+        writeln!(formatter, "So are {unnamed} more of cell {cell}, which its server's log names.")?;
+    }
+    if *lost_items > 0 {
+        writeln!(
+            formatter,
+            "Such a key is deleted, and the disk's last writes may create it anew."
+        )?;
+    }
+    Ok(())
 }
 
 fn time(time: UnixMillis) -> impl Display {

@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
-use huddle_node::{Config, Group, Storage};
+use bytes::Bytes;
+use huddle_node::{Config, Group, Storage, TABLE_CONTENTS};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::generation::Generation;
+use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::own_limits::{Conflict, OwnLimits};
 use huddle_wire::replica::Position;
 use huddle_wire::version::FormatVersion;
@@ -21,6 +23,8 @@ use tokio::sync::Notify;
 
 use crate::folder::Folder;
 use crate::readers::Published;
+
+type Opener = fn(Options) -> Result<Disk, DiskError>;
 
 /// The disks in one data folder.
 pub struct Disks {
@@ -31,6 +35,8 @@ pub struct Disks {
     own_limits: Option<OwnLimits>,
     /// The groups whose open disk replaces a kept one, and has not caught up.
     catching_up: BTreeSet<Group>,
+    /// The items that each kept disk has lost to damaged values.
+    lost_keys: BTreeMap<CellId, Vec<Bytes>>,
     /// Told whenever a disk makes progress.
     /// What the coordinator's disk notifies, and what a cell's does.
     wakes: [Arc<Notify>; 2],
@@ -52,6 +58,7 @@ impl Disks {
             capacity_bytes: config.settings.capacity_bytes,
             own_limits: Some(own_limits),
             catching_up: BTreeSet::new(),
+            lost_keys: BTreeMap::new(),
             wakes,
             published,
         }
@@ -89,23 +96,45 @@ impl Disks {
 
     /// The damaged disk stays as it is, since only a copy of it is opened.
     fn inspect_damaged(
-        &self,
-        group: Group,
+        &mut self,
+        cell: CellId,
         look: &mut dyn FnMut(&mut Disk),
     ) -> Result<(), DiskError> {
+        self.lost_keys.remove(&cell);
+        let group = Group::Cell(cell);
         let folder = self.folder.disk_path(group);
         if !huddle_store::has_kept_disk(&folder)? {
             return Ok(());
         }
         let copy = folder.with_extension("copy");
         let options = Options { folder: copy.clone(), ..self.options(group) };
-        let opened = huddle_store::open_salvaged_copy(&folder, options, huddle_node::last_applied);
-        let looked = opened.map(|mut disk| look(&mut disk));
+        let opened = huddle_store::open_salvaged_copy(&folder, options, TABLE_CONTENTS);
+        let looked = opened.map(|(mut disk, lost)| {
+            for key in &lost {
+                let (database, key) = (Database::of(key).number(), unqualified(key));
+                let key = key.escape_ascii();
+                tracing::warn!(%cell, database, %key, "the disk that was given up has lost this key's value");
+            }
+            self.lost_keys.insert(cell, lost);
+            look(&mut disk)
+        });
         looked.and(std::fs::remove_dir_all(copy).map_err(DiskError::from))
     }
 
-    fn open_or_replace(&mut self, group: Group, options: &Options) -> Result<Disk, DiskError> {
-        let disk = match huddle_store::open(options.clone()) {
+    fn open_by(&mut self, group: Group, open: Opener) -> Disk {
+        self.published.store(None);
+        let options = self.options(group);
+        let opened = self.open_or_replace(group, &options, open);
+        opened.unwrap_or_else(|error| stop(format!("{}: {error}", options.folder.display())))
+    }
+
+    fn open_or_replace(
+        &mut self,
+        group: Group,
+        options: &Options,
+        open: Opener,
+    ) -> Result<Disk, DiskError> {
+        let disk = match open(options.clone()) {
             Err(error @ DiskError::Damaged(_)) => {
                 tracing::warn!(?group, %error, "giving a disk up, to come back empty");
                 huddle_store::give_up(&options.folder)?;
@@ -153,13 +182,13 @@ impl Storage for Disks {
             // A folder without an identity has given all its disks up.
             Source::Current
                 if self.affiliation() == Affiliation::Empty || self.is_foreign(group) => {}
-            Source::Current => look(&mut self.open(group)),
-            Source::Damaged => self.inspect_damaged(group, look).unwrap_or_else(|error| {
+            Source::Current => look(&mut self.open_by(group, huddle_store::open_checked)),
+            Source::Damaged => self.inspect_damaged(cell, look).unwrap_or_else(|error| {
                 tracing::warn!(?group, %error, "a recovery can't use the disk that was given up");
             }),
             Source::SetAside => {
                 let folder = self.folder.aside_path(cell, self.generation());
-                match huddle_store::open(Options { folder, ..self.options(group) }) {
+                match huddle_store::open_checked(Options { folder, ..self.options(group) }) {
                     Ok(mut disk) => look(&mut disk),
                     Err(error) => {
                         tracing::warn!(?group, %error, "a recovery can't use the disk that was set aside");
@@ -167,6 +196,10 @@ impl Storage for Disks {
                 }
             }
         }
+    }
+
+    fn lost_keys(&self, cell: CellId) -> &[Bytes] {
+        self.lost_keys.get(&cell).map_or(&[], Vec::as_slice)
     }
 
     fn map_before(&self, cell: CellId) -> Option<Map> {
@@ -182,8 +215,7 @@ impl Storage for Disks {
         self.published.store(None);
         let options = self.options(Group::Cell(cell));
         tracing::warn!(%cell, "going on from the disk that was given up");
-        huddle_store::salvage(options, huddle_node::last_applied)
-            .unwrap_or_else(|error| stop(error));
+        huddle_store::salvage(options, TABLE_CONTENTS).unwrap_or_else(|error| stop(error));
     }
 
     fn set_aside(&mut self, cell: CellId, by: Generation) {
@@ -215,10 +247,7 @@ impl Storage for Disks {
     }
 
     fn open(&mut self, group: Group) -> Disk {
-        self.published.store(None);
-        let options = self.options(group);
-        let opened = self.open_or_replace(group, &options);
-        opened.unwrap_or_else(|error| stop(format!("{}: {error}", options.folder.display())))
+        self.open_by(group, huddle_store::open)
     }
 
     fn has_kept_disk(&self, group: Group) -> bool {

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::error::{DiskError, damaged};
 
@@ -40,6 +40,9 @@ pub(crate) struct Context {
     pub log_file_bytes: u64,
     /// A table of more bytes is served before all of it has been read. A salvaged one never is.
     pub opened_whole_bytes_max: u64,
+    /// Whether the table has packs that haven't been read since it was opened, and whether somebody waits for that.
+    pub has_unchecked_packs: AtomicBool,
+    pub is_check_awaited: AtomicBool,
     /// The address space of the table that was opened last, beyond which its file can't grow.
     pub map_bytes: AtomicU64,
     /// How many commits each has made durable, over all incarnations. Each append to the log is one.
@@ -66,6 +69,8 @@ impl Context {
             current,
             log_file_bytes,
             opened_whole_bytes_max: u64::MAX,
+            has_unchecked_packs: false.into(),
+            is_check_awaited: false.into(),
             map_bytes: Default::default(),
             log_commits: 0.into(),
             table_commits: 0.into(),

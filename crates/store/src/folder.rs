@@ -52,6 +52,13 @@ pub fn open(options: Options) -> Result<Disk, DiskError> {
     open_with(sizes, options).map_err(|error| error.explained(&folder))
 }
 
+/// Like [`open`], but it has checked every value when it returns.
+pub fn open_checked(options: Options) -> Result<Disk, DiskError> {
+    let folder = options.folder.clone();
+    let sizes = Sizes { opened_whole_bytes_max: u64::MAX, ..Sizes::default() };
+    open_with(sizes, options).map_err(|error| error.explained(&folder))
+}
+
 /// The sizes at which a disk changes its ways.
 #[derive(Clone, Copy)]
 pub struct Sizes {

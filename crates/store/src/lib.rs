@@ -40,9 +40,10 @@ use huddle_wire::replica::Packed;
 pub use context::Options;
 pub use error::DiskError;
 pub use folder::{
-    Sizes, delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_with, sync_names,
+    Sizes, delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_checked,
+    open_with, sync_names,
 };
-pub use salvage::{Applied, open_salvaged_copy, salvage};
+pub use salvage::{Applied, Contents, open_salvaged_copy, salvage};
 pub use shown::Shown;
 pub use sync_times::observe_syncs;
 pub use table::check_table_file;
@@ -290,6 +291,11 @@ pub trait Table: Lookup {
     /// How far the disk is from being short, if that is known.
     fn disk_use(&self) -> Option<DiskUse> {
         self.is_short_of_space().then_some(DiskUse { needed_bytes: 0, room_bytes: 0 })
+    }
+
+    /// Whether every value has been checked since the table was opened. If not, that goes on as fast as it can.
+    fn finish_checking(&self) -> bool {
+        true
     }
 
     /// Whether reads have lately needed the disk.

@@ -1,21 +1,38 @@
 //! Rebuilds a disk from one that was given up, for `huddle recover`.
 //!
-//! It works on a copy, so the kept disk stays exactly as it is. The table must pass every check: one
-//! that lacked items would call them absent. Everything else may be damaged or missing. Of the log,
-//! it takes the entries that can still be read and that continue the table.
+//! It works on a copy, so the kept disk stays exactly as it is. The table's tree must pass every check: one
+//! that lacked items would call them absent, and nobody could say which. A packed value that is damaged costs its
+//! item. Everything else may be damaged or missing. Of the log, it takes the entries that can still be read and that
+//! continue the table.
 
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
 
 use crate::context::Context;
 use crate::error::damaged;
 use crate::folder::{self, DRAFT, KEPT};
 use crate::log::{FileLog, LOG_FOLDER};
 use crate::manifest::Manifest;
-use crate::table::FileTable;
+use crate::table::{FileTable, mend};
 use crate::{Disk, DiskError, LogContents, LogWrite, Options, Table};
+
+/// How often it looks whether a checkpoint has ended. Guessed.
+const SYNC_PAUSE: Duration = Duration::from_millis(2);
+
+/// What the store can't know of the pairs in a table.
+#[derive(Clone, Copy)]
+pub struct Contents {
+    /// Reads how far it has got in the log.
+    pub applied: fn(&dyn Table) -> Applied,
+    /// Deletes the items that the values under these keys were part of, and names them. Only the lengths and the heads
+    /// of those values are true. None if the table is of no use without them.
+    pub drop_items: fn(&mut dyn Table, &[Bytes]) -> Option<Vec<Bytes>>,
+}
 
 /// The last log entry that has been applied to a table.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,17 +44,15 @@ pub struct Applied {
 }
 
 /// Makes what can be read of the kept disk the one that [`open`](crate::open) finds. If that fails
-/// with [`DiskError::Damaged`], the kept disk is of no use, and nothing has changed.
-pub fn salvage(options: Options, applied: fn(&dyn Table) -> Applied) -> Result<(), DiskError> {
+/// with [`DiskError::Damaged`], the kept disk is of no use, and nothing has changed. Returns the items that damage has cost.
+pub fn salvage(options: Options, contents: Contents) -> Result<Vec<Bytes>, DiskError> {
     let (folder, lock) = (options.folder.clone(), folder::lock(&options.folder)?);
     let draft = folder::empty_draft(&folder)?;
     let context = Arc::new(Context::new(options, draft, lock.try_clone()?));
-    if let Err(error) = rebuild(&folder.join(KEPT), context, applied) {
-        folder::remove_if_present(&folder.join(DRAFT))?;
-        return Err(error);
-    }
+    let lost = rebuild(&folder.join(KEPT), context, contents)
+        .or_else(|error| folder::remove_if_present(&folder.join(DRAFT)).and(Err(error)))?;
     folder::set_current_aside(&folder)?;
-    folder::promote_draft(&folder)
+    folder::promote_draft(&folder).map(|()| lost)
 }
 
 /// Opens a copy of what can be read of the disk that is kept in `folder`, and changes nothing there. The
@@ -45,20 +60,21 @@ pub fn salvage(options: Options, applied: fn(&dyn Table) -> Applied) -> Result<(
 pub fn open_salvaged_copy(
     folder: &Path,
     options: Options,
-    applied: fn(&dyn Table) -> Applied,
-) -> Result<Disk, DiskError> {
+    contents: Contents,
+) -> Result<(Disk, Vec<Bytes>), DiskError> {
     folder::remove_if_present(&options.folder)?;
     let (lock, draft) = (folder::lock(&options.folder)?, folder::empty_draft(&options.folder)?);
-    rebuild(&folder.join(KEPT), Arc::new(Context::new(options.clone(), draft, lock)), applied)?;
+    let context = Arc::new(Context::new(options.clone(), draft, lock));
+    let lost = rebuild(&folder.join(KEPT), context, contents)?;
     folder::promote_draft(&options.folder)?;
-    crate::open(options)
+    Ok((crate::open(options)?, lost))
 }
 
 fn rebuild(
     kept: &Path,
     context: Arc<Context>,
-    applied: fn(&dyn Table) -> Applied,
-) -> Result<(), DiskError> {
+    contents: Contents,
+) -> Result<Vec<Bytes>, DiskError> {
     let table_generation = match Manifest::read(kept) {
         Err(DiskError::Damaged(_)) => oldest_table(kept)?,
         Ok(manifest) if manifest.owner != context.options.owner => return Err(DiskError::Foreign),
@@ -66,12 +82,26 @@ fn rebuild(
     };
     let manifest = Manifest { table_generation, owner: context.options.owner };
     fs::copy(manifest.table_path(kept), manifest.table_path(&context.current))?;
-    let (table, by_table) = FileTable::open(context.clone(), manifest)?;
-    let LogContents { state, entries } = read_log(kept, &context, applied(&table))?;
-
+    let open = || FileTable::open(context.clone(), manifest);
+    let (bad_keys, (mut table, by_table)) = match open() {
+        Err(DiskError::Damaged(_)) => (mend(&context, manifest)?, open()?),
+        opened => (Vec::new(), opened?),
+    };
+    context.log_commits.store(by_table.log, Ordering::Release);
+    let mut lost = Vec::new();
+    if !bad_keys.is_empty() {
+        lost = (contents.drop_items)(&mut table, &bad_keys)
+            .ok_or_else(|| damaged("a value that is no item's doesn't match its checksum"))?;
+        // If this fails, `on_failure` ends the process.
+        let ticket = table.checkpoint();
+        while table.synced() < ticket {
+            std::thread::sleep(SYNC_PAUSE);
+        }
+    }
+    let LogContents { state, entries } = read_log(kept, &context, (contents.applied)(&table))?;
     context.log_commits.store(by_table.log, Ordering::Release);
     FileLog::create(context.clone(), LogWrite { state, entries, ..LogWrite::default() })?;
-    manifest.write(&context.current)
+    manifest.write(&context.current).map(|()| lost)
 }
 
 /// Any later table may be an unfinished replacement.

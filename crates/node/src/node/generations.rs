@@ -17,7 +17,7 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
 use huddle_wire::control::survey::{
-    Attempt, Charter, Enrolment, RecoverRequest, RouterSurvey, Source, Survey,
+    Attempt, Charter, Enrolment, NAMED_KEYS_MAX, RecoverRequest, RouterSurvey, Source, Survey,
 };
 use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::generation::Generation;
@@ -111,7 +111,12 @@ impl Node {
             heard: self.callers.heard_lately(now),
             withdrawn: self.callers.withdrawn(),
         };
+        let lost_keys = disks.iter().filter(|it| it.table.lost_items > 0).map(|it| {
+            let keys = self.replicas.storage.lost_keys(it.cell).iter().take(NAMED_KEYS_MAX);
+            (it.cell, keys.cloned().collect())
+        });
         Survey {
+            lost_keys: lost_keys.collect(),
             routers,
             server: self.membership.me().clone(),
             incarnation: self.membership.incarnation(),

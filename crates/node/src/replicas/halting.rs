@@ -8,7 +8,7 @@ use huddle_cell::{survey_routers, survey_table};
 use huddle_coordinator::write_rebuilt_state;
 use huddle_replica::{Config, Replica};
 use huddle_store::{Disk, Table};
-use huddle_wire::control::survey::{CellDisk, Enrolment, Source};
+use huddle_wire::control::survey::{CellDisk, Enrolment, Source, TableSurvey};
 use huddle_wire::enrolment::Named;
 use huddle_wire::generation::Generation;
 use huddle_wire::seeding::{Condition, Seed};
@@ -119,7 +119,9 @@ impl Replicas {
             let mut log = huddle_replica::survey(disk);
             // That time was saved with entries which may no longer be readable.
             log.complete_at.take_if(|_| is_damaged);
+            // It is shown only once all of it has been checked.
             let table = survey_table(cell, &*disk.table, generation, log.term);
+            let table = TableSurvey { is_unchecked: false, ..table };
             found = Some(CellDisk { cell, source, log, table });
             if source == Source::Current {
                 let unapplied = huddle_replica::unapplied(disk);
@@ -127,6 +129,9 @@ impl Replicas {
                 self.surveyed_rosters.insert(cell, roster);
             }
         });
+        if let Some(disk) = found.as_mut().filter(|_| is_damaged) {
+            disk.table.lost_items = self.storage.lost_keys(cell).len() as u64;
+        }
         self.surveyed.insert((cell, source), found);
         found
     }

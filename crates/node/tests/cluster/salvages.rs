@@ -291,3 +291,27 @@ fn a_salvage_comes_at_a_random_moment_among_moves_and_handovers() {
         });
     }
 }
+
+/// Bug 583.
+#[test]
+fn no_plan_goes_on_from_a_disk_whose_values_are_still_being_checked() {
+    use huddle_recover::{Obstacle, Options, Outcome, Step};
+
+    let mut shop = Shop::open(11, 9);
+    (4..6).for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    let plan = crate::tool::try_plan(&mut shop, &[]).unwrap();
+    for options in [Options::default(), crate::tool::confirming(&plan, &[])] {
+        let (mut run, mut answers) = (crate::tool::begin(&shop, options), Vec::new());
+        let outcome = loop {
+            answers = match run.step(answers) {
+                Step::Ask(questions) => crate::tool::ask(&mut shop, questions),
+                Step::Done(outcome) => break outcome,
+            };
+            let its = answers.iter_mut().filter(|(_, survey)| survey.server.id.0 == 3);
+            its.for_each(|(_, survey)| survey.disks[0].table.is_unchecked = true);
+        };
+        let checking = vec![(huddle_wire::ServerId(3), shop.peer_address(3))];
+        assert_eq!(outcome, Outcome::Refused(Obstacle::Checking(checking)));
+    }
+}

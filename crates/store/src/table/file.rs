@@ -65,9 +65,22 @@ impl TableFile {
     }
 
     pub fn open(context: &Arc<Context>, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
+        let bytes = fs::metadata(manifest.table_path(&context.current))?.len();
+        let is_large = bytes > context.opened_whole_bytes_max;
+        Self::open_with(
+            context,
+            manifest,
+            if is_large { LongPacks::Skip } else { LongPacks::Check },
+        )
+    }
+
+    pub fn open_with(
+        context: &Arc<Context>,
+        manifest: Manifest,
+        long_packs: LongPacks,
+    ) -> Result<(Self, Commits), DiskError> {
         let path = manifest.table_path(&context.current);
-        let is_large = fs::metadata(&path)?.len() > context.opened_whole_bytes_max;
-        let mut found = inspect(&path, if is_large { LongPacks::Skip } else { LongPacks::Check })?;
+        let mut found = inspect(&path, long_packs)?;
         let ([log, table, transaction, digest], rest) = decode_numbers(&found.summary)?;
         // Up to format 7 there are no runs, and a summary ends here.
         let [runs_digest] = if rest.is_empty() { [0] } else { decode_numbers(rest)?.0 };
@@ -96,7 +109,7 @@ impl TableFile {
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
-        if is_large {
+        if long_packs == LongPacks::Skip {
             file.opening_pass = Some(OpeningPass::start(context.clone(), file.view())?);
         } else {
             OpeningPass::locate_all(&file.view())?;

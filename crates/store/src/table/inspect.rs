@@ -44,6 +44,8 @@ const BYTES_PER_THREAD: u64 = 16 << 20;
 pub(super) enum LongPacks {
     Check,
     Skip,
+    /// Nor are the short ones checked. The caller deals with any that is damaged.
+    Distrust,
 }
 
 /// What a sound file holds.
@@ -125,9 +127,9 @@ pub(super) fn inspect(path: &Path, long_packs: LongPacks) -> Result<Found, DiskE
         let counted =
             reads.with_min_len(reads_min).try_fold(Found::default, |mut found, leaves| {
                 pages.read_ahead(leaves);
-                leaves
-                    .iter()
-                    .try_for_each(|leaf| found.count_leaf(&pages, meta.pairs, leaf, &keys))?;
+                leaves.iter().try_for_each(|leaf| {
+                    found.count_leaf(&pages, meta.pairs, leaf, &keys, long_packs)
+                })?;
                 Ok(found)
             });
         counted.try_reduce_with(|left, right| Ok(left.and(right))).transpose()
@@ -141,10 +143,9 @@ pub(super) fn inspect(path: &Path, long_packs: LongPacks) -> Result<Found, DiskE
         pages.read_bytes_ahead(page.into(), PAGE_HEADER_BYTES as u64 + u64::from(bytes));
     }
     for (page, bytes, space, number) in long {
-        if space == Space::Packs && long_packs == LongPacks::Skip {
+        if space == Space::Packs && long_packs != LongPacks::Check {
             pages.claim_unread(page, bytes)?;
-            let frames_bytes = (bytes as usize).saturating_sub(TRAILER_BYTES);
-            found.contents.packs.note_stored(number, pack_disk_bytes(frames_bytes));
+            found.count_unread_pack(number, bytes as usize);
         } else {
             let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
             found.count(space, &number.to_be_bytes(), stored)?;
@@ -160,12 +161,18 @@ impl Found {
         tree: Tree,
         leaf: &Subtree,
         keys: &KeyFilter,
+        long_packs: LongPacks,
     ) -> Result<(), DiskError> {
         let page = pages.read(leaf.page, LEAF_PAGE, pages.page_bytes)?;
         let nodes = leaf.nodes(&page, LEAF_PAGE, tree)?;
         let mut key_hashes = Vec::with_capacity(nodes.len());
         for node in &nodes {
             match (Space::split(&node.key)?, &node.value) {
+                ((Space::Packs, key), Value::Inline(stored))
+                    if long_packs == LongPacks::Distrust =>
+                {
+                    self.count_unread_pack(number_in(key)?, stored.len());
+                }
                 ((space, key), Value::Inline(stored)) => {
                     let key_hash = self.count(space, key, stored)?;
                     key_hashes.extend((space == Space::Pairs).then_some(key_hash));
@@ -180,6 +187,11 @@ impl Found {
         let number = leaf.page as u32;
         self.leaves.push(ExpectedPage::leaf(number, Page::parse(page.into(), number, true)?));
         Ok(())
+    }
+
+    fn count_unread_pack(&mut self, number: u64, stored_bytes: usize) {
+        let frames_bytes = stored_bytes.saturating_sub(TRAILER_BYTES);
+        self.contents.packs.note_stored(number, pack_disk_bytes(frames_bytes));
     }
 
     /// Checks what one node stores, adds it to the totals, and returns the hash of its key.

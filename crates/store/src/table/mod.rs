@@ -9,6 +9,7 @@
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
 //! | `file`, `inspect`, `lmdb_format` | open the file, after checking its trees |
 //! | `opening_pass` | then locate its packed values, and check them |
+//! | `mending` | rid a salvaged copy of its damaged packs |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view`, `pack_finder` | read one commit through a memory map: bytes, nodes, checked pairs |
@@ -38,6 +39,7 @@ mod layer;
 mod lending;
 mod lmdb_format;
 mod location_cache;
+mod mending;
 mod opening_pass;
 mod pacing;
 mod pack_finder;
@@ -70,6 +72,7 @@ use self::frozen::{Frozen, OpenChanges};
 pub use self::inspect::check_table_file;
 use self::layer::Layer;
 use self::lending::{Changed, Lender, Shared};
+pub(crate) use self::mending::mend;
 use self::snapshot::FileSnapshot;
 use self::space::{DiskSpace, Space};
 use self::view::View;
@@ -351,6 +354,11 @@ impl Table for FileTable {
 
     fn has_space_to_spare(&self) -> bool {
         self.space().is_none_or(Space::has_spare)
+    }
+
+    fn finish_checking(&self) -> bool {
+        self.shared.context.is_check_awaited.store(true, Ordering::Relaxed);
+        !self.shared.context.has_unchecked_packs.load(Ordering::Acquire)
     }
 
     fn is_cold(&self) -> bool {

@@ -8,6 +8,7 @@
 //! with its locator whenever it is read, moved or given to a peer, and LMDB frees no pack whose header is wrong. All
 //! that says which keys exist, and the whole log, has been checked before the replica votes or answers.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ use crate::context::Context;
 const KEYS_PER_STEP: usize = 2048;
 /// Guessed: a read waits for about a millisecond behind this.
 const PACK_BYTES_PER_STEP: usize = 1 << 20;
-/// Packs are checked at this rate, or faster if that would take longer than the next. Guessed: a tenth of a fast disk.
+/// Unless a recovery waits, packs are checked at this rate, or faster if that would take longer than the next. Guessed: a tenth of a fast disk.
 const CHECKED_BYTES_PER_SECOND: f64 = 100e6;
 /// Derived: half of the hour within which all damage is to be found.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(1800);
@@ -56,7 +57,12 @@ impl OpeningPass {
         let last = last_pack(&view)?;
         let (latest, (sender, dropped)) = (Arc::new(Mutex::new(view)), mpsc::channel());
         let (weak, pass) = (Arc::downgrade(&latest), Pass { latest, dropped });
-        let work = move || pass.run(last).unwrap_or_else(|error| context.report(error));
+        context.has_unchecked_packs.store(true, Ordering::Release);
+        let work = move || match pass.run(&context, last) {
+            // Or else the file is closed, or replaced by one whose values were checked on their way.
+            Ok(()) => context.has_unchecked_packs.store(false, Ordering::Release),
+            Err(error) => context.report(error),
+        };
         let thread = thread::Builder::new().name("opening".into()).spawn(work)?;
         Ok(Self { latest: weak, running: Some((sender, thread)) })
     }
@@ -79,7 +85,7 @@ impl Drop for OpeningPass {
 }
 
 impl Pass {
-    fn run(&self, last_pack: u64) -> Result<(), DiskError> {
+    fn run(&self, context: &Context, last_pack: u64) -> Result<(), DiskError> {
         let Some(view) = self.view_at(Instant::now()) else { return Ok(()) };
         let bytes = view.pages.meta.overflow_pages as f64 * view.pages.meta.page_bytes as f64;
         let rate = CHECKED_BYTES_PER_SECOND.max(bytes / CHECK_TIME_MAX.as_secs_f64());
@@ -92,8 +98,10 @@ impl Pass {
             match next_key {
                 Some(from) => next_key = locate(&view, from)?,
                 None => {
-                    due =
-                        Instant::now() + Duration::from_secs_f64(PACK_BYTES_PER_STEP as f64 / rate);
+                    if !context.is_check_awaited.load(Ordering::Relaxed) {
+                        let pause = Duration::from_secs_f64(PACK_BYTES_PER_STEP as f64 / rate);
+                        due = Instant::now() + pause;
+                    }
                     next_pack = read_packs(&view, number..=last_pack, PACK_BYTES_PER_STEP)?.1;
                 }
             }

@@ -132,7 +132,9 @@ impl Incarnation {
         let mut disk = open()?;
         if huddle_store::has_kept_disk(&self.options.folder)? {
             drop(disk);
-            huddle_store::salvage(self.options.clone(), |_| Applied::default())?;
+            let contents =
+                huddle_store::Contents { applied: |_| Applied::default(), drop_items: |_, _| None };
+            huddle_store::salvage(self.options.clone(), contents)?;
             disk = open()?;
             huddle_store::note_caught_up(&self.options.folder)?;
         }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 
-use huddle_store::{LogContents, LogEntry, LogWrite};
+use huddle_store::{Applied, Contents, LogContents, LogEntry, LogWrite, Table};
 use rand::SeedableRng;
 
 use super::*;
@@ -280,16 +280,24 @@ fn records_behind_damage_in_the_newest_log_file_are_not_destroyed() {
 
 /// Gives the disk up, and salvages it as if its table had applied the log through `index`.
 fn salvaged<const INDEX: u64>(files: &Files) -> Result<(LogContents, Pairs), DiskError> {
+    let applied = |_: &dyn Table| Applied { index: INDEX, term: 1 };
+    salvaged_as(files, Contents { applied, drop_items: |_, _| None }).map(|it| (it.0, it.1))
+}
+
+fn salvaged_as(
+    files: &Files,
+    contents: Contents,
+) -> Result<(LogContents, Pairs, Vec<Bytes>), DiskError> {
     let folder = files.write();
     huddle_store::give_up(folder.path()).unwrap();
     let options = options(folder.path(), Failures::default());
-    huddle_store::salvage(options, |_| huddle_store::Applied { index: INDEX, term: 1 })?;
+    let lost = huddle_store::salvage(options, contents)?;
     for (path, bytes) in &files.0 {
         let kept = folder.path().join("kept").join(path.strip_prefix("current").unwrap());
         assert!(fs::read(kept).unwrap() == *bytes);
     }
     let mut disk = open(folder.path()).unwrap();
-    Ok((disk.log.recover(), all_pairs(&disk)))
+    Ok((disk.log.recover(), all_pairs(&disk), lost))
 }
 
 #[test]
@@ -329,6 +337,72 @@ fn salvage_never_serves_random_damage() {
             Ok(found) => assert!(log.entries.starts_with(&found.0.entries) && found.1 == pairs),
             Err(error) => assert!(target == Path::new(TABLE), "seed {seed}: {error}"),
         }
+    }
+}
+
+/// Each pair is an item.
+const PLAIN_PAIRS: Contents = Contents {
+    applied: |_| Applied::default(),
+    drop_items: |table, keys| {
+        keys.iter().for_each(|key| table.delete(key));
+        Some(keys.to_vec())
+    },
+};
+
+/// Bug 584.
+#[test]
+fn a_salvage_loses_only_the_packed_values_that_are_damaged_and_names_them() {
+    let value = |number: u8, bytes: usize| [vec![b'.'; 100], vec![number; bytes]].concat();
+    // A pack in its leaf, one that is shared, and packs of single values.
+    for (count, bytes) in [(1, 600), (20, 600), (3, 50_000)] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = open(folder.path()).unwrap();
+        (0..count).for_each(|it| disk.table.put(&[1, it], value(200 + it, bytes)));
+        disk.table.put(b"small", "value".into());
+        checkpoint(&mut disk);
+        let pairs = all_pairs(&disk);
+        drop(disk);
+        let sound = Files::read(folder.path());
+        let first = value(200, 500);
+        let at = sound.0[Path::new(TABLE)].windows(600).position(|it| it == first).unwrap();
+        let page = at / PAGE_BYTES * PAGE_BYTES;
+        let header_too = (count > 1).then_some(page..at + 300);
+        for spoiled in std::iter::once(at + 300..at + 301).chain(header_too) {
+            let mut files = sound.clone();
+            files.0.get_mut(Path::new(TABLE)).unwrap()[spoiled].fill(0xff);
+            let (_, left, lost) = salvaged_as(&files, PLAIN_PAIRS).unwrap();
+            assert!(lost == [pairs[0].0.clone()] && left == pairs[1..], "{lost:?}");
+            assert!(matches!(salvaged::<0>(&files), Err(DiskError::Damaged(_))));
+        }
+    }
+}
+
+#[test]
+fn it_names_whatever_random_damage_has_cost() {
+    let ((files, _, pairs), mut losses) = (used_disk(3), 0);
+    for seed in 0..100 {
+        let mut copy = files.clone();
+        copy.damage(Path::new(TABLE), &mut SmallRng::seed_from_u64(seed));
+        if let Ok((_, left, lost)) = salvaged_as(&copy, PLAIN_PAIRS) {
+            assert!(pairs.iter().filter(|it| !lost.contains(&it.0)).eq(&left), "seed {seed}");
+            losses += lost.len();
+        }
+    }
+    assert!(losses > 0);
+}
+
+/// Bug 583.
+#[test]
+fn a_large_table_counts_as_checked_only_once_all_its_values_are() {
+    for is_damaged in [false, true] {
+        let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+        drop(disk_with_two_large_values(folder.path(), failures.clone()));
+        if is_damaged {
+            rot(folder.path(), b"the middle", 0);
+        }
+        let disk = open_as_large(folder.path(), failures.clone()).unwrap();
+        wait_until(|| disk.table.finish_checking() || !failures.lock().unwrap().is_empty());
+        assert_eq!(disk.table.finish_checking(), !is_damaged);
     }
 }
 

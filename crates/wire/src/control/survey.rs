@@ -9,6 +9,7 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::enrolment::Named;
@@ -22,6 +23,9 @@ use crate::{CellId, Group, Map, RouterId, ServerEntry, ServerId};
 const NUMBER_MAX: u64 = 1 << 60;
 /// Guessed: far more runs than are interrupted in a row.
 const EARLIER_LOCKS_MAX: usize = 64;
+
+/// Derived: so many of the longest keys take a few megabytes. The server's log names all.
+pub const NAMED_KEYS_MAX: usize = 4096;
 
 /// From the tool to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +69,8 @@ pub struct Survey {
     pub enrolment: Enrolment,
     /// Its disks of cells, whether or not it has a seat in them.
     pub disks: Vec<CellDisk>,
+    /// The keys of the items that each of those has lost, up to [`NAMED_KEYS_MAX`].
+    pub lost_keys: BTreeMap<CellId, Vec<Bytes>>,
     /// If none of those is sound: one that it set aside as it entered its generation, and its map before that.
     pub set_aside: Option<(CellDisk, Arc<Map>)>,
     /// The cell in which it is ready to answer clients.
@@ -171,6 +177,10 @@ pub struct TableSurvey {
     pub mend_serial: u32,
     /// Whether it went on from a disk that may be old, and waits for a mend that only a recovery begins.
     pub is_unmended: bool,
+    /// Whether its values are still being checked, since it was opened.
+    pub is_unchecked: bool,
+    /// The items that it has lost to damaged values. It no longer counts them.
+    pub lost_items: u64,
 }
 
 /// All that the servers need to begin a generation.
