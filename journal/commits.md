@@ -64,6 +64,8 @@ and a `DEL` of absent keys could find no room. Cancelling the handover would sta
 ## When a cell is lost
 
 Shares that wait for a lost deciding cell are dropped. A router that had heard "committed" settles its shares by itself. And no commit is confirmed until [each of its cells has heard](bugs/582-whole-cell-drops-a-confirmed-share.md).
+Committing such shares instead would apply transactions whose condition had failed. A salvaged cell answers from its disk, and its outcomes go back in time with its data.
+A recovery's plan says that a transaction which had a key in such a cell may have taken effect in part.
 
 ## What it costs
 

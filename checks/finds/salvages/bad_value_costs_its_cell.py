@@ -9,7 +9,6 @@ The control spoils nothing. With `--large` the table is one that a server opens 
 import mmap
 import os
 import sys
-import time
 from pathlib import Path
 
 from case_rig import CONTROL, existing, main, ok, until, wait_for_mend
@@ -26,9 +25,9 @@ def spoil(table):
                 data[at] = 0
 
 
-def has_marks(table):
+def has_marks(table, marks):
     with table.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
-        return all(data.find(mark) >= 0 for mark in MARKS)
+        return all(data.find(mark) >= 0 for mark in marks)
 
 
 def case(cluster):
@@ -39,8 +38,9 @@ def case(cluster):
     assert client("HSET", "hash", *fields) == 500
     *doomed, survivor = roles(client, 0)
     table = min(Path(cluster.data(survivor), "cell-0/current").glob("table-*"))
-    until("the values are in the table", lambda: has_marks(table), 60, 0.5)
-    time.sleep(3)  # For the rest of that checkpoint.
+    until("the values are in the table", lambda: has_marks(table, MARKS), 60, 0.5)
+    ok(client, "SET", keys[0], "of a later checkpoint")
+    until("that checkpoint has ended", lambda: has_marks(table, [b"of a later checkpoint"]), 60, 0.5)
     cluster.stop(0, 1, 2)
     cluster.wipe(*doomed)
     if not CONTROL:
