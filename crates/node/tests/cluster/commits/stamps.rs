@@ -246,11 +246,14 @@ fn a_query_of_its_keys_is_answered_meanwhile() {
 
 /// How many queries fail while commits keep coming that are older than any, as one may be after a long detour.
 fn failures_beside_old_commits() -> usize {
-    let (mut shop, keys) = open(3);
-    let mut writes = writes_of_short_lives(&keys, "40");
-    writes[0].rank = Some(huddle_wire::commit::Rank { clock: 0, tie: 1 });
-    let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 100)).0;
-    all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count()
+    let failures = |millis| {
+        let (mut shop, keys) = open(3);
+        let mut writes = writes_of_short_lives(&keys, millis);
+        writes[0].rank = Some(huddle_wire::commit::Rank { clock: 0, tie: 1 });
+        let all = run_side_by_side(&mut shop, &writes, (values_of(&keys), 40)).0;
+        all.iter().filter(|it| it.found.contains(&Found::Unreachable)).count()
+    };
+    ["25", "35", "40", "45"].map(failures).iter().sum()
 }
 
 #[test]
