@@ -19,7 +19,8 @@ A commit that ended as `UNKNOWN` is resolved by the same rule.
 
 Those were only argued.
 
-**Cost.** No message, entry or sync is added, but a commit on several cells now waits for three syncs in a row, and not two. COST
+**Cost.** No message, entry or sync is added, but a commit on several cells now waits for three syncs in a row, and not two. On nine servers of a crowded machine, the median of 60 `MSET`s on three cells
+rose from 14.5 to 22.6 ms. With each sync delayed by 20 ms it rose from 97 to 148 ms, while a write to one cell took 48 ms. The earlier figures are of the same build, with `HUDDLE_PLANTED_BUG=ConfirmUnsettled`.
 A commit on one cell is as before. If a cell falls silent between its Prepare and its Settle, and stays so past the deadline, the commit ends as `UNKNOWN`, where it used to get `OK`. One server's failure still costs only time.
 
 **What it rests on.** A cell keeps at most 16 MiB of verdicts. Beyond that, a commit with over 1,024 keys or 1 MiB in one cell has only its first share there safe, until the others are settled a moment later.
