@@ -16,6 +16,8 @@
 
 A few corners are choices and have no proof: four frozen cells of nine (98), the moment after a lost election (3), a forgotten majority of clocks (258), and clocks that are set back (260). Each begins with a fault that its assumption excludes.
 
+All nine are among [the known issues](../README.md#if-an-assumption-fails) again, since a user still meets them. Those that break an assumption have a group of their own there.
+
 ## The steps that still narrowed one
 
 - 426 happened with clocks only 12 ms apart and every link sound, which no assumption should excuse. That part [is fixed](bugs/426-reads-in-turn-miss-a-commit.md).

@@ -31,7 +31,8 @@ SEARCH_PATHS = {
 APART = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", 'ip link set lo up && "$@"; exit', ""]
 OVERLOAD_CORES = 6
 SECONDS_MAX = 700
-STATES = ("fixed", "open", "rare", "timed", "release")
+OPEN_STATES = ("open", "heavy")
+STATES = ("fixed", *OPEN_STATES, "rare", "timed", "release")
 # These write 600 MB/s, which delays every sync on that disk by seconds.
 FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 # These keep servers on certain cores, which two of them could choose at once.
@@ -56,7 +57,7 @@ HURRIED = {
 # These run with them. Their links take half of a write's deadline, and a crowd's syncs can take the rest.
 SLOW_LINKS = {"large_writes_fail_with_no_fault", "slow_follower_fails_large_writes"}
 # The cases of these bugs write hundreds of MB, and need no real disk. In memory they delay no other's syncs.
-BULKY_BUGS = {217, 272, 280, 281, 298, 304, 315, 327, 329}
+BULKY_BUGS = {217, 272, 280, 281, 298, 304, 315, 327, 329, 656}
 # These allow a gap of 2 s, and other cases' syncs alone can cause nearly that.
 STOPS = {"stop_beside_a_slow_follower", "sound_follower_stops_beside_a_slow_one"}
 
@@ -124,13 +125,13 @@ def objection(row: Row, exit_code: int | None, output: str, is_release: bool = F
     if exit_code is None:
         return f"it didn't end in {SECONDS_MAX} s"
     if exit_code == 0:
-        return "it passes, so change its state in bugs.txt" if row.state == "open" else None
+        return "it passes, so change its state in bugs.txt" if row.state in OPEN_STATES else None
     found = verdict_of_find(exit_code, output) if row.is_find else complaints(output)
     if not found:
         return "it fails without a verdict"
     if others := [it for it in found if not re.search(row.symptom, it, re.DOTALL)]:
         return f"it fails in another way than this bug: {others[0].strip()}"
-    is_excused = row.state == "open" or (row.state in ("rare", "timed") and not is_release)
+    is_excused = row.state in OPEN_STATES or (row.state in ("rare", "timed") and not is_release)
     return None if is_excused else f"THE BUG SHOWS: {found[0]}"
 
 
@@ -199,7 +200,7 @@ def main() -> int:
     if args.names:
         rows = [row for row in rows if {row.name, str(row.bug)} & set(args.names)]
     else:
-        states = ("rare", "timed", "release") if args.release else ("fixed", "open", "rare", "timed")
+        states = ("heavy", "rare", "timed", "release") if args.release else ("fixed", "open", "rare", "timed")
         rows = [row for row in rows if row.state in states]
     if lacking := lacking_for([] if args.list else rows):
         print(f"NOT RUN: it needs {lacking}")

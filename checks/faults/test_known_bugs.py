@@ -22,13 +22,13 @@ def accepts(name, output):
 
 class Judge(unittest.TestCase):
     def test_a_pass_is_right_unless_the_bug_is_open(self):
-        self.assertEqual(excusing(0, ""), set(STATES) - {"open"})
+        self.assertEqual(excusing(0, ""), set(STATES) - {"open", "heavy"})
 
     def test_the_symptom_is_excused_only_where_it_is_expected(self):
-        self.assertEqual(excusing(1, SLOW), {"open", "rare", "timed"})
+        self.assertEqual(excusing(1, SLOW), {"open", "heavy", "rare", "timed"})
 
     def test_a_miss_counts_before_a_release(self):
-        self.assertEqual(excusing(1, SLOW, is_release=True), {"open"})
+        self.assertEqual(excusing(1, SLOW, is_release=True), {"open", "heavy"})
 
     def test_a_hang_is_never_excused(self):
         self.assertEqual(excusing(None, SLOW), set())

@@ -53,4 +53,4 @@ The cost is one system call before each batch's replies, which used to come afte
 The other only refused that gateway, and held in 6 of 18 runs once another had written. `nor_to_a_router_that_has_seen_the_write` is expected to fail.
 The older test of a write without any trace had left its router running, which the first cure showed. It now restarts it.
 
-**Outside the promises.** What is left breaks [assumption 1](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 1](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.

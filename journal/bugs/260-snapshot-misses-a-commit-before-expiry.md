@@ -46,4 +46,4 @@ So the commit waits, and not the reader. Each cell knows [the foremost time](../
 **What is left.** The slower cell must have heard of the faster one's time, so this has [bug 426's remainder](426-reads-in-turn-miss-a-commit.md#what-is-left).
 And once the faster cell's clocks are set back, its early expiry counts only for commands that read the absent key itself ([bug 211](211-entry-dated-before-an-expiry.md)), not for those that read a note of it. Every key might be such a note, so all cells would have to refuse transactions on expiring keys until the clocks had caught up. We chose not to, since a key has already been lost by then, and it takes most clocks to be wrong. `or_one_from_before_that_cell_was_set_back` is expected to fail.
 
-**Outside the promises.** What is left breaks [assumption 5](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 5](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.

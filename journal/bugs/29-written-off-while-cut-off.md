@@ -32,4 +32,4 @@ The half is [by the router's own map](../the-guard.md#a-router-counts-by-its-own
 [What is left](../roll-calls.md#what-no-system-can-do) is half of the cells that keep running, and a recovery that reached at most one server of each cell. A test that is expected to fail shows each.
 So are four frozen cells of nine or more, beside a router that was frozen too. [Their cure](../the-guard.md#asking-half-of-the-cells) took one request for each cell of the cluster, in every operation, and was undone.
 
-**Outside the promises.** What is left breaks [assumption 3](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 3](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.

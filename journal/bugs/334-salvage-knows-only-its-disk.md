@@ -33,4 +33,4 @@ A refusal isn't passed on, so a write that the salvaged disk revives may take ef
 **Cost.** A commit with three shares or more stores one small record in each cell but the deciding one, and each Settle is about six bytes longer for each other share. No entry or round trip is added. A cell keeps at most 16 MiB of these records, and adds none beyond that.
 After a recovery, keys that a lost cell's commit had locked are freed a step later.
 
-**Outside the promises.** What is left breaks [assumption 2](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 2](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.

@@ -40,4 +40,4 @@ It does so too for any caller of an earlier release, whose greeting it can't rea
 The tests are `founding::init_founds_nothing_while_a_gateway_of_the_first_cluster_runs`, and `fixtures::earlier_programs::init_founds_nothing_while_an_old_server_is_calling`. The cost is that founding anew now takes that option, or stopping the old gateways first.
 What is left is the proof's own case: no server and no gateway of the first cluster reaches the three hosts. That cluster's other disks stay untouched, and its gateways refuse the second.
 
-**Outside the promises.** What is left breaks [assumption 4](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 4](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.

@@ -42,7 +42,7 @@ It found a silent wait: a peer that runs 0.4 renews a pass for ever, so beside t
 **After 0.6.** Cells that were paused while their clocks ran now [wait for a roll call](../roll-calls.md). That can't help those whose clocks stood still, since nothing tells them that they were away.
 We then had the router [ask half of the cells for every operation](../the-guard.md#asking-half-of-the-cells). That closed four of nine. But with 48 cells a write took 47 requests instead of 7, and a read 48 instead of 8, so it was undone.
 
-**Outside the promises.** What is left breaks [assumption 3](../../docs/promises.md#what-the-promises-assume), and is [no longer listed as a bug](../assumptions.md). That is no fix, and its tests stay.
+**Outside the promises.** What is left breaks [assumption 3](../../docs/promises.md#what-the-promises-assume). That is [no fix](../assumptions.md), so the known issues list it, and its tests stay.
 
 **In 0.8.** [Routers enrol](../routers-enrol.md), and one that isn't enrolled asks half of the cells. So any number below half fool nobody, whatever freezes, and `nor_are_four_of_nine` passes.
 In return, a recovery needs the operator's word if an enrolled router is silent. Half of the cells stay outside the promises.

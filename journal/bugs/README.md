@@ -584,3 +584,30 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [583](583-plan-trusts-an-unchecked-disk.md) | A plan calls a disk sound before its values are checked | fixed |
 | [584](584-bad-value-costs-its-cell.md) | One bad value on a cell's last disk costs the whole cell | fixed for values over 512 bytes |
 | [585](585-recovery-rests-on-a-removed-cell.md) | Given-up servers pass their roll call if the recovery's only pair of disks is of a removed cell | fixed |
+| [640](640-patterns-stall-the-hub.md) | Patterns let a few publishers cause elections, and fail other keys' writes | **open** |
+| [641](641-messages-freeze-a-gateway.md) | A burst of messages to many subscribers freezes a gateway, and takes memory without a bound | **open** |
+| [642](642-waiting-clients-are-closed.md) | A busy gateway closes clients that only wait for their replies | **open** |
+| [643](643-bulk-load-of-one-key-stalls-its-cell.md) | `write_each` of a million fields of one hash causes elections | **open** |
+| [644](644-status-misses-shut-data-ports.md) | The status calls a cell healthy though its gateway fails every key of it | **open** |
+| [645](645-cut-off-gateway-stays-ready.md) | A gateway that reaches no server passes `/ready` | **open** |
+| [646](646-admin-hides-an-unknown-outcome.md) | `huddle admin` doesn't say that an order may have taken effect | **open** |
+| [647](647-rebuild-never-ends-beside-long-strings.md) | A rebuild never ends beside rewrites of long strings | **open** |
+| [648](648-eviction-crawls-past-lasting-keys.md) | A cache's writes fail for seconds beside many keys that can't be evicted | **open** |
+| [649](649-cache-on-a-short-disk-never-evicts.md) | A cache whose disks are short of space answers `FULL`, and evicts nothing | **open** |
+| [650](650-unlimited-signs-abort-the-program.md) | A huge `sign_bytes_max` aborts the program that uses the library | **open** |
+| [651](651-key-filter-grows-with-every-expiry.md) | A server's memory grows with every write that sets an expiry | **open** |
+| [652](652-write-each-goes-on-after-a-rejection.md) | `write_each` applies a key's later changes after one that was too large | **open** |
+| [653](653-write-each-gives-up-on-large-items.md) | `write_each` gives up on small changes of many large items | **open** |
+| [654](654-slow-script-fails-after-reading.md) | A slow script fails when it writes, if its last calls only read | **open** |
+| [655](655-librarys-delete-aborts-a-watch.md) | The library's `del` of an absent key aborts a transaction that watches it | **open** |
+| [656](656-expiries-pass-an-unlisted-limit.md) | A small transaction of `EXPIRE`s on large strings is aborted as too large | **open** |
+| [657](657-power-cut-without-the-hosts.md) | No cell of a large cluster serves after a power cut, if the coordinator's hosts stay down | **open** |
+| [658](658-cell-waits-for-two-dead-keepers.md) | After a power cut, a sound cell waits if the next two cells stay down | **open** |
+| [659](659-cold-cell-keeps-its-slow-server.md) | A cell that misses its page cache keeps a slow server, and gives no lead back | **open** |
+| [660](660-restarted-spare-never-copies-again.md) | A spare that restarts while it copies a cell never replaces the slow server | **open** |
+| [661](661-clean-exit-stays-on-a-roster.md) | A gateway that stops cleanly during an election can later stop that cell's writes | **open** |
+| [662](662-gateway-that-misses-a-peer-port-stops-writes.md) | A running gateway that can't reach one leader's peer port stops that cell's writes | **open** |
+| [663](663-new-cell-keeps-a-dead-gateway-listed.md) | While an added cell hasn't started, a long dead gateway can stop a sound cell's writes | **open** |
+| [664](664-idle-gateway-delays-a-ban.md) | An idle gateway stops all writes of a sound cell for 4 to 7 s | **open** |
+| [665](665-failed-writes-block-other-cached-keys.md) | Writes that have failed for a silent holder come to block other cached keys | **open** |
+| [666](666-silent-gateway-and-two-servers-stop-writes.md) | A gateway that fails with two servers of one cell stops other cells' writes | **open** |
