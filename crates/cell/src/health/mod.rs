@@ -10,6 +10,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::Health;
+use huddle_wire::data::COLD_BIT;
 
 use crate::Cell;
 
@@ -30,7 +31,7 @@ impl Cell {
         let replica = &self.context.replica;
         replica.leader()?;
         let is_full = now < self.full_until
-            || self.context.load >= FULL_LOAD
+            || self.context.load & !COLD_BIT >= FULL_LOAD
             || replica.are_both_links_backed_up();
         Some(if replica.has_slow_disk(now) {
             Health::Slow

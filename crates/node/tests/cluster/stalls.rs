@@ -298,6 +298,18 @@ fn an_order_makes_no_server_wait_for_its_disk_unless_its_own_groups_change() {
     assert_eq!(awaited(&shop)[6..9], before[6..9]);
 }
 
+/// Bug 630. Only a sound server gets its lead back, and only sound peers have a slow one replaced.
+#[test]
+fn an_idle_server_whose_reads_need_its_disk_is_sound() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    shop.servers[4].folder.borrow().disks[&Group::Cell(CELL)].miss_cache();
+    let now = shop.now;
+    shop.node(4).handle_cpu_time(now, Default::default());
+    let health = shop.node(4).cell().unwrap().health(now);
+    assert_eq!(health, Some(huddle_wire::coordination::Health::Sound));
+}
+
 /// The harness runs no fetch, so each one hangs.
 fn hang_reads(shop: &Shop, server: u32) {
     shop.servers[server as usize].folder.borrow().disks[&Group::Cell(CELL)].make_cold();

@@ -170,6 +170,10 @@ impl Table for MemoryTable {
         self.link.disk.0.borrow().strides
     }
 
+    fn is_cold(&self) -> bool {
+        self.link.disk.0.borrow().has_missed_cache
+    }
+
     fn is_short_of_space(&self) -> bool {
         self.link.disk.0.borrow().is_short_of_space
     }

@@ -50,6 +50,7 @@ struct Hardware {
     table_synced: Ticket,
     syncs_at_once: bool,
     is_cold: bool,
+    has_missed_cache: bool,
     is_short_of_space: bool,
     strides: u64,
     incarnation: u64,
@@ -84,6 +85,11 @@ impl MemoryDisk {
     /// Makes the table ask for a fetch before each use, as one does that isn't in the kernel's cache.
     pub fn make_cold(&self) {
         self.0.borrow_mut().is_cold = true;
+    }
+
+    /// Makes [`crate::Table::is_cold`] true, though no read needs a fetch.
+    pub fn miss_cache(&self) {
+        self.0.borrow_mut().has_missed_cache = true;
     }
 
     /// Sets what [`crate::Table::is_short_of_space`] says.
