@@ -25,7 +25,7 @@ A server of a later generation, or a locked one, gives no answer.
 - **Its own cell counts, and empty disks don't,** unless all three of a cell answer. We first had both wrong. A whole cell's third server, which had missed the recovery, then got a pass from the given-up cell and shared it back.
 - **Two servers of a cell that were never off renew their passes.** At first they didn't, and ten seconds without a network, beside one dead cell, stopped the cluster. A cell that the coordinator confirms as new isn't awaited either.
 - **Sharing never lengthens a pass,** or two servers without a leader could renew each other's for ever.
-- **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next two cells, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133).
+- **Only the coordinator's three hosts call everybody.** The rest ask their peers, the hosts and the next two cells, and eight strangers a second if that fails. In 0.5 the idle traffic grew with the square of the cells (bug 133). While the hosts are silent, the first tenth of the cells stand in for them ([bug 631](bugs/631-power-cut-without-the-hosts.md)).
 
 **The cost.** If all working cells stop at once while another cell has two servers down, or one down and one empty, nothing serves until one of those returns or a recovery gives them up. A cold start serves once the last cell has two servers up.
 

@@ -611,3 +611,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [664](664-idle-gateway-delays-a-ban.md) | An idle gateway stops all writes of a sound cell for 4 to 7 s | **open** |
 | [665](665-failed-writes-block-other-cached-keys.md) | Writes that have failed for a silent holder come to block other cached keys | **open** |
 | [666](666-silent-gateway-and-two-servers-stop-writes.md) | A gateway that fails with two servers of one cell stops other cells' writes | **open** |
+| [630](630-cold-server-counts-as-full.md) | A server whose reads need its disk counts as full | fixed |
+| [631](631-power-cut-without-the-hosts.md) | No cell of a large cluster serves after a power cut that takes the coordinator's hosts | fixed |

@@ -29,8 +29,8 @@ const SPAN: Duration = GUARD_SPAN;
 /// It asks again after this long, and then ever more slowly. Guessed.
 const INTERVAL_MIN: Duration = Duration::from_millis(20);
 const INTERVAL_MAX: Duration = Duration::from_millis(500);
-/// Once it asks that slowly, it also tries so many further servers each time, in case no host of the
-/// coordinator runs. Guessed: few enough for a thousand servers that all wait.
+/// Once it asks that slowly, it also tries so many further servers each time, of which one may have a
+/// pass. Guessed: few enough for a thousand servers that all wait.
 const STRANGERS_MAX: usize = 4;
 
 /// What a server has said to the question of `asked_at`.
@@ -157,8 +157,14 @@ impl RollCall {
         if map.cell_of(me).is_some() && !planted::is_on(Bug::RollCallOmitsCounter) {
             asked.extend(counter_candidates(map));
         }
-        // Only the three hosts call everybody, or a large cluster would start with a link between any two.
-        if is_host() && self.rounds > 1 {
+        // Only the three hosts call everybody, or a large cluster would start with a link between any two. While they
+        // are silent, so do the first cells, which are more than it does without.
+        let is_deputy = || {
+            let mut deputies = seated.iter().take(3 * (map.cells_spared_by_roll_call() + 1));
+            let mut hosts = map.coordinator.servers.iter();
+            deputies.any(|&it| it == me) && hosts.all(|&it| self.answer(now, it, SPAN).is_none())
+        };
+        if is_host() && self.rounds > 1 || interval == INTERVAL_MAX && is_deputy() {
             let is_heard = |&it: &_| self.answer(now, it, SPAN / 2).is_some_and(|it| it.has_disk);
             asked.extend(seated.iter().filter(|it| !is_heard(it)));
         } else if interval == INTERVAL_MAX {

@@ -132,6 +132,18 @@ fn minds_routers_beside_a_successor(delay_ms: u64) -> bool {
 }
 
 /// Bug 541.
+/// Bug 631. It takes more servers than one can hear by asking a few at a time.
+#[test]
+#[ignore = "long"]
+fn a_large_cluster_outlasts_a_power_cut_that_takes_the_coordinators_hosts() {
+    let mut shop = Shop::open(96, 96);
+    assert_eq!(shop.map().coordinator.servers, [0, 1, 2].map(ServerId), "set-up");
+    stop_at_once(&mut shop, Vec::from_iter(0..96));
+    (3..96).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    assert_eq!(shop.nodes().filter(|(_, node)| node.is_ready(shop.now)).count(), 93);
+}
+
 #[test]
 fn a_removed_cell_counts_among_those_that_a_roll_call_does_without() {
     assert_eq!(kept_cells_have_missed_a_removal(), Ok(()));
