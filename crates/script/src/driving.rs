@@ -130,7 +130,9 @@ impl Driver {
 
     /// `seeks` is told what is lacking when a fetch of undeclared keys begins, and that nothing is when it has ended.
     pub async fn drive(&self, call: &Call, seeks: &(dyn Fn(Lacks) + Sync)) -> Driven {
-        let (visits, traced) = (call.tasks.len() > 1).then(|| Visits::trace(call)).unzip();
+        let trace = || Visits::trace(&call.client, &call.tasks, &call.given.passed);
+        let (visits, client) = (call.tasks.len() > 1).then(trace).unzip();
+        let traced = client.map(|client| Call { client, ..call.clone() });
         let (call, observers) = (traced.as_ref().unwrap_or(call), (seeks, visits.as_ref()));
         let mut driven = self.make_attempt(call, call.given.is_contended, observers).await;
         // The next has a new rank, and so waits for all who have waited for this one.

@@ -1,13 +1,15 @@
 //! Which task each of an attempt's requests was for, so that calls which share them each report their own servers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
 use std::sync::Mutex;
 
 use huddle_client::{Client, Contact, Contacts};
 use huddle_wire::KeyHash;
+use huddle_wire::step::Step;
 
-use crate::driving::Call;
 use crate::lock;
+use crate::work::Task;
 
 /// When it is dropped, the call's client is given the requests, with the places of their tasks as positions.
 /// So a call that is given up has them too.
@@ -19,16 +21,15 @@ pub(crate) struct Visits {
 }
 
 impl Visits {
-    /// Also gives the call to drive in the place of `call`.
-    pub fn trace(call: &Call) -> (Self, Call) {
-        let sent = Contacts::by_item();
-        let declared = (0..)
-            .zip(call.tasks.iter())
-            .flat_map(|(place, task)| task.keys().iter().map(move |key| (KeyHash::of(key), place)));
-        let passed = (call.tasks.len() as u32..).zip(&call.given.passed);
-        let uses = declared.chain(passed.map(|(place, step)| (KeyHash::of(&step.key), place)));
-        let traced = Call { client: call.client.clone().noting(&sent), ..call.clone() };
-        (Self { client: call.client.clone(), sent, uses: Mutex::new(uses.collect()) }, traced)
+    /// Also gives the client that is to send the requests. The `passed` steps count as further tasks.
+    pub fn trace(client: &Client, tasks: &[Task], passed: &[Step]) -> (Self, Client) {
+        let keys = tasks.iter().map(Task::keys).chain(passed.iter().map(|it| from_ref(&it.key)));
+        let uses = (0..)
+            .zip(keys)
+            .flat_map(|(place, keys)| keys.iter().map(move |key| (KeyHash::of(key), place)));
+        let (sent, uses) = (Contacts::by_item(), Mutex::new(uses.collect()));
+        let traced = client.clone().noting(&sent);
+        (Self { client: client.clone(), sent, uses }, traced)
     }
 
     pub fn note_uses(&self, uses: Vec<(KeyHash, u32)>) {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_router::{Answered, Ticket};
 use huddle_wire::ServerId;
 use huddle_wire::commit::shares::CommitRequest;
@@ -68,7 +69,10 @@ impl Observer {
         let (reported, servers) = answered.map_or((0, &[][..]), |it| (it.fanout, &it.servers));
         reached.extend(servers.iter().filter(|it| looked_at.contains(it)));
         let is_right = reached.len() == reported as usize && reached.iter().eq(servers);
-        ensure(is_right, Promise::Fanout, || {
+        // These name the servers of another query's look. Their runs must go on to a wrong answer.
+        let takes_other_looks =
+            [Bug::JoinEarlierLook, Bug::TakeOtherLook].into_iter().any(planted::is_on);
+        ensure(is_right || takes_other_looks, Promise::Fanout, || {
             format!("router {router} reported {reported} for {ticket:?}, but reached {reached:?}")
         })
     }

@@ -821,6 +821,7 @@ fn reads_inside_a_commit_count_the_servers_of_their_own_keys() {
         ("MULTI, MGET a b down, SET z 1, EXEC", 3),
         ("MULTI, MGET a b, RENAME y z, EXEC", 4),
         ("MSET a 1 b 1", 1),
+        ("RENAME x y, MGET a b, RENAME y z", 2),
     ] {
         bench.ask("GET x");
         let replies = bench.ask(&format!("{pipeline}, HUDDLE.LAST"));
