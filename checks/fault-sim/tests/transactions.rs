@@ -133,6 +133,16 @@ fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[ignore = "long"]
+fn a_key_that_outlives_its_time_is_caught() {
+    let (workload, bug) = (Workload::Expiries, Some(Bug::LiveFromForemostTime));
+    let options = Options { workload, bug, stop_at_first: true, ..usual() };
+    let found = run_all(0..300, threads(), options).violations;
+    assert!(found.values().any(|it| it.detail.contains("by the true time")), "{found:?}");
+}
+
+#[test]
 #[ignore = "long"]
 fn one_wrong_clock_makes_no_life_shorter_or_longer() {
     let probes = [

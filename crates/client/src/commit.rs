@@ -134,6 +134,9 @@ impl fmt::Display for CommitError {
             Self::Uncommitted(Uncommitted::Conflict) => {
                 out.write_str("a key has changed; nothing was written")
             }
+            Self::Uncommitted(Uncommitted::Late { .. }) => {
+                out.write_str("its time had passed; nothing was written")
+            }
             Self::Uncommitted(Uncommitted::Full { .. }) => {
                 out.write_str("there is no room; nothing was written")
             }

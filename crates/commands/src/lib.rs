@@ -83,7 +83,7 @@ pub use row::{KeyPlaces, Row};
 pub use running::{
     growth_bytes_max, is_blind, may_set_expiry, needs_value, only_reads, own_expiry, page_bytes_max,
 };
-pub use shown_time::ShownTime;
+pub use shown_time::{Showing, ShownTime};
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_sought_placeholder,
     is_watched_placeholder, placeholder, sought_placeholder, watched_placeholder,

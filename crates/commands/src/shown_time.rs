@@ -17,15 +17,25 @@ pub(crate) const ROW: Row = write(NUMBER, "shown-time", 4, |_, _| Ok(Reply::OK))
 pub struct ShownTime {
     /// The time of day.
     pub time: UnixMillis,
-    /// Whether it read the key only after that. The commit then conflicts if another script may have seen
-    /// a later time with the key.
-    pub is_key_late: bool,
+    /// How the cell is to keep it in order.
+    pub showing: Showing,
+}
+
+/// How a script came by its time. The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Showing {
+    /// It read the time with the key. Only logs of format 10 and earlier have this and the next.
+    WithKey = 0,
+    /// It read the key only afterwards, and conflicts if another script may have seen a later time with it.
+    BeforeKey = 1,
+    /// The time is still to come, and is the [instant](huddle_wire::commit::Commit::instant) of its commit.
+    Ahead = 2,
 }
 
 impl ShownTime {
     /// The step for a qualified key.
     pub fn step(self, key: Bytes) -> Step {
-        let words = [&self.time.0.to_le_bytes()[..], &[self.is_key_late.into()]];
+        let words = [&self.time.0.to_le_bytes()[..], &[self.showing as u8]];
         let words = words.map(Bytes::copy_from_slice).into();
         Step { key, action: Action::Call(Call { command: CommandNumber(NUMBER), words }) }
     }
@@ -35,8 +45,13 @@ impl ShownTime {
         let Action::Call(Call { command: CommandNumber(NUMBER), words }) = &step.action else {
             return None;
         };
-        let [time, is_key_late] = &words[..] else { return None };
+        let [time, showing] = &words[..] else { return None };
         let time = UnixMillis(i64::from_le_bytes(time[..].try_into().ok()?));
-        Some(Self { time, is_key_late: is_key_late[..] == [1] })
+        let showing = match showing[..] {
+            [1] => Showing::BeforeKey,
+            [2] => Showing::Ahead,
+            _ => Showing::WithKey,
+        };
+        Some(Self { time, showing })
     }
 }

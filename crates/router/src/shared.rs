@@ -1,9 +1,11 @@
 //! The state that all of a router's queries and writes use. It is apart from the table of
 //! operations so that one operation can borrow all of it. What other routers use too is in `common`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use huddle_base::Time;
 use huddle_placement::{Planner, Zones};
 use huddle_wire::Map;
 use huddle_wire::commit::shares::Writer;
@@ -20,7 +22,7 @@ use crate::operation::{Closings, Lanes};
 use crate::overload::Budget;
 use crate::overload::write_windows::WriteWindows;
 use crate::signal::Signal;
-use crate::{Counters, Options};
+use crate::{Counters, Options, Ticket};
 
 pub(crate) struct Shared {
     pub id: RouterId,
@@ -33,6 +35,8 @@ pub(crate) struct Shared {
     pub guard: Guard,
     pub outages: Outages,
     pub write_windows: WriteWindows,
+    /// When operations are to advance that can't wait for the next sweep. None is over a second away.
+    pub alarms: BTreeSet<(Time, Ticket)>,
     pub lanes: Lanes,
     pub closings: Closings,
     pub holders: Holders,
@@ -79,6 +83,7 @@ impl Shared {
             in_flight: InFlight::new(Arc::clone(&common.contacts.latest)),
             guard,
             outages: Outages::new(common.options.deadline),
+            alarms: BTreeSet::new(),
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             holders: Holders::default(),
             doubts: Vec::new(),

@@ -21,7 +21,7 @@ use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::attempt::{Attempt, Circumstances, Lateness, Next};
+use crate::attempt::{Attempt, Circumstances, Lateness, Next, UsualLead};
 use crate::cache::Cache;
 use crate::habits::Habits;
 use crate::lock;
@@ -102,6 +102,7 @@ pub(crate) struct Driver {
     pub cache: Mutex<Cache>,
     pub runners: Runners,
     habits: Habits,
+    lead: UsualLead,
     /// One permit is one byte.
     room: Semaphore,
     room_bytes: usize,
@@ -120,6 +121,7 @@ impl Driver {
             cache,
             runners,
             habits: Habits::default(),
+            lead: UsualLead::default(),
             room: Semaphore::new(room_bytes),
             room_bytes,
             scouts: Semaphore::new(SCOUTS_MAX),
@@ -156,6 +158,7 @@ impl Driver {
         let will_only_read = self.habits.will_only_read(&call.tasks);
         let given = Circumstances {
             time,
+            lead: self.lead.get(),
             micros,
             seed,
             will_only_read,
@@ -326,8 +329,12 @@ impl Driver {
         attempt: &mut Attempt,
         commit: Commit,
     ) -> Result<Next, Unrun> {
+        let has_instant = commit.instant.is_some();
         let why = match client.commit(commit).await {
-            Ok(committed) => return Ok(attempt.committed(committed)),
+            Ok(committed) => {
+                has_instant.then(|| self.lead.note_hit());
+                return Ok(attempt.committed(committed));
+            }
             Err(CommitError::Uncommitted(why)) => why,
             Err(CommitError::Unknown { keys, .. }) if !attempt.is_writing() => {
                 return Err(unreachable(keys));
@@ -345,6 +352,11 @@ impl Driver {
                     None => return Ok(next),
                 };
                 return Err(failed(ClientError::Unavailable(why.into())));
+            }
+            Uncommitted::Late { by } => {
+                let next = attempt.missed_instant(by);
+                self.lead.note_miss(attempt.lead());
+                return Ok(next);
             }
             Uncommitted::Limit { step, limit } => {
                 Uncommitted::Limit { step: attempt.task_of(Some(step)), limit }

@@ -179,7 +179,15 @@ impl Applier<'_> {
         }
     }
 
-    /// A script has seen this time with one of the cell's keys.
+    /// A script sees this time with one of the cell's keys. Its commit won't wait for one that is far ahead.
+    pub(super) fn note_shown_time(&mut self, shown: UnixMillis) {
+        if let Some(time) = self.state.time {
+            let near = shown.min(time.reached.plus(CELLS_APART_MAX.as_millis() as i64));
+            self.set_time(CellTime { shown: time.shown.max(near), ..time });
+        }
+    }
+
+    /// The same for a time that has passed.
     pub(super) fn pass_shown_time(&mut self, shown: UnixMillis) {
         if let Some(time) = self.state.time {
             self.set_time(CellTime {

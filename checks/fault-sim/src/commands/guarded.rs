@@ -27,6 +27,8 @@ use crate::world::World;
 const WAITING_MAX: usize = 4;
 /// Two of each of the usual types.
 const BUSY_KEYS: usize = 6;
+/// How far ahead a script's first time is. Guessed: other operations come between its steps, and many should be in time.
+const LEAD: std::time::Duration = std::time::Duration::from_millis(150);
 
 /// A script or a transaction, and what it does next or is doing.
 pub(super) struct Guarded {
@@ -129,7 +131,7 @@ impl World {
                 };
                 let (attempt, next) = Attempt::begin(
                     [Task::Script(declared.into())].into(),
-                    Circumstances::default(),
+                    Circumstances { lead: LEAD, ..Circumstances::default() },
                 );
                 Step::Script(
                     Running { script, reads_time: self.random.random(), attempt, next, seen_at: 0 }
@@ -163,7 +165,7 @@ impl World {
     fn take_step(&mut self, router: usize, mut open: Open) {
         let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
         let (key, name) = (guarded.key, self.clients.keys[guarded.key].clone());
-        if let Step::Script(running) = &mut guarded.step
+        while let Step::Script(running) = &mut guarded.step
             && let Next::Run(work) = &running.next
         {
             guarded.sent = Some(running.run(&work.clone()));
@@ -283,6 +285,9 @@ impl World {
             (_, Err(Uncommitted::Conflict)) if let Step::Script(running) = &mut guarded.step => {
                 probe::hit("sim: a script found its item changed");
                 running.next = running.attempt.conflicted();
+            }
+            (_, Err(Uncommitted::Late { by })) if let Step::Script(running) = &mut guarded.step => {
+                running.next = running.attempt.missed_instant(by);
             }
             (_, Err(Uncommitted::Conflict)) => return probe::hit("sim: a watched key had changed"),
             (Some((commands, mut replies)), Ok(committed)) => {

@@ -176,6 +176,10 @@ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(
             self.to_advance.extend(self.operations.keys());
             self.shared.closings.sweep();
         }
+        while let Some(&(_, ticket)) = self.shared.alarms.first().filter(|it| it.0 <= now) {
+            self.shared.alarms.pop_first();
+            self.to_advance.push(ticket);
+        }
         loop {
             // First, so that a Settle goes ahead of the caller's next commit on those keys.
             self.advance_closings(now);
@@ -315,7 +319,8 @@ matches!(self.operations.get(&ticket), Some(Operation::Commit(it)) if it.awaits(
             return Time::ZERO;
         }
         let background = self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared));
-        self.sweep_at.min(self.shared.guard.poll_timeout()).min(background)
+        let alarm = self.shared.alarms.first().map_or(Time::NEVER, |it| it.0);
+        self.sweep_at.min(self.shared.guard.poll_timeout()).min(background).min(alarm)
     }
 
     /// Whether it has found each cell's leader, or has tried to and failed. Queries before that

@@ -4,13 +4,13 @@
 //! ending is given out until a commit has shown that they did, even one that changes nothing or is an
 //! error. One record alone needs no such commit.
 //!
-//! **The time.** A run sees the latest of its keys' leaders' clocks. One that has read it gives a new
-//! version to every key that it touched, once that millisecond is over in all their cells. So a script that
-//! saw an earlier time can't commit afterwards, and a later one sees a later time. An absent key has no
-//! version to show that, so it is watched first, and the run begins again with a later time.
+//! **The time.** A run sees the latest of its keys' leaders' clocks. That has passed before its commit can begin, and
+//! others may have read its keys since. So a run that reads `TIME` is repeated with a time a little *ahead* (`lead`), and
+//! its commit holds its keys at that [instant](Commit::instant). No reader, expiry or other script then contradicts it.
 //!
-//! So it does if it came to a key only after it had read the time, but not for ever, since the key may be
-//! named after that. In the end the key's cell checks the order, by the [`ShownTime`] of earlier commits.
+//! A run that has used the time must also conflict with any script that touched its keys since they were read. An absent
+//! key has no version to show that, so it is watched first, and the run begins again with a later time. So it does if it
+//! came to a key only after it had read the time, but not for ever, since the key may be named after that.
 //!
 //! **Expiries.** An item that has expired since the run has another version. One whose expiry the run has set itself
 //! has not, so the commit is due before the first of those that it has then found alive. That holds in every run, even if
@@ -21,11 +21,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Seeded, probe};
+use huddle_base::{Seeded, UnixMillis, probe};
 use huddle_commands::dump::stamp_step;
-use huddle_commands::{ShownTime, TimeUse};
+use huddle_commands::{Showing, ShownTime, TimeUse};
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, HOLD_MAX, Version};
-use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
+use huddle_wire::snapshot::{CLOCK_TOLERANCE_MILLIS, CLOCK_WAIT_MAX};
 use huddle_wire::step::{Action, Step};
 use indexmap::IndexMap;
 
@@ -73,13 +73,24 @@ impl Attempt {
                 let has_read_clock = time_use == TimeUse::Clock;
                 let rests_on_time =
                     has_read_clock || time_use == TimeUse::Expiry && !steps.is_empty();
+                let was_ahead = self.is_ahead;
+                self.is_ahead |=
+                    has_read_clock && !keys.is_empty() && !planted::is_on(Bug::SwapOvertakenItem);
                 if let Some(next) = self.order_by_time(&keys, time_use, rests_on_time) {
                     return next;
                 }
+                if self.is_ahead && !was_ahead {
+                    self.given.time = self.ahead_of(self.given.time, 2);
+                    return self.fetch();
+                }
                 self.awaited_time = match time_use {
-                    TimeUse::None => None,
+                    // Its commit waits for the rest, with its keys locked.
+                    _ if self.is_ahead => {
+                        let lead = self.ahead_of(UnixMillis(0), 2).0;
+                        Some(self.given.time.plus(-lead - CLOCK_WAIT_MAX.as_millis() as i64))
+                    }
+                    TimeUse::None | TimeUse::Clock => None,
                     TimeUse::Expiry => Some(self.given.time.plus(-CLOCK_TOLERANCE_MILLIS)),
-                    TimeUse::Clock => Some(self.given.time.plus(1)),
                 };
                 let last_tasks: IndexMap<_, _, Seeded> = touched.into_iter().collect();
                 let writers = steps
@@ -156,20 +167,19 @@ impl Attempt {
             steps.extend(
                 touched.iter().filter(|key| !written.contains(*key)).cloned().map(stamp_step),
             );
-            steps.extend(touched.iter().map(|key| {
-                let is_key_late = self.keys.get(key).is_some_and(|held| held.is_late);
-                ShownTime { time: self.given.time, is_key_late }.step(key.clone())
-            }));
+            let shown = ShownTime { time: self.given.time, showing: Showing::Ahead };
+            steps.extend(touched.iter().map(|key| shown.step(key.clone())));
         }
         // A lock's records may be old.
-        let needs_check = touched.len() > usize::from(self.rank.is_none());
+        let needs_check = touched.len() > usize::from(self.rank.is_none() && !self.is_ahead);
         if steps.is_empty() && !needs_check && self.given.watched.is_empty() {
             return ended(result);
         }
         let version = |key: &Bytes| Some((key.clone(), self.keys.get(key)?.version()));
         let seen = touched.iter().filter_map(version);
         let expected = seen.chain(self.given.watched.iter().cloned()).collect();
-        let mut commit = Commit { expected, ..Commit::of(steps) };
+        let instant = self.is_ahead.then_some(self.given.time);
+        let mut commit = Commit { expected, instant, ..Commit::of(steps) };
         if !self.given.passed.is_empty() {
             commit.reply_bytes_max = self.given.reply_bytes_max;
         }

@@ -6,6 +6,7 @@
 
 mod ending;
 mod guessing;
+mod lead;
 mod querying;
 mod units;
 
@@ -22,6 +23,7 @@ use huddle_wire::step::{Limit, Step};
 use indexmap::{IndexMap, IndexSet};
 
 use self::guessing::Guessing;
+pub(crate) use self::lead::UsualLead;
 use crate::work::{Stop, Task, Work};
 
 /// How long the first lock holds at least. Guessed: a hundred times what a usual script takes.
@@ -45,6 +47,8 @@ pub struct Circumstances {
     pub reply_bytes_max: usize,
     /// The gateway's time of day, which a run sees if it has no key.
     pub time: UnixMillis,
+    /// How long it is likely to take from a read of keys until a commit has locked them, leaving runs aside.
+    pub lead: Duration,
     /// As in [`Work`].
     pub micros: u16,
     /// As in [`Work`].
@@ -64,7 +68,7 @@ pub enum Next {
     Lock(Lock),
     /// Perform this, and call [`Attempt::ran`].
     Run(Work),
-    /// Send this, and call [`Attempt::committed`] or [`Attempt::conflicted`]. Any other outcome is the end.
+    /// Send this, and call [`Attempt::committed`], [`Attempt::conflicted`] or [`Attempt::missed_instant`]. Any other outcome is the end.
     Commit {
         /// What to send.
         commit: Commit,
@@ -92,6 +96,8 @@ pub struct Attempt {
     keys: IndexMap<Bytes, Held, Seeded>,
     /// Whether a run has read the time and then missed a key, which may be named after it.
     is_time_pinned: bool,
+    /// Whether runs see a time that is still to come, since one has read `TIME`.
+    is_ahead: bool,
     new_times: u32,
     awaited_time: Option<UnixMillis>,
     rank: Option<Rank>,
@@ -151,6 +157,7 @@ impl Attempt {
             given,
             keys,
             is_time_pinned,
+            is_ahead: false,
             new_times,
             awaited_time: None,
             rank,
@@ -224,7 +231,9 @@ impl Attempt {
                 .values()
                 .flat_map(|held| &held.seen)
                 .map(|it| it.wall_time.plus(it.doubt_millis));
-            self.given.time = times.max().unwrap_or(self.given.time);
+            let latest =
+                times.max().map(|it| if self.is_ahead { self.ahead_of(it, 1) } else { it });
+            self.given.time = latest.unwrap_or(self.given.time);
         }
         self.fetch()
     }

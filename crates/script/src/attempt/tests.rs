@@ -15,6 +15,8 @@ struct Store {
     items: BTreeMap<Bytes, (Option<Bytes>, u64)>,
     index: u64,
     millis: i64,
+    /// How far ahead another cell may be.
+    unheard_millis: i64,
     commits: usize,
 }
 
@@ -54,6 +56,13 @@ impl Store {
         keys.iter().map(seen).collect()
     }
 
+    /// By how much the commit has missed its instant, if it has.
+    fn refuse_if_late(&mut self, commit: &Commit) -> Option<Duration> {
+        let instant = commit.instant.filter(|it| it.0 <= self.millis)?;
+        self.commits += 1;
+        Some(UnixMillis(self.millis).since(instant))
+    }
+
     fn commit(&mut self, commit: &Commit) -> Option<Committed> {
         (self.index, self.commits) = (self.index + 1, self.commits + 1);
         let holds = |(key, expected): &(Bytes, Version)| match self.version(key) {
@@ -61,7 +70,8 @@ impl Store {
             version => version == Some(*expected),
         };
         commit.expected.iter().all(holds).then_some(())?;
-        commit.due_before.is_none_or(|it| self.millis < it.0).then_some(())?;
+        commit.due_before.is_none_or(|it| self.millis + self.unheard_millis < it.0).then_some(())?;
+        self.millis = commit.instant.map_or(self.millis, |it| it.0);
         let mut keys = Keys::new(UnixMillis(self.millis), 0, usize::MAX);
         for step in &commit.steps {
             keys.load(step.key.clone(), self.items.get(&step.key).and_then(|item| item.0.clone()));
@@ -117,6 +127,9 @@ impl Caller {
                 Next::Read(keys) => attempt.seen(store.read(keys), None),
                 Next::Lock(lock) => attempt.seen(store.read(&lock.keys), Some(Rank::default())),
                 Next::Run(work) => attempt.ran(perform(work, &drop).ending),
+                Next::Commit { commit } if let Some(by) = store.refuse_if_late(commit) => {
+                    attempt.missed_instant(by)
+                }
                 Next::Commit { commit, .. } => match store.commit(commit) {
                     Some(committed) => attempt.committed(committed),
                     None => attempt.conflicted(),
@@ -235,7 +248,8 @@ fn calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help() {
         [(reads_first, [0, 1], shared), (reads_first, [0, 0], own), (reads_last, [0, 1], own)]
     {
         let script = Script { text: text.into(), may_write: true, ..Script::default() };
-        let (tasks, store) = (vec![Task::Script(script.into()); 2], &mut Store::default());
+        let tasks = vec![Task::Script(script.into()); 2];
+        let store = &mut Store { unheard_millis: 100, ..Store::default() };
         store.set("a", "1");
         let given =
             Circumstances { units: units.into(), reply_bytes_max: 100, ..Default::default() };
@@ -243,7 +257,6 @@ fn calls_that_keep_missing_an_expiry_are_parted_only_if_that_can_help() {
         let mut caller = Caller(attempt, next);
         for lateness in [None, in_the_end] {
             caller = caller.pause(store);
-            store.millis += 100;
             caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
             assert!(caller.0.has_conflicted());
             assert_eq!(caller.0.lateness(), lateness, "{units:?} of {text}");
@@ -335,6 +348,25 @@ fn a_script_that_saw_an_earlier_time_does_not_write_after_one_that_only_read_a_l
         assert!(
             matches!((&read, &written), (Reply::Integer(read), Reply::Integer(written)) if written > read)
         );
+    }
+}
+
+/// Bug 565.
+#[test]
+fn a_script_takes_effect_at_the_time_that_it_has_seen_however_slow_its_commits_are() {
+    for (text, delay_millis) in
+        [(WRITE_TIME, 0), (WRITE_TIME, 7), (WRITE_TIME, 120), (READ_TIME, 7)]
+    {
+        let store = &mut Store::default();
+        store.set("k", "0");
+        let mut caller = Caller::script(text, &["k"]).pause(store);
+        while matches!(caller.1, Next::Commit { .. }) {
+            store.millis += delay_millis;
+            caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+            caller = caller.pause(store);
+        }
+        assert_eq!(caller.finish(store), Reply::Integer(store.millis % 1000 * 1000));
+        assert!(store.commits <= 3, "{} commits", store.commits);
     }
 }
 

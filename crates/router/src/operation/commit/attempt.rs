@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, TimeSpan, UnixMillis, probe};
+use huddle_base::{Time, TimeSpan, UnixMillis, probe, stretched};
 use huddle_wire::commit::shares::{
     CommitId, CommitRequest, Manner, Prepared, SILENCE_MAX, Share, ShareId,
 };
@@ -61,7 +61,7 @@ pub(super) struct ShareCall {
     pub call: Call,
     pub progress: Progress,
     /// Whether it is being run again, as of the attempt's time.
-    is_repeated: bool,
+    pub is_repeated: bool,
     /// It goes with the first request.
     summary: Option<Box<Summary>>,
 }
@@ -264,8 +264,8 @@ impl Attempt {
             false => self.horizon.filter(|_| self.shares[number].is_repeated),
         };
         let times = from.max(self.awaited_time).map(|from| {
-            let until =
-                self.runs().map(|run| run.times.until).chain(cutter.commit.due_before).min();
+            let own = cutter.commit.due_before.into_iter().chain(cutter.commit.instant);
+            let until = self.runs().map(|run| run.times.until).chain(own).min();
             Times { from, until: until.unwrap_or(UnixMillis::NEVER) }
         });
         let cut = &self.shares[number].cut;
@@ -347,6 +347,17 @@ impl Attempt {
                 (share.progress, share.is_repeated) = (Progress::Open, true);
             }
         }
+    }
+
+    /// Once all are prepared, its Decide waits until each of their clocks has passed `instant`. Says when that will be.
+    pub fn put_off_decision(&mut self, now: Time, instant: UnixMillis) -> Option<Time> {
+        let passed_at = |&Run { clock: (clock, heard_at), .. }: &Run| {
+            heard_at + stretched(instant.plus(1).since(clock.earliest))
+        };
+        let at = self.runs().map(passed_at).max().filter(|_| self.is_prepared())?;
+        self.is_far_ahead |= at - now > CLOCK_WAIT_MAX;
+        self.shares.last_mut()?.call.repeat(at);
+        (!self.is_far_ahead).then_some(at)
     }
 
     pub fn handle_failure(

@@ -95,7 +95,7 @@ impl Call {
         id
     }
 
-    /// It has been answered, and is to be sent again at this time.
+    /// No copy is awaited, and the next is to be sent at this time.
     pub fn repeat(&mut self, at: Time) {
         (self.awaited, self.failures, self.next_at) = (None, 0, at);
     }

@@ -135,7 +135,8 @@ impl Cutter {
         for (position, load) in (0..).zip(&self.loads) {
             cuts[places[load.first as usize]].positions.push(position);
         }
-        let prepares_all = self.prepares_all || self.commit.due_before.is_some();
+        let prepares_all =
+            self.prepares_all || self.commit.due_before.or(self.commit.instant).is_some();
         if let Some(&Cut { cell, .. }) = cuts.last().filter(|_| prepares_all) {
             cuts.push(Cut { cell, positions: Vec::new(), bytes: 0 });
         }

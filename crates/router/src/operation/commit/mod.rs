@@ -373,7 +373,7 @@ impl Committing {
     /// and holds no key meanwhile.
     fn wait_out_doubt(&mut self, now: Time, time: TimeSpan, matters: bool, shared: &mut Shared) {
         if self.result.is_some()
-            || self.awaited_time.is_some()
+            || self.awaited_time.or(self.cutter.commit.instant).is_some()
             || !matters && self.cutter.prepares_all
             || !self.cutter.commit.steps.iter().any(may_set_expiry)
         {
@@ -442,6 +442,15 @@ impl Committing {
                 }
                 let TimeSpan { earliest, latest } = reply.time;
                 let passed = reply.time_reached.max(reply.time_committed);
+                let instant = self.cutter.commit.instant;
+                if let Some(instant) = instant.filter(|&it| it <= passed.max(latest))
+                    && !attempt.shares[number].is_repeated
+                {
+                    probe::hit("router: a commit missed its instant");
+                    let by = passed.max(latest).since(instant);
+                    self.result = Some(Err(Uncommitted::Late { by }));
+                    return self.abort_attempt(shared);
+                }
                 let foremost = reply
                     .foremost
                     .max(attempt.manner.spans_keys.then(|| earliest.plus(UNHEARD_LEAD_MILLIS)));
@@ -456,7 +465,15 @@ impl Committing {
                 }
                 // In doubt it takes the latest time, but only if that makes a difference.
                 let locked_by = if times.until < latest { latest } else { earliest };
-                attempt.note_prepared(now, number, locked_by.max(passed), foremost);
+                attempt.note_prepared(
+                    now,
+                    number,
+                    instant.unwrap_or(locked_by.max(passed)),
+                    foremost,
+                );
+                if let Some(at) = instant.and_then(|it| attempt.put_off_decision(now, it)) {
+                    shared.alarms.insert((at, self.search.ticket));
+                }
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }
             Outcome::Conflict => Some(Uncommitted::Conflict),

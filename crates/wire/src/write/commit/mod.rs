@@ -57,6 +57,10 @@ pub struct Commit {
     /// It conflicts unless it has locked all its keys before this time of day. Only its Decide's times show that to a cell.
     #[serde(skip)]
     pub due_before: Option<UnixMillis>,
+    /// It takes effect at just this time of day, which is still to come: it locks all its keys before then, and is decided
+    /// afterwards. Otherwise it is [`Uncommitted::Late`].
+    #[serde(skip)]
+    pub instant: Option<UnixMillis>,
     /// If it only watches: whether each absent key gets a placeholder for a minute, whose version can be traced
     /// through moves. That takes room, so it is for callers that have made sure of some. Requests carry it apart.
     #[serde(skip)]
@@ -85,6 +89,7 @@ impl Commit {
             rank,
             units,
             due_before,
+            instant: None,
             keeps_places,
             era,
         }
@@ -163,6 +168,8 @@ impl Committed {
 pub enum Uncommitted {
     /// An expected version didn't hold, or it was [too late](Commit::due_before).
     Conflict,
+    /// It couldn't lock its keys before its [instant](Commit::instant), which had then passed by so much.
+    Late { by: Duration },
     /// The step at this position passed a limit. An earlier one in another cell may pass one too.
     Limit { step: usize, limit: Limit },
     /// The records that it would write take more than [`CHANGED_BYTES_MAX`].
