@@ -146,9 +146,13 @@ impl<C: FlushCaller> Flush<C> {
         let others = self.holds.keys().copied().filter(|&it| it != self.decider).collect();
         let first = FlushRequest::Mark { held_at: self.holds[&self.decider], others };
         let first = vec![(self.decider, first)];
-        if self.ask_all(first, end()).await.map_err(some_are_left)?[0].1 == FlushReply::Lapsed {
-            self.may_be_marked.store(false, Relaxed);
-            return Err(too_late());
+        match self.ask_all(first, end()).await.map_err(some_are_left)?[0].1 {
+            FlushReply::Lapsed => {
+                self.may_be_marked.store(false, Relaxed);
+                return Err(too_late());
+            }
+            FlushReply::Forgotten => return Err(some_are_left(forgotten_by(self.decider))),
+            _ => {}
         }
         match self.client.is_removed(self.decider) {
             // It may have left without a mark. The others know, or will find out.
@@ -186,10 +190,11 @@ impl<C: FlushCaller> Flush<C> {
     ) -> Result<(), Error> {
         let requests = self.holds.iter().map(|(&cell, &held_at)| (cell, request(held_at)));
         let replies = self.ask_all(requests.collect(), end).await.map_err(some_are_left)?;
-        match replies.iter().find(|(_, reply)| *reply == FlushReply::Lapsed) {
-            Some((cell, _)) => Err(some_are_left(given_up_by(*cell))),
-            None => Ok(()),
-        }
+        replies.into_iter().try_for_each(|(cell, reply)| match reply {
+            FlushReply::Lapsed => Err(some_are_left(given_up_by(cell))),
+            FlushReply::Forgotten => Err(some_are_left(forgotten_by(cell))),
+            _ => Ok(()),
+        })
     }
 
     /// It fails as soon as one cell does.
@@ -278,6 +283,10 @@ async fn within<T>(
 
 fn given_up_by(cell: CellId) -> String {
     format!("cell {cell} has given the flush up")
+}
+
+fn forgotten_by(cell: CellId) -> String {
+    format!("cell {cell} has forgotten what became of the flush")
 }
 
 fn some_are_left(reason: impl std::fmt::Display) -> Error {

@@ -60,8 +60,10 @@ pub enum FlushReply {
     Marked,
     /// They are all gone.
     Swept,
-    /// The cell doesn't have this flush, and will delete nothing more for it.
+    /// The cell has given this flush up, and deletes nothing for it.
     Lapsed,
+    /// The cell no longer knows whether it has marked this flush, and will delete nothing more for it.
+    Forgotten,
 }
 
 /// What cells say to each other.

@@ -195,7 +195,7 @@ impl Flushing {
             // The deciding cell may have marked it.
             (End { .. }, Some(_)) => return None,
             (Release, _) => FlushCommand::Lapse(id),
-            _ => return Some(FlushReply::Lapsed),
+            _ => return Some(FlushReply::Forgotten),
         };
         self.propose(context, id, command);
         None

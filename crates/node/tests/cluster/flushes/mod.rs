@@ -101,6 +101,30 @@ fn crowded_shop() -> (Shop, Vec<Bytes>) {
     (shop, keys)
 }
 
+/// Bug 632. Its caller would report that nothing was deleted.
+#[test]
+fn a_cell_that_has_forgotten_a_mark_does_not_say_that_it_gave_the_flush_up() {
+    let (mut shop, cell) = (Shop::open(3, 3), CELLS[0]);
+    let ask = |shop: &mut Shop, flush, request| match call(
+        shop,
+        cell,
+        Control::Flush { id: RequestId(1), flush: FlushId(flush), request },
+    ) {
+        Notice::Flush { reply, .. } => reply,
+        other => panic!("{other:?}"),
+    };
+    let flush_all = |flush| {
+        let reply = ask(&mut shop, flush, holding(None));
+        let FlushReply::Held { held_at, .. } = reply else { panic!("{reply:?}") };
+        let mark = FlushRequest::Mark { held_at, others: Vec::new() };
+        ask(&mut shop, flush, mark.clone());
+        assert_eq!(ask(&mut shop, flush, FlushRequest::End { held_at }), FlushReply::Swept);
+        mark
+    };
+    let first_mark = Vec::from_iter((0..1100).map(flush_all)).remove(0);
+    assert_eq!(ask(&mut shop, 0, first_mark), FlushReply::Forgotten);
+}
+
 /// Bug 361.
 #[test]
 fn a_write_after_the_mark_finds_its_key_absent_and_stays_through_an_election() {
