@@ -583,7 +583,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [581](581-recovery-tears-a-flush-between-whole-cells.md) | A recovery leaves a flush half done between two whole cells | fixed |
 | [582](582-whole-cell-drops-a-confirmed-share.md) | A whole cell drops its share of a confirmed commit | fixed |
 | [583](583-plan-trusts-an-unchecked-disk.md) | A plan calls a disk sound before its values are checked | fixed |
-| [584](584-bad-value-costs-its-cell.md) | One bad value on a cell's last disk costs the whole cell | fixed for values over 512 bytes |
+| [584](584-bad-value-costs-its-cell.md) | One bad value on a cell's last disk costs the whole cell | fixed |
 | [585](585-recovery-rests-on-a-removed-cell.md) | Given-up servers pass their roll call if the recovery's only pair of disks is of a removed cell | fixed |
 | [640](640-patterns-stall-the-hub.md) | Patterns let a few publishers cause elections, and fail other keys' writes | **open** |
 | [641](641-messages-freeze-a-gateway.md) | A burst of messages to many subscribers freezes a gateway, and takes memory without a bound | **open** |

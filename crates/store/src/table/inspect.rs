@@ -96,6 +96,13 @@ pub(super) fn inspect_free_pages(file: &File) -> Result<(), DiskError> {
     claim_free_pages(file).map(drop)
 }
 
+/// The numbers of the pages that hold pairs. It checks all but those.
+pub(super) fn find_leaf_pages(file: &File) -> Result<(Meta, Vec<u64>), DiskError> {
+    let (mut pages, meta) = claim_free_pages(file)?;
+    let leaves = pages.find_leaves(meta.pairs)?;
+    Ok((meta, leaves.iter().map(|it| it.page).collect()))
+}
+
 fn claim_free_pages(file: &File) -> Result<(Pages<'_>, Meta), DiskError> {
     let meta = newest_meta(file)?;
     let file_bytes = file.metadata()?.len();

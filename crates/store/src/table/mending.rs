@@ -1,6 +1,6 @@
 //! Rids a salvaged copy of its damaged packs, so that a bad value costs no more than itself.
 //!
-//! The tree must be sound, since it says which keys exist. Every value of a damaged pack is written again. One that fails
+//! The tree must be sound once it is corrected, since it says which keys exist. Every value of a damaged pack is written again. One that fails
 //! its own checksum gets a *stand-in*: its head, which the tree has, and then zeros. The caller deletes those.
 
 use std::collections::BTreeSet;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::correcting::correct_pairs;
 use super::file::TableFile;
 use super::inspect::LongPacks;
 use super::lmdb_format::{OVERFLOW_PAGE, PAGE_HEADER_BYTES};
@@ -27,9 +28,11 @@ const READ_BYTES_MIN: usize = 4 << 20;
 
 /// Returns the keys that have stand-ins.
 pub(crate) fn mend(context: &Arc<Context>, manifest: Manifest) -> Result<Vec<Bytes>, DiskError> {
+    let writable =
+        File::options().read(true).write(true).open(manifest.table_path(&context.current))?;
+    correct_pairs(&writable)?;
     let (mut file, commits) = TableFile::open_with(context, manifest, LongPacks::Distrust)?;
     let view = file.view();
-    let writable = File::options().write(true).open(manifest.table_path(&context.current))?;
     let packs = find_damaged_packs(&view, &writable)?;
     let (mut entries, mut lost, mut is_done) = (view.entries_from(&[])?, Vec::new(), false);
     while !is_done {

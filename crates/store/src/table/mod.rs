@@ -9,7 +9,7 @@
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
 //! | `file`, `inspect`, `lmdb_format` | open the file, after checking its trees |
 //! | `opening_pass` | then locate its packed values, and check them |
-//! | `mending` | rid a salvaged copy of its damaged packs |
+//! | `mending`, `correcting` | rid a salvaged copy of its damaged packs, and of bad bytes in small pairs |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view`, `pack_finder` | read one commit through a memory map: bytes, nodes, checked pairs |
@@ -27,6 +27,7 @@
 
 mod advice;
 mod commit;
+mod correcting;
 mod deferred;
 mod file;
 mod format;

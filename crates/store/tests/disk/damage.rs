@@ -188,7 +188,7 @@ fn random_damage_to_a_table_that_is_served_at_once_is_found_and_never_served() {
 
 /// The pass takes many steps here, between which packs are cleaned away and added.
 #[test]
-fn a_large_table_is_served_before_its_last_pack_is_found_damaged_but_never_salvaged() {
+fn a_large_table_is_served_before_its_last_pack_is_found_damaged_but_never_salvaged_unchecked() {
     let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
     let mut disk = open(folder.path()).unwrap();
     (0..5000_u32).for_each(|item| disk.table.put(&item.to_be_bytes(), vec![7; 2000]));
@@ -374,6 +374,36 @@ fn a_salvage_loses_only_the_packed_values_that_are_damaged_and_names_them() {
             assert!(lost == [pairs[0].0.clone()] && left == pairs[1..], "{lost:?}");
             assert!(matches!(salvaged::<0>(&files), Err(DiskError::Damaged(_))));
         }
+    }
+}
+
+/// Bug 584.
+#[test]
+fn one_bad_byte_in_a_small_pair_costs_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    let pair = |number: u32| (format!("key {number:05}"), format!("value {number:05}"));
+    // The last few are only in a run.
+    for numbers in [0..5000, 5000..5010, 5010..5100] {
+        numbers.map(pair).for_each(|(key, value)| disk.table.put(key.as_bytes(), value.into()));
+        checkpoint(&mut disk);
+    }
+    let pairs = all_pairs(&disk);
+    drop(disk);
+    let sound = Files::read(folder.path());
+    // A byte of the key, of the value, and of the checksum.
+    for (number, offset) in
+        [70, 5005, 5050].into_iter().flat_map(|it| [(it, 2), (it, 12), (it, 22)])
+    {
+        let (mut files, (key, value)) = (sound.clone(), pair(number));
+        let (table, both) = (files.0.get_mut(Path::new(TABLE)).unwrap(), key + &value);
+        for at in 0..table.len() {
+            if table[at..].starts_with(both.as_bytes()) {
+                table[at + offset] ^= 0x55;
+            }
+        }
+        assert!(matches!(open(files.write().path()), Err(DiskError::Damaged(_))));
+        assert!(salvaged::<0>(&files).unwrap().1 == pairs, "{number} at {offset}");
     }
 }
 
