@@ -124,7 +124,8 @@ impl Lookup for FrozenPairs {
 
 impl Lookup for MemoryTable {
     fn missing(&self, keys: crate::LazyKeys<'_>, _: usize) -> Option<crate::Fetch> {
-        (self.link.disk.0.borrow().is_cold && keys.len() > 0).then(|| crate::Fetch::new(|| {}))
+        (self.link.disk.0.borrow().needs_fetches && keys.len() > 0)
+            .then(|| crate::Fetch::new(|| {}))
     }
 
     fn head(&self, key: &[u8]) -> Option<Head> {

@@ -49,7 +49,7 @@ struct Hardware {
     log_synced: Ticket,
     table_synced: Ticket,
     syncs_at_once: bool,
-    is_cold: bool,
+    needs_fetches: bool,
     has_missed_cache: bool,
     is_short_of_space: bool,
     strides: u64,
@@ -84,7 +84,7 @@ impl MemoryDisk {
 
     /// Makes the table ask for a fetch before each use, as one does that isn't in the kernel's cache.
     pub fn make_cold(&self) {
-        self.0.borrow_mut().is_cold = true;
+        self.0.borrow_mut().needs_fetches = true;
     }
 
     /// Makes [`crate::Table::is_cold`] true, though no read needs a fetch.
