@@ -8,4 +8,4 @@
 
 **Fix.** It leaves that bit out, as the only other reader does. That costs nothing.
 
-**Test.** `an_idle_server_whose_reads_need_its_disk_is_sound`, in the node's `stalls.rs`.
+**Test.** `an_idle_server_whose_reads_need_its_disk_is_sound`, in the node's `stalls.rs`. `finds/daily/cold_cell_keeps_its_slow_server.py` shows it on real processes, before a release.

@@ -10,4 +10,4 @@
 
 **Cost.** In that case a tenth of the servers open a link to every other.
 
-**Test.** `a_large_cluster_outlasts_a_power_cut_that_takes_the_coordinators_hosts`, in the node's `other_maps.rs`.
+**Test.** `a_large_cluster_outlasts_a_power_cut_that_takes_the_coordinators_hosts`, in the node's `other_maps.rs`. `finds/daily/power_cut_without_the_hosts_stops_every_cell.py` shows it on real processes, before a release.

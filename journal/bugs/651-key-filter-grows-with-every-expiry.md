@@ -10,4 +10,4 @@ That is about 1.6 bytes for each, or 1.4 GB a day at 10,000 such writes a second
 
 **The fix left to try.** No fix has been tried, for lack of time. Build the filter anew from the tree in the background, once it has taken a few times as many keys as the file holds. At least bound it by the file's keys.
 
-**Test.** `finds/disks/memory_grows_with_every_expiry.py` is expected to fail. It takes over four minutes on four idle cores, so it runs only before a release. It was last run on the preview of 0.8, and the filter hasn't changed since. To judge a bound as high as 0.7's, it needs about 35 million writes.
+**Test.** `finds/disks/memory_grows_with_every_expiry.py` is expected to fail. It takes over four minutes on four idle cores, so it runs only before a release. It last ran to its end on the preview of 0.8, and the filter hasn't changed since. A later run on a crowded machine ran out of time, after 15 to 19 MiB of growth in two million writes. To judge a bound as high as 0.7's, it needs about 35 million writes.

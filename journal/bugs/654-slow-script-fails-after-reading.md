@@ -10,4 +10,4 @@ Without the reading calls none of 5 failed, and each took 1.5 s.
 
 **The fix left to try.** No fix has been tried, for lack of time. Keep the touched keys, and lock them if the run was slow.
 
-**Test.** `finds/edges/slow_script_fails_after_it_has_only_read.py` is expected to fail. It needs a steady core to time its script, so it runs only before a release. On a crowded machine only 2 of its 5 calls failed, which it counts as a pass.
+**Test.** `finds/edges/slow_script_fails_after_it_has_only_read.py` is expected to fail. It needs a steady core to time its script, so it runs only before a release. In one of two runs on a crowded machine only 2 of its 5 calls failed, which it counts as a pass.

@@ -602,9 +602,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [654](654-slow-script-fails-after-reading.md) | A slow script fails when it writes, if its last calls only read | **open** |
 | [655](655-librarys-delete-aborts-a-watch.md) | The library's `del` of an absent key aborts a transaction that watches it | **open** |
 | [656](656-expiries-pass-an-unlisted-limit.md) | A small transaction of `EXPIRE`s on large strings is aborted as too large | **open** |
-| [657](657-power-cut-without-the-hosts.md) | No cell of a large cluster serves after a power cut, if the coordinator's hosts stay down | **open** |
 | [658](658-cell-waits-for-two-dead-keepers.md) | After a power cut, a sound cell waits if the next two cells stay down | **open** |
-| [659](659-cold-cell-keeps-its-slow-server.md) | A cell that misses its page cache keeps a slow server, and gives no lead back | **open** |
 | [660](660-restarted-spare-never-copies-again.md) | A spare that restarts while it copies a cell never replaces the slow server | **open** |
 | [661](661-clean-exit-stays-on-a-roster.md) | A gateway that stops cleanly during an election can later stop that cell's writes | **open** |
 | [662](662-gateway-that-misses-a-peer-port-stops-writes.md) | A running gateway that can't reach one leader's peer port stops that cell's writes | **open** |
