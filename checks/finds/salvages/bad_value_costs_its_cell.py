@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """One bad byte in a value on a cell's last disk costs the whole cell, and not that key.
 
-A string with an expiry and a hash that is stored in pages each get a bad byte, and the other two disks are lost. The plan
-must name those two keys, and all others must be kept, also once the two new servers have only their copies to go by.
-The control spoils nothing. With `--large` the table is one that a server opens before it has checked its values.
+A string with an expiry and a hash that is stored in pages each get a bad byte, and the other two disks are lost. The
+plan must name those two keys, and all others must be kept, also once the two new servers have only their copies to go
+by. The control spoils nothing. With `--large` the table is one that a server opens before it has checked its values.
 """
 
 import mmap
