@@ -10,8 +10,8 @@ import redis
 from lab import Huddle
 from support import HERE, PROGRAM
 from test_doubtful_copies import WithWays, set_all
-from test_following import cluster_command
-from test_import_sources import ITEMS, SERVERS
+from test_following import await_agreement, cluster_command
+from test_import_sources import ITEMS, READER, SERVERS
 
 
 class FalseSuccesses(WithWays):
@@ -79,6 +79,35 @@ class FalseSuccesses(WithWays):
             self.command("export", self.before(other, b"EXISTS", other.flushall)), capture_output=True, check=False
         )
         self.assertTrue(b"have gone" in done.stderr or time.monotonic() - began > 45, done)
+
+    def test_a_slot_that_moves_between_two_imports_of_one_node_fails_the_later(self):
+        def import_one(node, login):
+            words = self.command("import", node, "--one-node", login=login)
+            return subprocess.run(words, capture_output=True, text=True, check=False)
+
+        *nodes, replica, _, _ = self.start_cluster(replicas=1)
+        self.tool("import", replica, "--one-node", failure="name its primary")
+        first, second, third = nodes
+        huddle, key, slot = self.connect(), "{b}1", 3300
+        first.set(key, 1)
+        # The second user may not list the slots.
+        for giver, taker, login in (first, second, ""), (second, first, "reader:word@"):
+            huddle.flushall()
+            ids = [cluster_command(it, "MYID")[-1] for it in (giver, taker)]
+            for node in nodes:
+                node.execute_command(*READER)
+            self.assertIn('"nodes_left":2', import_one(taker, login).stdout)
+            taker.execute_command("CLUSTER", "SETSLOT", slot, "IMPORTING", ids[0])
+            giver.execute_command("CLUSTER", "SETSLOT", slot, "MIGRATING", ids[1])
+            giver.migrate("127.0.0.1", taker.port, [key], 0, 60_000)
+            self.assertIn("half moved", import_one(giver, login).stderr)
+            for node in taker, giver, third:
+                node.execute_command("CLUSTER", "SETSLOT", slot, "NODE", ids[1])
+            await_agreement(*nodes)
+            for node in giver, third:
+                self.assertIn("slots have changed nodes", import_one(node, login).stderr)
+            self.assertIn('"nodes_left":0', import_one(taker, login).stdout)
+            self.assertEqual(huddle.keys(), [key.encode()])
 
     def test_a_flush_fails_an_import(self):
         source = self.start()

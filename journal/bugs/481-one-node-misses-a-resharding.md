@@ -8,7 +8,7 @@
 
 **Fix.** The run fails if the node's own slots, or its count of `MIGRATE` calls, differ afterwards. The count needs no right beyond `+info`, and shows keys that leave a slot which was half moved all along. The slots show a move without `MIGRATE`, as in Valkey 9, to a user who may list them.
 
-A run copies one node, and knows nothing of the others or of earlier runs. So it can't see a slot that moves between two runs, or through a replica that it was given instead of a primary. An import of the whole cluster sees all of these.
+A slot that moves between two runs was left, and is [bug 603](603-slot-moves-between-two-imports.md).
 
 **Tests.** `test_an_import_of_one_node_fails_if_that_gives_keys_or_slots_away`, in `.ci/stock/test_doubtful_copies.py`. The finder's case is `tools/one_node_misses_a_resharding` in `checks/finds`. CI leaves it out, since it must catch the import midway by polling.
 

@@ -572,6 +572,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [600](600-import-from-an-empty-huddle.md) | An import from an empty Huddle fails with "no database is selected" | fixed |
 | [601](601-stream-fails-when-its-gateway-restarts.md) | A streamed backup fails if its gateway is away for over 12 s | fixed |
 | [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | fixed |
+| [603](603-slot-moves-between-two-imports.md) | A slot that moves between two runs of `import --one-node` is in neither | fixed |
 | [628](628-jedis-takes-a-failed-exec-for-done.md) | Outside database 0, Jedis 3 takes a failed transaction for done | **fixed in part** |
 | [629](629-joins-report-too-few-servers.md) | A query of large unions reports too few servers | fixed |
 | [552](552-confirm-off-leaves-old-values.md) | After `confirm-off`, a gateway that was only cut off gives old values | **fixed in part** |

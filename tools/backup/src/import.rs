@@ -16,8 +16,10 @@ use crate::link::{Cluster, Link, Options};
 use crate::loader::{self, Mode, Sink, Totals};
 use crate::progress;
 use crate::redis_side::{
-    Alarm, Found, FromOptions, Layout, Memory, RESHARDED, Share, Skipped, Source, while_steady,
+    Alarm, Found, FromOptions, Layout, Memory, Partition, RESHARDED, Share, Skipped, Source,
+    while_steady,
 };
+use crate::{notes, shared_import};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -49,7 +51,8 @@ pub struct Args {
     // Gains a copy from a cluster that can't be checked as a whole; no speed was measured. Off
     // because it leaves out the other nodes' keys. Turn it on when the whole import is refused,
     // once for each primary. See journal/bugs/26-partial-import.md.
-    /// Of a Redis Cluster, copy only the node that is named. No slot may move between such runs [default: every primary]
+    /// Of a Redis Cluster, copy only the node that is named. Until all are copied, the key
+    /// huddle:import-by-nodes notes them, so that a run fails if slots have moved between two [default: every primary]
     #[arg(long)]
     one_node: bool,
     #[command(flatten)]
@@ -66,6 +69,8 @@ struct Report {
     skipped: Skipped,
     /// The Redis servers that were read.
     nodes: usize,
+    /// With `--one-node`, the primaries that aren't known to be copied.
+    nodes_left: usize,
     seconds: f64,
 }
 
@@ -79,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return follow::run(&cluster, address, &rights, args.options.json);
     }
     let layout = if args.one_node { Layout::single(&address) } else { Layout::settled(&address)? };
-    let mut skipped = Skipped::default();
+    let (mut skipped, mut partition) = (Skipped::default(), None);
     let mut copy_all = |sink: &mut Sink, alarm: &Alarm| {
         for node in layout.nodes() {
             let source = &mut layout.connect_unchanged(node)?;
@@ -88,7 +93,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let before = share(source)?;
             copy((source, alarm), address.database, &mut cluster.link(), sink, &mut skipped)
                 .with_context(|| layout.address(node).host_and_port)?;
+            let asked = before.is_some().then(|| Partition::ask(source, &address));
             ensure!(share(source)? == before, RESHARDED);
+            partition = asked.transpose()?;
         }
         skipped.in_other_databases = layout.keys_left_out()?;
         Ok(())
@@ -96,8 +103,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let produce = |sink: &mut Sink| while_steady(&layout, &cluster, |alarm| copy_all(sink, alarm));
     let ((), totals) = (cluster.without_losses(|| loader::load(&cluster, &args.mode, produce)))
         .context("the import is incomplete, and can be run again")?;
+    let noted = partition.map(|it| shared_import::finish(&mut cluster.link(), it));
+    let nodes_left = noted.transpose()?.unwrap_or(0);
+    if layout.is_cluster() {
+        notes::delete(&mut cluster.link(), notes::IMPORT_KEY)?;
+    }
     let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());
-    let report = Report { totals, skipped, nodes, seconds };
+    let report = Report { totals, skipped, nodes, nodes_left, seconds };
     progress::print(&report, args.options.json)?;
     report.skipped.check(skip)
 }
@@ -136,8 +148,12 @@ fn copy(
 
 impl Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { totals, skipped, nodes, seconds } = self;
+        let Self { totals, skipped, nodes, nodes_left, seconds } = self;
         let from = if *nodes > 1 { format!(", from {nodes} primaries") } else { String::new() };
-        write!(output, "{totals}{from}, in {seconds:.1} s\n{skipped}")
+        write!(output, "{totals}{from}, in {seconds:.1} s\n{skipped}")?;
+        if *nodes_left > 0 {
+            write!(output, "\n{nodes_left} other primaries aren't known to be imported")?;
+        }
+        Ok(())
     }
 }

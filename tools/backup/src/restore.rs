@@ -18,9 +18,10 @@ use indicatif::ProgressBar;
 use crate::file::{Origin, Reader, stream};
 use crate::link::{Cluster, Options};
 use crate::loader::{Loader, Mode, Totals};
+use crate::notes::is_note;
 use crate::progress;
 use crate::shard::Shard;
-use crate::shared_restore::{self, SharedRestore, is_note};
+use crate::shared_restore::{self, SharedRestore};
 
 const INCOMPLETE: &str = "the restore is incomplete, and can be run again";
 const EXAMPLES: &str = "\

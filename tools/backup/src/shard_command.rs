@@ -35,7 +35,7 @@ fn relay(child: &mut Child) -> anyhow::Result<()> {
         }
         let count = output.read(&mut buffer)?;
         if count == 0 {
-            return Ok(io::stdout().flush()?);
+            return Ok(());
         }
         recent.drain(..recent.len().saturating_sub(mark.len()));
         recent.extend(&buffer[..count]);
@@ -43,6 +43,6 @@ fn relay(child: &mut Child) -> anyhow::Result<()> {
             !recent.windows(mark.len()).any(|it| it == mark),
             "a shard went to the standard output of --run, which all share: give each its own"
         );
-        io::stdout().write_all(&buffer[..count])?;
+        io::stdout().write_all(&buffer[..count]).and_then(|()| io::stdout().flush())?;
     }
 }

@@ -7,20 +7,14 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use huddle_wire::dump::{ABSENT, Entry};
-use huddle_wire::keyspace::Database;
 use redis::cmd;
 
 use crate::file::Origin;
-use crate::items::{digests, stub};
 use crate::link::Link;
 use crate::loader::Totals;
+use crate::notes::{self, LIFE_SECONDS, RESTORE_KEY as KEY};
 use crate::shard::Shard;
 
-/// It is in database 0.
-const KEY: &str = "huddle:restore-in-shards";
-/// Guessed: longer than anybody leaves a restore half done.
-const LIFE_SECONDS: u64 = 7 * 24 * 3600;
 const BACKUP_FIELD: &str = "backup";
 
 /// One machine's part.
@@ -81,13 +75,7 @@ impl SharedRestore {
     }
 }
 
-/// Ends a restore in shards. Unless there is one, it needs no more rights than a restore does.
+/// Ends a restore in shards.
 pub fn forget(link: &mut Link) -> anyhow::Result<()> {
-    let is_absent = digests(link, &[&stub(Database::default(), &KEY.into())])? == [ABSENT];
-    if is_absent { Ok(()) } else { link.read(cmd("DEL").arg(KEY)) }
-}
-
-/// A backup that was made during such a restore has its note, which is none of the user's data.
-pub fn is_note(entry: &Entry) -> bool {
-    entry.database.number() == 0 && entry.key == KEY
+    notes::delete(link, KEY)
 }

@@ -18,11 +18,11 @@ use crate::clock::Clock;
 use crate::items::{Dump, held};
 use crate::link::{Cluster, Link, Options};
 use crate::named::Named;
+use crate::notes::is_note;
 use crate::progress;
 use crate::redis_side::{
     Found, FromOptions, Layout, Listing, RESHARDED, Skipped, Source, Sources, while_steady,
 };
-use crate::shared_restore::is_note;
 
 /// The cluster is read in this many ranges. Guessed: several for each connection.
 const RANGES: u64 = 256;

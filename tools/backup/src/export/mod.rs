@@ -29,11 +29,11 @@ use crate::clock::Clock;
 use crate::headroom::Headroom;
 use crate::link::{Cluster, Options};
 use crate::loader::{Mode, Totals};
+use crate::notes::is_note;
 use crate::progress;
 use crate::redis_side::{
     Found, Layout, Memory, OtherHuddle, RESHARDED, Source, Sources, ToOptions, while_steady,
 };
-use crate::shared_restore::is_note;
 use crate::snapshot::{Bookmark, Plan, Snapshot};
 
 /// One command adds at most this many elements. Guessed: far below Redis's limit on a command's words.

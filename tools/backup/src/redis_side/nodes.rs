@@ -133,9 +133,11 @@ pub struct Share {
 impl Share {
     /// None unless `source` is a node of a cluster.
     pub fn ask(source: &Source, address: &Address) -> anyhow::Result<Option<Self>> {
-        if !source.identity()?.is_cluster_node {
+        let identity = source.identity()?;
+        if !identity.is_cluster_node {
             return Ok(None);
         }
+        ensure!(!identity.is_replica, "it is a replica, which serves no slots: name its primary");
         let migrations = History::demand(source.connection())?.migrations;
         let listing = source.connection().pipeline([cmd("CLUSTER").arg("NODES")])?.remove(0);
         let all =
