@@ -11,15 +11,15 @@
 | what could be read in two ways | the rule |
 |---|---|
 | two columns of queries, or of keys | They must group all rows of the file alike. A customer or a session may be coarser than an order. |
-| a column with an unknown name | One of ids in unbroken runs competes for the query. Keys that only count rows are doubted. |
+| a column with an unknown name | One in unbroken runs competes for the query, if it is named like an id or the chosen ids recur all over. One that recurs as keys do competes for the key, if the chosen one doesn't. |
 | a column of lists beside keys or other lists, or beside a query's id that repeats | It is refused. |
 | no query has two keys | It is refused if another column or a split could change that. |
 | a list | One character separates all of a file's lists, or `--list-separator` must name it. Both kinds of quote keep a key together. Nested lists are refused. |
 | a trace | A word that leaves a quote or a bracket open, tabs beside spaces, and numbered lines are refused. |
-| rows of keys | A first field that is new in every row may be an id, and is refused. |
+| rows of keys | A first field that is new in every row, or is the row's only number, may be an id, and is refused. |
 
 Refusing every header with two known names lost, because most exports of orders have a customer too. Choosing the reading with the most likely figures lost, because that is a guess.
 
 **Test.** `tools/workload/tests/ambiguous.rs`.
 
-**Cost.** Some files that were read rightly by luck need an option. Competing columns take memory for their distinct values. A table of two columns without known names is still read as queries and keys if it is sorted by the first, unless that looks like keys.
+**Cost.** Some files that were read rightly by luck need an option. Competing columns take memory for their distinct values. A table of two columns without known names is still read as queries and keys if it is sorted by the first, unless that looks like keys. An amount that is joined to a key, as in `tea:2`, is taken for a part of it.

@@ -65,6 +65,12 @@ fn columns_that_compete_must_be_named() {
         (pairs("order_id,item,item2", "QUERY,TURN,KEY"), "1,3"),
         (pairs("request_id,query,sku", "QUERY,TURN,KEY"), "request_id,sku"),
         (pairs("search_id,query,sku", "QUERY,TURN,KEY"), "search_id,sku"),
+        (pairs("search,query,sku", "QUERY,TURN,KEY"), "search,sku"),
+        (pairs("receipt,order,sku", "QUERY,PLACE,KEY"), "receipt,sku"),
+        (pairs("item_id,order_id,isbn", "xROW,QUERY,KEY"), "2,3"),
+        (pairs("order,item,material", "QUERY,PLACE0,KEY"), "1,3"),
+        (pairs("request_id,entity,id", "QUERY,TURN,KEY"), "1,3"),
+        (pairs("order_id,ean,stock", "QUERY,KEY,ROW"), "1,2"),
         (pairs("playlist_id,order,track_id", "QUERY,PLACE,KEY"), "1,3"),
         (pairs("batch_id,order_id,product_id", "HALF,QUERY,KEY"), by_order),
         (pairs("customer_id,visit_id,product_id", "HALF,QUERY,KEY"), "2,3"),
@@ -83,6 +89,8 @@ fn columns_that_compete_must_be_named() {
         assert_eq!(read_with(&text, &columns(names)), expected(), "{text}");
     }
     assert!(read(&lists("", "order-QUERY,KEYS", ",")).unwrap_err().contains("--columns"));
+    assert!(read(&lists("", "COUNT,KEYS", ",")).unwrap_err().contains("--columns"));
+    assert!(read(&lists("", "{KEYS}", ",")).unwrap_err().contains("--columns 1"));
     assert!(read(&pairs("sku,basket_of", "QUERY,KEY")).unwrap_err().contains("--columns"));
     assert!(read_with(&pairs("id,id,key", "ROW,QUERY,KEY"), &columns("id,key")).is_err());
 }
@@ -156,7 +164,10 @@ fn words_that_may_not_be_keys_are_no_trace() {
         "a b\nb\u{a0}c\n",
         "[1 2 3]\n[2 3]\n",
         "whole milk\ttea\ntea\tjam\trye bread\n",
-        &lists("", "ROW: KEYS", " "),
+        &lists("", "ROW KEYS", " "),
+        &lists("", "rQUERY: KEYS", " "),
+        &lists("", "rQUERY\tKEYS", "\t"),
+        "whole\\ milk tea\n",
     ] {
         assert!(read(text).expect_err(text).contains("--format trace"), "{text}");
         assert!(read_with(text, &as_trace).is_ok());

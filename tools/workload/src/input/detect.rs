@@ -87,11 +87,12 @@ fn check_trace(lines: &[&[u8]]) -> Result<(), TraceError> {
             "`{}` may be one field between tabs, or several keys between spaces",
             printable(field)
         )))
-    } else if shapes::are_numbered(&rows)
-        && shapes::are_labelled(&rows)
-        && !shapes::are_numbered(&tails)
+    } else if shapes::are_labelled(&rows)
+        && (has_tabs
+            || rows.iter().all(|row| row.first().is_some_and(|it| it.ends_with(b":")))
+            || shapes::are_numbered(&rows) && !shapes::are_numbered(&tails))
     {
-        Err(TraceError::Ambiguous("the first words may be keys, or number the lines".into()))
+        Err(TraceError::Ambiguous("the first words may be keys, or name the lines".into()))
     } else if shapes::begin_with_a_heading(&rows) {
         Err(TraceError::Ambiguous(format!("`{}` may be a title, a header or keys", first_line())))
     } else if shapes::have_columns(&rows) && shapes::begin_with_ids(&rows)

@@ -128,7 +128,7 @@ pub enum LineError {
     )]
     OddList(String),
     #[error(
-        "`{0}` may be a key, or begin a quoted field. Quote fields with \", right after the \
+        "`{0}` may be a key, or begin a quoted field or a list. Quote fields with \", right after the \
          separator, or give `--columns 1 --separator tab` to read each line as a list"
     )]
     SplitQuote(String),

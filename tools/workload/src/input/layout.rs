@@ -116,7 +116,8 @@ impl Layout {
             None if has_header
                 || are_mostly_a_table(body)
                 || shapes::are_numbered(body)
-                || shapes::are_labelled(body) =>
+                || shapes::are_labelled(body)
+                || shapes::begin_with_their_only_number(body) =>
             {
                 return Err(refusal(first));
             }

@@ -5,7 +5,7 @@ use super::shapes;
 const QUERIES: &str = "query request req batch order invoice basket cart transaction txn trace";
 const CALLERS: &str = "session playlist user customer member";
 const KEYS: &str =
-    "key cachekey rediskey item product sku stock article entity object track movie friend";
+    "key cachekey rediskey item product sku article entity object track movie friend";
 const LISTS: &str = "keys items products skus ids itemids productids entities";
 const ID_ENDINGS: [&str; 4] = ["id", "no", "number", "code"];
 const LABEL_ENDINGS: [&str; 2] = ["name", "description"];
@@ -33,7 +33,8 @@ pub fn role(name: &[u8]) -> Option<Role> {
         (is_any(QUERIES), Role::Query),
         (is_any(CALLERS), Role::Caller),
         (is_among(KEYS, &LABEL_ENDINGS), Role::Label),
-        (is_any(KEYS), Role::Key),
+        // Without an ending, that is an amount.
+        (is_any(KEYS) || is_among("stock", &ID_ENDINGS), Role::Key),
         (is_any(LISTS), Role::List),
     ]
     .into_iter()

@@ -136,6 +136,16 @@ impl Sample<'_> {
         if self.layout.width > 2 && numbers.is_some_and(|it| self.are_counting(query, &it)) {
             return self.doubt(key, "may hold keys, or only number the rows");
         }
+        let is_measure =
+            |it: &[u8]| shapes::is_time(it) || shapes::is_number(it) && it.contains(&b'.');
+        let is_rival = |&(other, role): &(usize, Option<Role>)| {
+            role.is_none() && !self.values(other).any(is_measure) && self.is_like_keys(other, query)
+        };
+        if !self.is_like_keys(key, query)
+            && let Some((other, _)) = self.others(key).find(is_rival)
+        {
+            return Err(either(self.layout, key, other));
+        }
         // Names have spaces and commas too, but not between ids.
         let parts = |field| match Lists::new(None).split(field) {
             Ok(keys) if field.iter().any(|it| b"|;[".contains(it)) => keys.len(),
@@ -168,20 +178,39 @@ impl Sample<'_> {
         let ties = |(other, role)| match role {
             Some(_) if role == self.role(query) => vec![(query, other), (other, query)],
             Some(Role::Query | Role::Caller) => vec![(query, other)],
-            None if other != key && self.may_be_of_queries(other) => vec![(query, other)],
+            None if other != key && self.may_be_of_queries(other, query) => vec![(query, other)],
             _ => Vec::new(),
         };
         self.others(query).flat_map(ties).collect()
     }
 
-    /// Whether a column with another name has ids that each stand in one run of rows.
-    fn may_be_of_queries(&self, column: usize) -> bool {
+    /// Whether a column with another name has values that each stand in one run of rows. It must be
+    /// named like an id, unless the chosen ids recur all over the table, as searches or places do.
+    fn may_be_of_queries(&self, column: usize, query: usize) -> bool {
         let name = self.layout.header.as_ref().and_then(|it| it.get(column));
         let runs = Vec::from_iter(self.values(column)).chunk_by(|one, next| one == next).count();
-        name.is_some_and(names::is_of_an_id)
-            && self.rows.len() >= ROWS_MIN
+        self.rows.len() >= ROWS_MIN
             && 3 * runs <= 2 * self.rows.len()
             && runs == self.distinct(column)
+            && (name.is_some_and(names::is_of_an_id) || self.is_scattered(query))
+    }
+
+    /// Whether most rows of the second half have a value from the first.
+    fn is_scattered(&self, column: usize) -> bool {
+        let half = self.rows.len() / 2;
+        let early = FxHashSet::from_iter(self.values(column).take(half));
+        2 * self.values(column).skip(half).filter(|it| early.contains(it)).count() > half
+    }
+
+    /// Whether its values recur between queries, but seldom within one, and not by their place there.
+    fn is_like_keys(&self, column: usize, query: usize) -> bool {
+        let (mut lengths, rows) = (FxHashMap::<_, usize>::default(), self.rows.len());
+        let places =
+            self.values(query).map(|id| *lengths.entry(id).and_modify(|it| *it += 1).or_default());
+        let placed = FxHashSet::from_iter(places.zip(self.values(column)));
+        let is_by_place = Some(&(placed.len() - 1)) == lengths.values().max();
+        let distinct_in_queries = FxHashSet::from_iter(self.values(query).zip(self.values(column)));
+        self.distinct(column) < rows && 10 * distinct_in_queries.len() > 9 * rows && !is_by_place
     }
 
     fn ties_of_keys(&self, key: usize) -> Result<Vec<(usize, usize)>, TraceError> {

@@ -59,12 +59,13 @@ pub fn is_balanced(word: &[u8]) -> bool {
     word.iter().try_fold(0, step) == Some(0)
 }
 
-/// Whether it begins with a quote or a bracket that it doesn't close, as the first of several words would.
+/// Whether it begins with a quote or a bracket that it doesn't close, or ends with a backslash, as the
+/// first of several words would.
 pub fn is_left_open(word: &[u8]) -> bool {
     match word {
         [b'[' | b'{' | b'(', ..] => !is_balanced(word),
         [quote @ (b'"' | b'\''), rest @ ..] => rest.iter().filter(|&it| it == quote).count() != 1,
-        _ => false,
+        _ => word.ends_with(b"\\"),
     }
 }
 
@@ -113,6 +114,12 @@ pub fn are_labelled(rows: &[Row]) -> bool {
         && firsts.len() == rows.len()
         && 2 * distinct.len() < others().count()
         && 2 * shared <= rows.len()
+}
+
+/// Whether each row begins with a number, such as a count or an id, and has no other.
+pub fn begin_with_their_only_number(rows: &[Row]) -> bool {
+    let has_one = |row: &Row| (0..).zip(row).all(|(place, it)| is_number(it) == (place == 0));
+    rows.len() >= ROWS_MIN && rows.iter().all(has_one) && rows.iter().any(|row| row.len() > 1)
 }
 
 /// Whether the first row has a word where all others have a number, a time, or at least a digit.

@@ -99,6 +99,11 @@ fn unquoted<'a>(field: &'a [u8], row: &ByteRecord) -> Result<&'a [u8], LineError
         [quote @ (b'"' | b'\''), ..] if row.iter().any(|other| is_closing(other, quote)) => {
             Err(LineError::SplitQuote(printable(field)))
         }
+        [b'[' | b'{' | b'(', ..]
+            if !shapes::is_balanced(field) && shapes::is_balanced(row.as_slice()) =>
+        {
+            Err(LineError::SplitQuote(printable(field)))
+        }
         _ if shapes::is_null(field) => Ok(b""),
         _ => Ok(field),
     }
