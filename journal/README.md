@@ -124,6 +124,7 @@ figures, and [the logs of runs](runs/README.md) the measurements behind them. En
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
 | [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
 | [a-cells-time](a-cells-time.md) | What does a cell do when its clocks can't tell the time? |
+| [before-an-expiry](before-an-expiry.md) | What must every reader see, once a key has been shown as expired? |
 | [commands](commands.md) | How is a command defined in one place, and how do old log entries keep their effect? |
 | [collections](collections.md) | How does a change among a million elements cost what one among ten does, without a second way to move items? |
 | [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |

@@ -9,6 +9,8 @@
 **Fix.** Each unapplied entry knows which ones it *follows* on some key. An entry that relies on an expiry hands that back along those chains (`cell/src/log/reliances.rs`).
 The same record serves reads, reading threads, looks, [scans](562-scan-after-expiry-misses-a-commit.md) and [earlier versions](563-snapshot-goes-back-past-a-seen-write.md).
 
+Followers that lack the entries are [bug 566](566-followers-lack-a-seen-write.md).
+
 **What lost.** These were weighed by argument.
 
 | option | verdict |

@@ -1,6 +1,6 @@
 # 565. A bid that `TIME` allowed appears after a snapshot has shown the sale as over
 
-**Fixed.** A model that recorded clients' requests found it. 0.7 has it too.
+**Fixed while clocks agree.** A model that recorded clients' requests found it. 0.7 has it too.
 
 **How it showed.** A script added a bid if `TIME` was before a sale's end. An `MGET` showed the sale's key as expired and some number of bids, and there were more afterwards, in 8 of 30 sales. There was one clock, and no fault.
 
@@ -28,6 +28,8 @@ We ran eight clients on nine servers, with development builds on four cores of a
 | a script that stores `TIME` in one key | 425, 437, 243; 17, 17, 31 | 178, 132, 153; 41, 55, 48 |
 | a pipeline of `INCR` and `PEXPIRE` on one key | 699, 955, 974; 11, 8, 7 | 967, 647, 933; 8, 12, 8 |
 | a transaction of those on two keys | 284, 243, 253; 18, 20, 21 | 330, 230, 269; 15, 24, 19 |
+
+Those runs are from before a commit waited for its shares to be settled, which adds a third sync. In two later runs, with that wait, the script made 132 and 161 calls a second.
 
 A script also fails if its cells' clocks are over a second apart or in doubt, since no commit holds keys for longer. It used to wait for up to about 2 s. One slow cell lengthens the lead of all such scripts in a gateway.
 

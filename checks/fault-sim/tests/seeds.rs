@@ -423,7 +423,9 @@ fn every_planted_bug_is_caught() {
             Bug::NameNoCounter => continue,
             Bug::YieldForUsualWait | Bug::GiveUpWhenPassed | Bug::KeepPlainWriteInLine => continue,
             // `commits::seen_writes` and `commits::expiry` in the node's tests catch these.
-            Bug::OverlookFollowedEntries | Bug::LiveFromForemostTime => continue,
+            Bug::OverlookFollowedEntries | Bug::FollowWithoutNotice | Bug::LiveFromForemostTime => {
+                continue;
+            }
             // `fence_storms` catches it. It only costs time.
             Bug::TrustSilenceBehindQueue => continue,
             // `stamps.rs` catches these, or `stamps::` in the tests of the node and of the cell.

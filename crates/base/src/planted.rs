@@ -263,6 +263,8 @@ pub enum Bug {
     LiveFromForemostTime,
     /// An entry that relies on an expiry holds up only the readers of its own keys, and not of the entries that it follows.
     OverlookFollowedEntries,
+    /// It needs no notice of their keys either, so followers that lack both answer for those.
+    FollowWithoutNotice,
     /// A seat's new holder answers as if its former holder had saved nothing.
     ForgetFormerHolder,
     /// An emptied server is invited by anybody, and takes its seat without a confirmation.

@@ -12,7 +12,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, SeededSet};
 use huddle_commands::may_set_expiry;
 use huddle_replica::{Position, Replica};
-use huddle_state::{Command, Phase, State, Touched};
+use huddle_state::{Command, CommitCommand, Notice, Phase, State, Touched};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
 use huddle_wire::enrolment::Floor;
@@ -44,6 +44,9 @@ pub(crate) struct Pending {
     last_expiry_index: SeededMap<KeyHash, u64>,
     /// The unapplied entries that need no stamp, in order.
     unstamped: VecDeque<u64>,
+    /// The same for those that followers may lack when an expiry passes: they have notice of all that it and the entries
+    /// which it follows write.
+    noticed: VecDeque<u64>,
     /// The last unapplied entry that gives slots away.
     slots_index: Option<u64>,
     /// The last unapplied entry that sets the capacity, and the least that any of them sets.
@@ -90,6 +93,12 @@ impl Pending {
                 _ => {}
             }
             let touched = command.touched();
+            if let Some(Touched::Items(items)) = &touched
+                && has_notice(&command)
+                && self.have_notice(items)
+            {
+                self.noticed.push_back(entry.index);
+            }
             if self.decoded.len() < DECODED_ENTRIES_MAX {
                 self.decoded.push_back((position(entry), command));
             }
@@ -137,6 +146,7 @@ impl Pending {
     pub fn applied(&mut self, index: u64) {
         self.reliances.applied(index);
         while self.unstamped.pop_front_if(|at| *at <= index).is_some() {}
+        while self.noticed.pop_front_if(|at| *at <= index).is_some() {}
         while let Some(Touch { index: at, item: hash, .. }) =
             self.in_order.pop_front_if(|it| it.index <= index)
         {
@@ -151,6 +161,13 @@ impl Pending {
         self.slots_index = self.slots_index.filter(|&at| at > index);
         self.capacity = self.capacity.filter(|&(at, _)| at > index);
         self.seal_index = self.seal_index.filter(|&at| at > index);
+    }
+
+    /// Whether followers have notice of all that is written by the entries which one with these items would follow.
+    pub fn have_notice(&self, items: &[KeyHash]) -> bool {
+        let mut followed = items.iter().filter_map(|item| self.last_index.get(item));
+        followed.all(|index| self.noticed.binary_search(index).is_ok())
+            || planted::is_on(Bug::FollowWithoutNotice)
     }
 
     pub fn needs_stamp(&self, index: u64) -> bool {
@@ -186,6 +203,15 @@ impl Pending {
     /// The entry that must be applied before this replica's answer for an item is the latest.
     pub fn index_for(&self, hash: KeyHash) -> Option<u64> {
         self.last_index.get(&hash).copied().max(self.slots_index)
+    }
+}
+
+/// A prepared share changes nothing yet, and followers see for themselves that an item is due.
+fn has_notice(command: &Command) -> bool {
+    match command {
+        Command::Commit(CommitCommand::Decide { setting, .. }) => setting.notice == Notice::Given,
+        Command::Commit(CommitCommand::Prepare { .. } | CommitCommand::Expire { .. }) => true,
+        _ => false,
     }
 }
 

@@ -191,7 +191,8 @@ impl Writing<'_> {
     /// The share has nothing left to wait for but the gate.
     pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
         let Weighed { requester, write, items, work } = request;
-        let lead_millis_min = if write.manner.spans_keys { UNHEARD_LEAD_MILLIS } else { 0 };
+        let spans_keys = write.manner.spans_keys;
+        let lead_millis_min = if spans_keys { UNHEARD_LEAD_MILLIS } else { 0 };
         let mut setting = Setting {
             allowance_bytes: Some(work.allowance_bytes()),
             room_bytes: self.room_bytes(now),
@@ -247,7 +248,10 @@ impl Writing<'_> {
                     id,
                     setting: Setting {
                         expiry_seen,
-                        notice: state.notice_of(&share.commit, setting.wall_time),
+                        notice: match spans_keys && !self.pending.have_notice(&items) {
+                            true => Notice::FollowsLacking,
+                            false => state.notice_of(&share.commit, setting.wall_time),
+                        },
                         ..setting
                     },
                     share,

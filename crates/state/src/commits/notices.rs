@@ -3,7 +3,8 @@
 //! Such a commit takes effect as of its date, but its entry may reach the followers only after the expiry. A client
 //! could then see the expiry in another cell, and miss the commit here. So the first such entry only gives notice,
 //! and the leader proposes the commit again once that has been applied. While a notice lasts, further commits need
-//! no second entry, and followers send the key's readers to the leader.
+//! no second entry, and followers send the key's readers to the leader. A transaction also rests on the unapplied entries
+//! that it follows. If those lack notice, it is prepared instead, and so takes its time only once they are applied.
 //!
 //! Invariant: an entry that writes a key without notice relies on no expiry within [`NOTICE_MILLIS`] of its date.
 //! That is what lets followers vouch for the time after their leader has died. A cell's first commit that relies on
@@ -32,6 +33,8 @@ pub enum Notice {
     OldLacking,
     Given,
     Lacking,
+    /// It follows an unapplied entry whose keys may lack notice. If it needs any, its commit takes locks instead.
+    FollowsLacking,
 }
 
 impl Notice {
@@ -74,11 +77,15 @@ impl Applier<'_> {
         // Readers of a lone key that has the expiry already find it due, and then ask the leader anyway.
         if first_expiry >= near
             || run.keys.len() <= 1 && !has_other_shares && !run.is_expiry_new
-            || written(&share.commit).next().is_none()
+            || written(&share.commit).next().is_none() && setting.notice != Notice::FollowsLacking
         {
             return Ok(());
         }
         self.note_notices(written(&share.commit));
+        if setting.notice == Notice::FollowsLacking {
+            probe::hit("cell: a commit near an expiry followed a write without notice");
+            return Err(Outcome::Late);
+        }
         if matches!(setting.notice, Notice::Lacking | Notice::OldLacking) {
             probe::hit("cell: a commit gave notice before an expiry");
             return Err(Outcome::Underweighed { work_bytes: 0 });

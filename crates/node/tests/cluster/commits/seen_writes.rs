@@ -24,6 +24,8 @@ struct Sale {
     orders: Bytes,
     /// Each is 0. A purchase reads the first.
     numbers: Vec<Bytes>,
+    /// Otherwise a purchase's commands only travel together.
+    is_transaction: bool,
 }
 
 impl Sale {
@@ -37,7 +39,7 @@ impl Sale {
         shop.values(&keys);
         let twins = [banner.clone(), sale.clone()];
         shop.commit(on_all("set", &twins, &["on", "px", life_millis])).unwrap();
-        let mut own = Self { shop, banner, sale, orders, numbers: keys };
+        let mut own = Self { shop, banner, sale, orders, numbers: keys, is_transaction: false };
         // It gives notice, so that the next needs only one entry.
         own.shop.commit(own.purchase()).unwrap();
         own.shop.commit(Commit::of(vec![step("del", &own.orders, &[])])).unwrap();
@@ -46,7 +48,8 @@ impl Sale {
 
     fn purchase(&self) -> Commit {
         let reads = [&self.sale, &self.numbers[0]].map(|key| step("get", key, &[]));
-        Commit::of([&reads[..], &[step("incr", &self.orders, &[])]].concat())
+        let units = if self.is_transaction { [0; 3] } else { [0, 1, 2] }.into();
+        Commit { units, ..Commit::of([&reads[..], &[step("incr", &self.orders, &[])]].concat()) }
     }
 
     /// Begins a chain of writes that ends at the first number, and then a purchase. None of them is applied.
@@ -72,8 +75,12 @@ impl Sale {
 }
 
 /// Says whether the purchase was in time. The first write's other key must then be new once the banner has gone.
-fn read_after_the_expiry(writes: usize, is_lost: fn(&RaftMessage) -> bool) -> bool {
-    let mut sale = Sale::open("160", Reads::AnyReplica);
+fn read_after_the_expiry(
+    writes: usize,
+    is_transaction: bool,
+    is_lost: fn(&RaftMessage) -> bool,
+) -> bool {
+    let mut sale = Sale { is_transaction, ..Sale::open("160", Reads::AnyReplica) };
     let buying = sale.buy_after_writes(writes, is_lost);
     let (now, keys) = (sale.shop.now, vec![sale.numbers[writes].clone()]);
     let mut begin = |_| sale.shop.router().read(now, keys.clone(), Want::Values).unwrap();
@@ -92,8 +99,32 @@ fn read_after_the_expiry(writes: usize, is_lost: fn(&RaftMessage) -> bool) -> bo
 #[test]
 fn a_read_after_an_expiry_has_each_write_that_a_commit_before_it_rests_on() {
     for writes in [1, 2] {
-        assert!(read_after_the_expiry(writes, |it| !is_append(it)));
+        assert!(read_after_the_expiry(writes, false, |it| !is_append(it)));
+        read_after_the_expiry(writes, true, |it| !is_append(it));
     }
+}
+
+/// Bug 566.
+#[test]
+fn so_it_has_if_neither_follower_has_those_entries_yet() {
+    for writes in [1, 2] {
+        read_after_the_expiry(writes, true, is_append);
+    }
+}
+
+/// What is left of bug 566.
+#[test]
+#[should_panic(expected = "it missed a write from before the expiry")]
+fn and_if_the_commands_that_saw_them_only_travel_together() {
+    read_after_the_expiry(1, false, is_append);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "it missed a write from before the expiry")]
+fn a_commit_that_follows_a_write_without_notice_is_caught() {
+    huddle_base::planted::plant(Some(huddle_base::planted::Bug::FollowWithoutNotice));
+    so_it_has_if_neither_follower_has_those_entries_yet();
 }
 
 /// Bug 562.
