@@ -7,7 +7,7 @@
 **Cause.** That password was admitted whenever `default` was on.
 
 **Fix.** The rules of `default` remember a `resetpass` or `reset`, as the word `resetpass`, until a `nopass`. The file's password then counts only if the rules list it too, also over HTTP and for a client that logged in while its gateway was starting.
-A rule that removes just that password, as `<old` does, is refused with this advice.
+They also remember each password that `<old` has removed. We first refused that rule if it named the gateway's own file, but a model testing the fix sent it to a gateway with another file.
 Refusing `resetpass` would have been simpler, but the gateway that takes the change may have no file while others do, and a leak would take a restart of every gateway.
 
 **Cost.** A program that reset those passwords and still relied on the file's must add it, as the changelog says. Rules that an earlier release stored don't show whether they were reset, and mean what they did.

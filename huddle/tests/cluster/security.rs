@@ -100,8 +100,6 @@ fn a_replaced_password_opens_neither_port() {
         talk.ask(&format!("AUTH {PASSWORD}"));
         talk.ask(&format!("ACL SETUSER default {rules}"))
     };
-    wait_until("it is listed", || change(&format!(">{PASSWORD}")) == "+OK");
-    wait_until("it is refused", || change(&format!("<{PASSWORD}")).contains("only resetpass"));
     wait_until("it is replaced", || {
         change("resetpass >fresh") == "+OK" || log_in("fresh") == "+OK"
     });

@@ -3,8 +3,7 @@
 use huddle_client::Error;
 use huddle_commands::Reply;
 use huddle_commands::words::{is, number};
-use huddle_redis::users::{DEFAULT, removes_password};
-use huddle_redis::{Logins, Right, Task};
+use huddle_redis::{Right, Task};
 use huddle_wire::service::Service;
 
 use super::{Replied, Setting, describe};
@@ -13,9 +12,6 @@ use super::{Replied, Setting, describe};
 const TRIES_MAX: usize = 4;
 /// As in Redis.
 const PASSWORD_BITS_MAX: usize = 4096;
-
-const IN_FILE: &str = "ERR that password is in the gateway's --password-file, so only resetpass removes it: \
-                       send ACL SETUSER default resetpass >NEW";
 
 pub async fn run(task: &Task, setting: &Setting<'_>) -> Replied {
     let (gateway, words) = (&setting.worker.gateway, &task.words[..]);
@@ -28,12 +24,6 @@ pub async fn run(task: &Task, setting: &Setting<'_>) -> Replied {
         }
         // Each change is saved before it is answered.
         [verb] if is(verb, "save") => return Ok(Reply::OK),
-        [verb, name, rules @ ..] if is(verb, "setuser") && name == DEFAULT => {
-            let hash = gateway.passwords.usual_hash();
-            if hash.is_some_and(|hash| rules.iter().any(|rule| removes_password(rule, hash))) {
-                return Err(IN_FILE.into());
-            }
-        }
         _ => {}
     }
     let client = setting.client(task).await.map_err(|it| describe(&it))?;

@@ -1,6 +1,6 @@
 //! Users, as Redis's `ACL` has them. The cluster's map keeps their rules, and each gateway enforces them.
 //!
-//! `default` is whoever has the gateway's own password, until `resetpass` ends that, or needs none. No rule binds a
+//! `default` is whoever has the gateway's own password, until a rule ends that, or needs none. No rule binds a
 //! client that has shown a separate operator's password, so users can always be mended.
 
 mod categories;
@@ -21,7 +21,7 @@ use crate::settings::{Login, Right};
 use crate::table::{Action, Spec, TaskKind};
 use crate::tasks::ChannelRequest;
 use categories::{CATEGORIES, COMMANDS, ruled_name};
-pub use rules::{Rules, removes_password};
+pub use rules::Rules;
 
 /// Guessed.
 const NAME_BYTES_MAX: usize = 256;
@@ -97,10 +97,10 @@ impl Users {
     }
 
     /// `default`, for whoever has the gateway's own password, whose SHA-256 is `hash`. None if that user is off, or
-    /// its passwords have been reset to others.
+    /// has lost that password.
     pub fn usual(&self, hash: Option<[u8; 32]>) -> Option<Arc<Login>> {
         let Some((rules, login)) = self.logins.get(DEFAULT) else { return Some(self.unruled()) };
-        let admits = !rules.was_reset || hash.is_some_and(|it| rules.has_hash(&hex::encode(it)));
+        let admits = hash.is_none_or(|it| rules.admits_file(it));
         (rules.is_on && admits).then(|| login.clone())
     }
 
@@ -121,7 +121,9 @@ impl Users {
             [verb, name, rules @ ..] if is(verb, "setuser") => {
                 let name = checked_name(name)?;
                 let mut rules = self.rules(name).unwrap_or_default().with(rules)?;
-                rules.was_reset &= name == DEFAULT;
+                if name != DEFAULT {
+                    rules.forget_file();
+                }
                 return Ok((Reply::OK, vec![change(name, Some(rules.to_string()))]));
             }
             [verb, all @ ..] if is(verb, "deluser") && !all.is_empty() => {

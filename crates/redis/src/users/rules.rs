@@ -19,7 +19,9 @@ pub struct Rules {
     pub(super) is_on: bool,
     pub(super) needs_no_password: bool,
     /// Whether it has no passwords but these. Otherwise `default` also has that of each gateway's file.
-    pub(super) was_reset: bool,
+    was_reset: bool,
+    /// The hashes of those that have been removed since, which no gateway's file brings back.
+    removed: Vec<String>,
     /// Each password's SHA-256, in hexadecimal.
     hashes: Vec<String>,
     keys: Vec<(String, bool)>,
@@ -68,7 +70,7 @@ impl Rules {
             "on" | "off" => self.is_on = lower == "on",
             "nopass" | "resetpass" => {
                 (self.needs_no_password, self.hashes) = (lower == "nopass", Vec::new());
-                self.was_reset = !self.needs_no_password;
+                (self.was_reset, self.removed) = (!self.needs_no_password, Vec::new());
             }
             "reset" => *self = Self { was_reset: true, ..Self::default() },
             "allkeys" | "~*" => self.keys = vec![("*".into(), true)],
@@ -107,9 +109,11 @@ impl Rules {
         } else if is_wanted {
             put_last(&mut self.hashes, hash.into());
             self.needs_no_password = false;
+            self.removed.retain(|it| it != hash);
         } else {
             let place = self.hashes.iter().position(|it| it == hash);
-            self.hashes.remove(place.ok_or("the user has no such password")?);
+            let removed = self.hashes.remove(place.ok_or("the user has no such password")?);
+            self.removed.extend((!self.was_reset).then_some(removed));
         }
         Ok(())
     }
@@ -118,7 +122,18 @@ impl Rules {
         self.has_hash(&hash_of(password))
     }
 
-    pub(super) fn has_hash(&self, offered: &str) -> bool {
+    /// Whether `default` has the password in a gateway's file, whose SHA-256 is `hash`.
+    pub(super) fn admits_file(&self, hash: [u8; 32]) -> bool {
+        let hash = hex::encode(hash);
+        self.has_hash(&hash) || !self.was_reset && !self.removed.contains(&hash)
+    }
+
+    /// No other user has a file, and so need remember what it has lost.
+    pub(super) fn forget_file(&mut self) {
+        (self.was_reset, self.removed) = Default::default();
+    }
+
+    fn has_hash(&self, offered: &str) -> bool {
         self.hashes.iter().any(|hash| hash.as_bytes().ct_eq(offered.as_bytes()).into())
     }
 
@@ -176,16 +191,8 @@ impl fmt::Display for Rules {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut parts = self.parts();
         parts[0].extend(self.was_reset.then(|| "resetpass".into()));
+        parts[0].extend(self.removed.iter().map(|hash| format!("#{hash} !{hash}")));
         output.write_str(&parts.concat().join(" "))
-    }
-}
-
-/// Whether the rule removes the password whose SHA-256 is `hash`.
-pub fn removes_password(rule: &[u8], hash: [u8; 32]) -> bool {
-    match rule {
-        [b'<', password @ ..] => hash_of(password) == hex::encode(hash),
-        [b'!', named @ ..] => named.eq_ignore_ascii_case(hex::encode(hash).as_bytes()),
-        _ => false,
     }
 }
 

@@ -174,7 +174,12 @@ fn the_default_user_can_be_restricted_but_an_operator_cannot() {
 #[test]
 fn resetting_the_default_users_passwords_ends_the_gateways_own() {
     check_session(
-        "! SETUSER default >fresh
+        "! SETUSER default >fresh >shared >other <other
+        AUTH shared -> ok
+        ! SETUSER default <shared
+        ! SETUSER default -keys
+        AUTH shared -> WRONGPASS
+        ! SETUSER default >shared
         AUTH shared -> ok
         ! SETUSER default resetpass >fresh
         ! SETUSER default -flushall
