@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_node::counter_candidates;
+use huddle_wire::commit::Commit;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
 
 use super::stamps::{each, numbers, open, query_beside, slowest_write, values_of};
+use super::{on_all, step};
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::Shop;
@@ -118,6 +120,13 @@ fn without_any_counter_writes_go_on_and_queries_that_they_overtake_are_answered(
         assert!(numbers(&answered).is_some(), "it has no answer: {answered:?}");
         // Nine rounds, its locks twice, and their end.
         assert!(answered.requests <= 12 * 3, "{answered:?}");
+    }
+    assert_eq!(shop.router().counters().queries_held, 20, "only locks make such answers agree");
+    shop.commit(on_all("set", &keys, &["0"])).unwrap();
+    let transfer = |(from, to)| Commit::of(vec![step("decr", from, &[]), step("incr", to, &[])]);
+    let transfers = Vec::from_iter(keys.iter().zip(keys.iter().cycle().skip(1)).map(transfer));
+    for answered in query_beside(&mut shop, &transfers, values_of(&keys)) {
+        assert_eq!(numbers(&answered).map(|all| all.iter().sum()), Some(0), "{answered:?}");
     }
 }
 
