@@ -110,6 +110,15 @@ fn keys_of(data: Option<&Data>) -> impl Iterator<Item = &Bytes> + Clone {
     steps.iter().map(|step| &step.key).chain(parts.iter().flat_map(Part::keys))
 }
 
+/// Whether it is a read or a script.
+pub(crate) fn may_read(part: &Part) -> bool {
+    match part {
+        Part::Command(command) => !command.row().writes,
+        Part::Step(step) => only_reads(step),
+        _ => true,
+    }
+}
+
 impl Task {
     /// The database that it concerns, if any does.
     pub fn database(&self) -> Database {
@@ -158,9 +167,7 @@ impl Request {
         let Self::Unit(unit) = self else { return matches!(self, Self::Plain(..)) };
         match &unit.data {
             Some(Data::Steps(steps)) => steps.iter().any(only_reads),
-            Some(Data::Parts(parts)) => {
-                parts.iter().any(|it| !matches!(it, Part::Command(it) if it.row().writes))
-            }
+            Some(Data::Parts(parts)) => parts.iter().any(may_read),
             None => false,
         }
     }

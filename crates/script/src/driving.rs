@@ -49,7 +49,7 @@ const LATE: &str = "the script missed an expiry that it had set";
 pub(crate) type Driven = (Result<Vec<Reply>, Unrun>, bool);
 
 /// Who is told what an attempt lacks, and who which items its tasks use.
-type Observers<'a> = (&'a (dyn Fn(Lacks) + Sync), Option<&'a Visits>);
+type Observers<'a> = (&'a (dyn Fn(Lacks) + Sync), &'a Visits);
 
 /// Why some parts have no replies.
 #[derive(Clone, Debug)]
@@ -132,10 +132,8 @@ impl Driver {
 
     /// `seeks` is told what is lacking when a fetch of undeclared keys begins, and that nothing is when it has ended.
     pub async fn drive(&self, call: &Call, seeks: &(dyn Fn(Lacks) + Sync)) -> Driven {
-        let trace = || Visits::trace(&call.client, &call.tasks, &call.given.passed);
-        let (visits, client) = (call.tasks.len() > 1).then(trace).unzip();
-        let traced = client.map(|client| Call { client, ..call.clone() });
-        let (call, observers) = (traced.as_ref().unwrap_or(call), (seeks, visits.as_ref()));
+        let (visits, client) = Visits::trace(&call.client, &call.tasks, &call.given.passed);
+        let (call, observers) = (&Call { client, ..call.clone() }, (seeks, &visits));
         let mut driven = self.make_attempt(call, call.given.is_contended, observers).await;
         // The next has a new rank, and so waits for all who have waited for this one.
         while is_late(&driven.0) && !call.is_queued {
@@ -270,7 +268,7 @@ impl Driver {
                             next = attempt.conflicted();
                             continue;
                         };
-                        visits.inspect(|it| it.note_uses(std::mem::take(&mut ended.uses)));
+                        visits.note_uses(std::mem::take(&mut ended.uses));
                         bytes += bytes_of(&ran.insert(ended).ending);
                         attempt.note_run_time(began.elapsed());
                     }

@@ -16,8 +16,8 @@ use crate::work::Task;
 pub(crate) struct Visits {
     client: Client,
     sent: Contacts,
-    /// Each item, with the tasks that have declared it or touched it in any run.
-    uses: Mutex<BTreeSet<(KeyHash, u32)>>,
+    /// Each item, with the tasks that have declared it or touched it in any run. None if there is only one task.
+    uses: Option<Mutex<BTreeSet<(KeyHash, u32)>>>,
 }
 
 impl Visits {
@@ -27,19 +27,28 @@ impl Visits {
         let uses = (0..)
             .zip(keys)
             .flat_map(|(place, keys)| keys.iter().map(move |key| (KeyHash::of(key), place)));
-        let (sent, uses) = (Contacts::by_item(), Mutex::new(uses.collect()));
+        let (sent, uses) = match tasks.len() + passed.len() {
+            1 => (Contacts::default(), None),
+            _ => (Contacts::by_item(), Some(Mutex::new(uses.collect()))),
+        };
         let traced = client.clone().noting(&sent);
         (Self { client: client.clone(), sent, uses }, traced)
     }
 
     pub fn note_uses(&self, uses: Vec<(KeyHash, u32)>) {
-        lock(&self.uses).extend(uses);
+        if let Some(all) = &self.uses {
+            lock(all).extend(uses);
+        }
     }
 }
 
 impl Drop for Visits {
     fn drop(&mut self) {
-        let (uses, mut tasks) = (lock(&self.uses), BTreeMap::<_, BTreeSet<_>>::new());
+        let Some(uses) = &self.uses else {
+            let for_task = |Contact { server, .. }| Contact { server, positions: vec![0] };
+            return self.client.note_contacts(self.sent.take().into_iter().map(for_task));
+        };
+        let (uses, mut tasks) = (lock(uses), BTreeMap::<_, BTreeSet<_>>::new());
         for (server, item) in self.sent.take_items() {
             let users = uses.range((item, 0)..=(item, u32::MAX)).map(|it| it.1);
             tasks.entry(server).or_default().extend(users);

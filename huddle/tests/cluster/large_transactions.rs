@@ -39,6 +39,18 @@ fn a_rename_leaves_the_other_keys_of_its_transaction_in_their_cells() {
     assert_eq!(execute(&mut talk, &with_pages("RENAME version next")), "*-1");
 }
 
+/// Bug 633. The places of its commit's keys were taken for those of its commands.
+#[test]
+fn so_does_a_lone_one_beside_as_many_commands_as_keys() {
+    let (_cluster, mut talk) = start();
+    (0..5)
+        .for_each(|it| assert_eq!(talk.ask(&format!("SETRANGE page{it} 15000000 x")), ":15000001"));
+    assert_eq!(talk.ask("SET next 2"), "+OK");
+    let mut commands = Vec::from_iter((0..5).map(|it| format!("STRLEN page{it}")));
+    commands.push("RENAME next version".into());
+    assert_eq!(execute(&mut talk, &commands), format!("*6 {}+OK", ":15000001 ".repeat(5)));
+}
+
 // Expected to fail: bug 423.
 #[test]
 #[should_panic(expected = "the renames were refused")]

@@ -11,7 +11,7 @@ use huddle_wire::ServerId;
 
 use super::cutting::data;
 use super::{Connection, Kind};
-use crate::request::{Data, Request};
+use crate::request::{Data, Request, may_read};
 
 #[derive(Default)]
 pub(super) struct Fanout {
@@ -112,7 +112,8 @@ impl Connection {
                     steps.iter().map(|it| (entry.reads && only_reads(it)).then_some(entry.query)),
                 ),
                 Some(Data::Parts(parts)) if running.kind == Kind::Program => {
-                    queries.extend(parts.iter().map(|_| entry.reads.then_some(entry.query)))
+                    let reads = |part| entry.reads && may_read(part);
+                    queries.extend(parts.iter().map(|it| reads(it).then_some(entry.query)))
                 }
                 None if running.kind == Kind::Program => {}
                 _ => {
@@ -122,7 +123,7 @@ impl Connection {
         }
         for Contact { server, positions } in contacts {
             let own = positions.iter().filter_map(|&position| *queries.get(position as usize)?);
-            // No part is named if there is only one, or the request was for a watched key.
+            // No part is named if the request was for a watched key.
             let is_for_all = positions.is_empty() && running.kind == Kind::Program;
             let all = queries.iter().take_while(|_| is_for_all).flatten().copied();
             self.fanout.dropped.extend(own.chain(all).map(|query| (query, *server)));

@@ -819,7 +819,7 @@ fn reads_inside_a_commit_count_the_servers_of_their_own_keys() {
         ("WATCH y, MULTI, MGET a b c, EXEC", 3),
         ("MULTI, SET y 1, MGET a b, EXISTS c, SET z 1, EXEC", 3),
         ("MULTI, MGET a b down, SET z 1, EXEC", 3),
-        ("MULTI, MGET a b, RENAME y z, EXEC", 4),
+        ("MULTI, MGET a b, RENAME y z, EXEC", 2),
         ("MSET a 1 b 1", 1),
         ("RENAME x y, MGET a b, RENAME y z", 2),
     ] {
