@@ -67,6 +67,8 @@ impl Cell {
     /// Takes a counter's answer.
     pub fn handle_issued(&mut self, now: Time, from: ServerId, issued: Issued) {
         let Context { stamps, replica, .. } = &mut self.context;
-        stamps.handle_issued(now, (from, issued), (replica, &self.pending.reliances));
+        let followed =
+            |it: StampedEntries| self.pending.reliances.followed(it.first_index..=it.last_index);
+        stamps.handle_issued(now, (from, issued), replica, followed);
     }
 }

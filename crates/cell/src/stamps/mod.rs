@@ -35,7 +35,6 @@ use self::entries::EntryStamps;
 pub use self::history::HISTORY_BYTES_DEFAULT;
 use self::history::History;
 pub(crate) use self::history::{Gap, PastVersion};
-use crate::log::reliances::Reliances;
 
 /// So many decisions are kept for their shares' entries. Guessed: far more than wait to be applied.
 const DECISIONS_MAX: usize = 4096;
@@ -115,16 +114,17 @@ impl Stamps {
         requests
     }
 
-    /// An entry that is proposed from now on has a later date than these stamps, so `reliances` has all that matter.
+    /// An entry that is proposed from now on has a later date than these stamps, so only those matter that are `followed` already.
     pub fn handle_issued(
         &mut self,
         now: Time,
         (from, it): (ServerId, Issued),
-        (replica, reliances): (&mut Replica, &Reliances),
+        replica: &mut Replica,
+        followed: impl FnOnce(StampedEntries) -> Vec<(u64, UnixMillis)>,
     ) {
         let issued = self.asking.as_mut().and_then(|own| own.handle_issued(now, from, it, replica));
         let Some(entries) = issued else { return };
-        let followed = reliances.followed(entries.first_index..=entries.last_index);
+        let followed = followed(entries);
         self.keep_followed(&followed);
         self.tell_followers(entries, followed);
     }
