@@ -616,3 +616,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [631](631-power-cut-without-the-hosts.md) | No cell of a large cluster serves after a power cut that takes the coordinator's hosts | fixed |
 | [632](632-flush-that-deleted-says-unavailable.md) | A flush that has deleted every key says that it did nothing | fixed |
 | [633](633-lone-task-keeps-its-keys-places.md) | A large transaction with one `RENAME` aborts its gateway, and a lone script reports too few servers | fixed |
+| [634](634-lone-command-sees-a-write-before-an-expiry.md) | A read after an expiry misses a write that a command on one key had seen | fixed |

@@ -42,6 +42,8 @@ pub(crate) struct Pending {
     in_order: VecDeque<Touch>,
     /// The last of them that may set its expiry.
     last_expiry_index: SeededMap<KeyHash, u64>,
+    /// The last of them that is a commit with other items too.
+    last_wide_index: SeededMap<KeyHash, u64>,
     /// The unapplied entries that need no stamp, in order.
     unstamped: VecDeque<u64>,
     /// The same for those that followers may lack when an expiry passes: they have notice of all that it and the entries
@@ -76,7 +78,9 @@ impl Pending {
                 self.last_expiry_index.contains_key(&KeyHash::of(key))
                     || state.shares.sets_expiry(key)
             };
-            let relied = relied_by(state, replica.table(), &command, is_getting_expiry);
+            let has_company = |key: &[u8]| self.last_wide_index.contains_key(&KeyHash::of(key));
+            let relied =
+                relied_by(state, replica.table(), &command, (is_getting_expiry, has_company));
             match &command {
                 Command::SetCapacity(capacity) => {
                     self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
@@ -98,6 +102,12 @@ impl Pending {
                 && self.have_notice(items)
             {
                 self.noticed.push_back(entry.index);
+            }
+            if let Some(Touched::Items(items)) = &touched
+                && matches!(command, Command::Commit(CommitCommand::Decide { .. }))
+                && items.iter().any(|&it| it != items[0])
+            {
+                self.last_wide_index.extend(items.iter().map(|&it| (it, entry.index)));
             }
             if self.decoded.len() < DECODED_ENTRIES_MAX {
                 self.decoded.push_back((position(entry), command));
@@ -150,8 +160,10 @@ impl Pending {
         while let Some(Touch { index: at, item: hash, .. }) =
             self.in_order.pop_front_if(|it| it.index <= index)
         {
-            if self.last_expiry_index.get(&hash) == Some(&at) {
-                self.last_expiry_index.remove(&hash);
+            for last in [&mut self.last_expiry_index, &mut self.last_wide_index] {
+                if last.get(&hash) == Some(&at) {
+                    last.remove(&hash);
+                }
             }
             if self.last_index.get(&hash) == Some(&at) {
                 self.last_index.remove(&hash);

@@ -141,26 +141,28 @@ pub(super) fn relied_by(
     state: &State,
     table: &dyn Table,
     command: &Command,
-    is_getting_expiry: impl Fn(&[u8]) -> bool,
+    pending: (impl Fn(&[u8]) -> bool, impl Fn(&[u8]) -> bool),
 ) -> Option<UnixMillis> {
     let Command::Commit(CommitCommand::Decide { share, setting, .. }) = command else {
         return None;
     };
-    let own = first_expiry(state, table, (&share.commit, setting.wall_time), is_getting_expiry)
+    let own = first_expiry(state, table, (&share.commit, setting.wall_time), pending)
         .min(own_expiry(&share.commit.steps, setting.wall_time));
     let expiry = share.times.map_or(own, |others| others.until.min(own));
     (expiry < UnixMillis::NEVER && !share.commit.is_empty()).then_some(expiry)
 }
 
 /// No later than that of the items which a commit with this date relies on. One key's doesn't count if the
-/// commit has no other, since its readers then find it due, and wait for the log.
+/// commit has no other, since its readers then find it due, and wait for the log. But it does if an unapplied commit
+/// `has_company` for that key, whose readers know nothing of it.
 fn first_expiry(
     state: &State,
     table: &dyn Table,
     (commit, date): (&Commit, UnixMillis),
-    is_getting_expiry: impl Fn(&[u8]) -> bool,
+    (is_getting_expiry, has_company): (impl Fn(&[u8]) -> bool, impl Fn(&[u8]) -> bool),
 ) -> UnixMillis {
     if commit.keys().all(|key| key == commit.key(0))
+        && !commit.keys().take(1).any(|it| has_company(it))
         || commit.len() == commit.steps.len() && commit.steps.iter().all(is_blind)
     {
         return UnixMillis::NEVER;

@@ -104,6 +104,31 @@ fn a_read_after_an_expiry_has_each_write_that_a_commit_before_it_rests_on() {
     }
 }
 
+/// Bug 634.
+#[test]
+fn so_it_has_if_a_command_on_the_expiring_key_alone_has_seen_the_write() {
+    let Sale { mut shop, banner, sale, numbers, .. } = Sale::open("160", Reads::AnyReplica);
+    shop.loses = Box::new(|packet| is_raft(packet, CellId(1), |it| !is_append(it)));
+    // It is blind, and so relies on no expiry itself.
+    let at = (shop.now.micros / 1000 + 130).to_string();
+    let opening = vec![step("set", &sale, &["100", "pxat", &at]), step("set", &numbers[0], &["1"])];
+    shop.begin(Commit::of(opening));
+    shop.run(seconds(1) / 200);
+    let buying = shop.begin(on_all("incr", &[sale], &[]));
+    while shop.values(std::slice::from_ref(&banner)) != ["-"] {}
+    let now = shop.now;
+    let mut begin = |_| shop.router().read(now, numbers[..1].to_vec(), Want::Values).unwrap();
+    let readings = Vec::from_iter((0..12).map(&mut begin));
+    shop.run(seconds(1) / 10);
+    shop.loses = Box::new(|_| false);
+    assert_eq!(replies(shop.end(buying)), [Reply::Integer(101)], "set-up: it found the sale on");
+    for reading in readings {
+        let Output::Answered(_, answered) = shop.finish(reading) else { unreachable!() };
+        let is_new = matches!(&answered.found[0], Found::Value(it) if it == "1");
+        assert!(is_new, "it missed a write from before the expiry");
+    }
+}
+
 /// Bug 566.
 #[test]
 fn so_it_has_if_neither_follower_has_those_entries_yet() {
