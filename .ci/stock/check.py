@@ -12,7 +12,7 @@ import unittest
 
 import redis
 import redis_suite
-from cluster_clients import ClusterClients, LostGateways  # noqa: F401 (unittest finds them here)
+from cluster_clients import ClusterClients, ClusterClientsWithCopies, LostGateways  # noqa: F401 (unittest finds them)
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import free_ports, wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run

@@ -16,10 +16,11 @@ class ClusterClients(ClusterTest):
     """Without copies, so that a read can touch one server only if its keys have moved."""
 
     password = None
+    may_copy = False
 
     @classmethod
     def options(cls):
-        return ["--gateway-arg=--cluster-mode", "--server-arg=--bundle-memory=0"]
+        return ["--gateway-arg=--cluster-mode", *([] if cls.may_copy else ["--server-arg=--bundle-memory=0"])]
 
     def assert_gathered(self, items, read):
         """Reads until all the keys are on one cell, and each read is one query of one server."""
@@ -33,7 +34,7 @@ class ClusterClients(ClusterTest):
             before = plain.info("huddle")["huddle_fanout"]
             for _ in range(10):
                 self.assertEqual(read(list(items)), list(items.values()))
-            return plain.info("huddle")["huddle_fanout"] - before == 10 and cells() == 1
+            return plain.info("huddle")["huddle_fanout"] - before == 10 and (self.may_copy or cells() == 1)
 
         self.assertGreater(cells(), 1)
         wait_until(is_gathered, "the keys to be gathered")
@@ -76,6 +77,14 @@ class ClusterClients(ClusterTest):
         cli = ["env", "-u", "REDISCLI_AUTH", "redis-cli"]
         self.assertEqual(run(*cli, "-c", "-p", self.port, "set", "colour", "green"), "OK\n")
         self.assertIn("All 16384 slots covered", run(*cli, "--cluster", "check", f"127.0.0.1:{self.port}"))
+
+
+class ClusterClientsWithCopies(ClusterClients):
+    """With the default settings."""
+
+    may_copy = True
+    # These two judge no gathering, or only that by moves.
+    test_redis_cli = test_ioredis_and_node_redis = None
 
 
 class LostGateways(ClusterTest):

@@ -41,6 +41,10 @@ PINNED = ("overload:", "audit: loud_sets")
 DELICATE = {
     # Its 70 clients take every core that they can get.
     "audit: written_set_limited --seed 4711",
+    # Their scripts compute for up to half of a deadline.
+    "find: connectors/killed_guess_finds_one_key",
+    "find: connectors/killed_guess_finds_one_key --cpu",
+    "find: connectors/wild_guesses_fill_the_large_runners",
 }
 # These need only a core or two without delay, and no real disk. They run together, with their data in memory.
 HURRIED = {

@@ -2,7 +2,7 @@
 """After a drain, read groups that share their items are no longer gathered, though the status says healthy.
 
 Each product is on three pages, so only bundles can gather them.
-The drain leaves two cells of three. `--wide` leaves nine of ten.
+The drain leaves two cells of three. `--wide` leaves nine of ten. `--large` has six times the products.
 """
 
 import random
@@ -13,8 +13,9 @@ import time
 from bundle_cluster import Cluster
 from case_rig import ok, run, status, until
 
-PRODUCTS = [f"product:{number}" for number in range(6000)]
-PAGE_ITEMS, RATE, READS_MAX, FANOUT_MAX = 100, 400, 30_000, 1.5
+PRODUCTS = [f"product:{number}" for number in range(6000 if "--large" in sys.argv else 1000)]
+# Gathering takes time as well as reads, so without a rate the limit would be shorter on a faster machine.
+PAGE_ITEMS, RATE, READS_MAX, FANOUT_MAX = 100, 400, 12_000, 1.5
 
 
 def test():

@@ -2,8 +2,10 @@
 """Reads alone evict other keys of a cluster that is well under its `maxmemory`, since gathering overfills a cell.
 
 One client repeats an MGET of 200 items without expiries. The control reads as much, after `huddle admin pause`.
+Only moves may gather them, unless `--bundles` leaves the servers their default memory for copies.
 """
 
+import sys
 import time
 from collections import Counter
 
@@ -13,7 +15,7 @@ MAXMEMORY = 10_000_000
 
 
 def case(cluster):
-    client = cluster.found(9, "--bundle-memory=0")  # Only moves may gather.
+    client = cluster.found(9, *([] if "--bundles" in sys.argv else ["--bundle-memory=0"]))
     ok(client, "CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", MAXMEMORY)
     if CONTROL:
         ok(client, "HUDDLE.ADMIN", "PAUSE")

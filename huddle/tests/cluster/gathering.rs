@@ -185,6 +185,45 @@ fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
     assert!((0..40).all(|_| read() <= 750));
 }
 
+/// Bug 101. Each set has most of its keys in the first cell, which without a bound would get 896 of the 1,500.
+#[test]
+#[ignore = "long"]
+fn a_cell_that_all_sets_are_drawn_to_gathers_less_than_twice_its_share() {
+    let cluster = TestCluster::start_with(12, |options, _| {
+        // Copies, or a limit on the cell's reads, would stop the moves sooner.
+        options.server_args.push("--bundle-memory=0".into());
+        options.settings.read_limit = Some("off".parse().unwrap());
+    });
+    let (mut redis, items) = (cluster.redis(), keys("item", 1500));
+    fill(&mut redis, &items);
+    let locate = |redis: &mut redis::Connection, keys: &[String]| -> Vec<u16> {
+        redis::cmd("HUDDLE.LOCATE").arg(keys).query(redis).unwrap()
+    };
+    let mut by_home = Vec::from_iter(locate(&mut redis, &items).into_iter().zip(items));
+    by_home.sort_by_key(|it| it.0 != 0);
+    let items = Vec::from_iter(by_home.into_iter().map(|it| it.1));
+    let (inside, outside) = items.split_at(560);
+    wait_until("the first cell has most of each set", || {
+        redis::cmd("HUDDLE.MOVE").arg(0).arg(inside).exec(&mut redis).unwrap();
+        locate(&mut redis, inside).iter().all(|&cell| cell == 0)
+    });
+    let sets = inside.chunks(20).zip(outside.chunks(12)).map(|it| [it.0, it.1].concat());
+    let sets = Vec::from_iter(sets);
+    let mut read = || {
+        sets.iter().cycle().take(56).for_each(|set| _ = fetch(&mut redis, set));
+        let status = cluster.status();
+        let cells = status["cells"].as_array().unwrap().iter();
+        let most = cells.map(|cell| cell["items"].as_u64().unwrap()).max().unwrap();
+        assert!(most <= 750, "a cell has {most} items");
+        most
+    };
+    wait_until("a cell has gathered most of what it may", || read() > 600);
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 15 {
+        read();
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn a_large_set_gathers_although_it_is_all_that_the_cluster_holds() {

@@ -33,7 +33,7 @@ const IN_VIRTUAL_TIME: [&str; 12] = [
     "workload",
 ];
 /// It judges a bound that moves can pass if they stall for seconds, so no crowd runs beside it. See bug 101.
-const CALM: &str = "gathering::pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell";
+const CALM: &str = "gathering::a_cell_that_all_sets_are_drawn_to_gathers_less_than_twice_its_share";
 /// The crate whose long tests are worth a faster build of their own.
 const SIMULATION: &str = "fault-sim";
 

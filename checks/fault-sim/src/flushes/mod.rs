@@ -15,7 +15,6 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_router::Ticket;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Order;
 use huddle_wire::flush::FlushRequest;
 use huddle_wire::founding::Sender;
 use huddle_wire::keyspace::Database;
@@ -292,11 +291,6 @@ impl World {
 
     /// Once the cluster is quiescent and every hold has had its time, all operations must work again.
     pub fn conclude_flushes(&mut self) -> Checked {
-        // A transaction on all keys may not fit under a limit that the operator has lowered.
-        let founding_bytes = self.scenario.settings.capacity_bytes;
-        if self.newest_map().is_some_and(|it| it.settings.capacity_bytes < founding_bytes) {
-            self.give(Order::SetCapacity(founding_bytes))?;
-        }
         self.run_for(8 * SECOND)?;
         self.flushes().history.judge()?;
         (self.flushes().is_concluding, self.flushes().failures) = (true, 0);

@@ -129,14 +129,6 @@ impl World {
         self.send_racer(Commit::of(steps), Asked::Offer(number))
     }
 
-    /// A cell with two servers doubts their step, and keeps its old time. A second step would put it 100 ms behind.
-    fn cells_have_caught_up(&self) -> bool {
-        self.nodes().all(|(server, node)| {
-            let status = node.status(self.servers[server].clock.read(self.now)).cell;
-            status.is_none_or(|it| it.clock_skew_millis <= 1)
-        })
-    }
-
     fn cell_of(&self, key: usize) -> Option<usize> {
         let key = &self.clients.keys[key];
         let owner =
@@ -153,8 +145,7 @@ impl World {
             return;
         }
         self.offers().made_by.insert(number, now);
-        let may_step =
-            self.is_fault_phase && self.offers().fast.1 == 0 && self.cells_have_caught_up();
+        let may_step = self.is_fault_phase && self.offers().fast.1 == 0;
         let Some(cell) = self.cell_of(offer).filter(|_| may_step) else { return };
         let lead_millis = pick(&mut self.random, &[15, 19, 35, 48, 48]);
         self.offers().fast = (cell, lead_millis * MILLISECOND);

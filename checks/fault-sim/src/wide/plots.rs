@@ -186,7 +186,7 @@ const STORIES: [(&str, &[Act]); 19] = [
 
 /// Those of `--recoveries`.
 #[rustfmt::skip]
-const DISASTERS: [(&str, &[Act]); 22] = [
+const DISASTERS: [(&str, &[Act]); 23] = [
     ("plot: a sound cluster is recovered", &[
         Write, Recover, Write, Recover, Kill(ALL), Start(ALL), Wait(3000),
     ]),
@@ -233,6 +233,10 @@ const DISASTERS: [(&str, &[Act]); 22] = [
     ]),
     ("plot: a router is frozen with a cell that is given up", &[
         Write, FreezeRouter(26_000), Freeze(A | B | C, 26_000), Wait(11_000), Recover, Cut(A | B | C, REST),
+        Wait(10_000), Strand(A | B | C), Wait(6000), Heal, Wait(2000),
+    ]),
+    ("plot: a router is frozen with a cell that is given up before the floors have risen", &[
+        Write, FreezeRouter(24_000), Freeze(A | B | C, 24_000), Wait(9000), Recover, Cut(A | B | C, REST),
         Wait(10_000), Strand(A | B | C), Wait(6000), Heal, Wait(2000),
     ]),
     WAKING,

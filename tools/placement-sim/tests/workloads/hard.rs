@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 
 use crate::proportions::real;
-use crate::{LIMITED, run, run_trace};
+use crate::{LIMITED, Run, run, run_trace};
 
 #[test]
 fn a_storm_at_one_cell_is_spread_under_a_read_limit() {
@@ -108,11 +108,27 @@ fn huge_queries_do_not_crowd_the_ledger_out() {
 
 #[test]
 fn written_best_sellers_neither_ping_pong_nor_spend() {
-    run("contended", "--read-limit 200")
-        .touches_at_most(3.0)
+    written_best_sellers(1).touches_at_most(3.0);
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_do_they_with_other_seeds() {
+    (2..=6).for_each(|seed| _ = written_best_sellers(seed));
+}
+
+/// Bug 610.
+#[test]
+#[should_panic(expected = "the fan-out is too high")]
+fn written_best_sellers_gather_whatever_the_seed() {
+    [3, 4].into_iter().for_each(|seed| _ = written_best_sellers(seed).touches_at_most(3.0));
+}
+
+fn written_best_sellers(seed: u64) -> Run {
+    run(&format!("contended,seed={seed}"), LIMITED)
         .moves_no_item_more_than(15)
         .spends_under_a_tenth_of_its_budget()
-        .keeps_the_read_limit();
+        .keeps_the_read_limit()
 }
 
 #[test]

@@ -288,16 +288,29 @@ pub fn is_append(message: &RaftMessage) -> bool {
 }
 
 fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
-    let mut shop = Shop::open(6, 6);
+    // A commit in a key's last moments waits for its expiry, so only the longest life is sure to suffice.
+    for life_millis in [60, 70, 80, 90, 100] {
+        read_in_turn_within(life_millis, is_lost, has_notice);
+    }
+    assert!(read_in_turn_within(110, is_lost, has_notice) || !has_notice);
+}
+
+/// Says whether every buyer was in time.
+fn read_in_turn_within(
+    life_millis: u32,
+    is_lost: fn(&RaftMessage) -> bool,
+    has_notice: bool,
+) -> bool {
+    let (mut shop, life, mut were_in_time) = (Shop::open(6, 6), life_millis.to_string(), true);
     let (offer, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 7));
     for paid in &keys[1..] {
-        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", "110"])).unwrap();
+        shop.commit(on_all("set", &[&offer, &keys[..1]].concat(), &["1", "px", &life])).unwrap();
         if has_notice {
             give_notice(&mut shop, &keys[0], paid);
         }
-        let was_in_time = buy_and_read(&mut shop, [&offer[0], &keys[0], paid], is_lost);
-        assert!(was_in_time || !has_notice);
+        were_in_time &= buy_and_read(&mut shop, [&offer[0], &keys[0], paid], is_lost);
     }
+    were_in_time
 }
 
 /// Says whether the buyer found the hold alive. Its payment must then be read once the offer has expired.

@@ -56,12 +56,26 @@ fn bid_and_read(
 }
 
 fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
-    let mut shop = Shop::open(6, 6);
+    // The entries before a bid wait for their stamps, so only the longest life is sure to suffice.
+    for life_millis in [80, 88] {
+        read_in_turn_within(life_millis, is_lost, has_notice);
+    }
+    assert!(read_in_turn_within(96, is_lost, has_notice) || !has_notice);
+}
+
+/// Says whether every bid was in time.
+fn read_in_turn_within(
+    life_millis: i64,
+    is_lost: fn(&RaftMessage) -> bool,
+    has_notice: bool,
+) -> bool {
+    let (mut shop, mut were_in_time) = (Shop::open(6, 6), true);
     let (offered, keys) = (shop.keys_of(0, 1), shop.keys_of(1, 12));
     for (pair, is_lone) in keys.chunks(2).zip([false, true].into_iter().cycle()) {
         let (own, paid) = (&pair[0], &pair[usize::from(!is_lone)]);
-        // A bid on two keys must come before its last moments. The entries before it wait for their stamps.
-        let end = offer(&mut shop, &offered, 96 + if is_lone { 0 } else { UNHEARD_LEAD_MILLIS });
+        // A bid on two keys must come before its last moments.
+        let end =
+            offer(&mut shop, &offered, life_millis + if is_lone { 0 } else { UNHEARD_LEAD_MILLIS });
         if has_notice {
             shop.commit(bid([own, paid], end)).unwrap();
             shop.commit(on_all("del", pair, &[])).unwrap();
@@ -69,9 +83,10 @@ fn read_in_turn(is_lost: fn(&RaftMessage) -> bool, has_notice: bool) {
         let (ended, is_unpaid) =
             bid_and_read(&mut shop, (&offered, paid), bid([own, paid], end), is_lost);
         let was_in_time = ended.unwrap()[2] == Reply::Integer(1);
-        assert!(was_in_time || !has_notice);
         assert!(!(was_in_time && is_unpaid), "it missed the payment");
+        were_in_time &= was_in_time;
     }
+    were_in_time
 }
 
 #[test]
