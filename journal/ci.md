@@ -290,3 +290,34 @@ And Redis's stress tests, and a few that count on its single thread, are still s
 
 All cases run from one queue, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo hands to the queue.
 [The checks' README](../checks/README.md#how-ci-runs-them) has the stages of a run, and says how to renew the times.
+
+## Why runs were refused, and tests failed now and then
+
+| what | cause | now |
+|---|---|---|
+| `the_cluster_measures_its_price_and_says_what_it_saved` | Every cell shows a utilization of 0 for about a second after the cluster is healthy, which we saw in three starts of three. A quiet machine can probably measure the price sooner. On busy cores that took 9 s or more, and the test never failed. | It waits for the figure, of every cell. |
+| `80-written_set_limited` | It needed gateways to choose to copy the set, which depended on the load. | Those copies are gone, and the case orders bundles. |
+| `167-redis_py_repeats_a_pipeline--no-disk` | [hiredis drops the reason](bugs/611-hiredis-drops-the-reason.md). | The client logs it, and both parsers are tested. |
+| `AgainstRedis10` | Probably [the script that timed the core](#a-test-that-timed-the-core), which is in this case and was shortened after that refusal. The output was cut. | RUNS |
+| a full disk | A run took 29 GB. In our build of nine packages, incremental files were 3.2 GB of 5.1. | `.ci/run` keeps none, and says at its start if under 20 GB are there for it. That figure is an estimate. |
+
+Our machine already builds without debug information, so dropping that would have gained nothing.
+
+## Tests that had been eased
+
+| test | how it was eased | now |
+|---|---|---|
+| E1: merged pages, and a cell's share | It stopped reaching the bound, and ran among the calm cases. | **Replaced** by [one that reaches it](bugs/101-gathering-makes-its-own-room.md), which is still a calm case. |
+| E4: the simulation's races | No clock stepped until all cells had caught up. | **Restored.** They stay out of `--wide` and `--ambushes`, which replace their keys. |
+| E4: its flushes | The capacity was raised before the last transaction. | **Traced, and restored** unless [the move budget is tiny](simulation.md). |
+| E5: its judge of flushes | It excused a torn write. | **Restored** with the fix of bug 545. |
+| E6: bundles after a drain | It had more reads and products, and lost its form with two cells. | **Restored:** 12,000 reads, in both forms. They stay paced, or a faster machine would allow less time. Two cells with 6,000 products need 24,000 reads, and CI leaves that out. |
+| E7: cases of moves | They gave bundles no memory. | `gathering_evicts` and redis-py's cluster clients **run both ways,** as the plain clients did. A fan-out of 0 went with the gateways' copies. **Not restored:** the dashboard, Node's cluster clients and `busy_connection_is_never_gathered`, which judge moves. |
+| E8: a plot with a frozen router | It waited 11 s in place of 9. | **Restored:** both are plots. CI runs the plots with stopped clocks too. |
+| E10: a slot's parts | They grew from 512 keys to 768. | **Kept.** That changed the product to meet an unchanged limit, and stored logs depend on it. |
+| E14: bids before an expiry | They got longer lives. | **Replaced:** the first lives, and those between, must give no wrong read. Only the longest must be in time, which is the cost of bug 426's fix and of stamps. |
+| E19: written best-sellers | It passed by its seed. | It has six seeds. Two miss the fan-out, which is **[open bug 610](bugs/610-best-sellers-stay-apart.md).** |
+| E20: cases of fixed bugs | They could fail with `UNAVAILABLE`. | **Restored:** 23 must now pass, and three of those run alone. Bug 80's case and eleven that judge a wait or a rate are still `timed`. |
+| E21: cases that judge lost keys | They needed old programs. | **Replaced** by tests on fixtures. Bug 481 has its test in `.ci/stock`. |
+
+Seed 1501 of `--workload races` failed, outside CI's range: two expired keys couldn't be read for 3 s with everything up. Their leader was waiting to revoke copies, from a holder that had lost its folder, as had a peer. That ended just after the judge gave up.

@@ -183,10 +183,10 @@ Each count is from when that ambush was added. The four rarest are caught only b
 
 Before [bug 502's fix](bugs/502-stalled-flush-deletes-later-writes.md), 4 of 264 seeds lost a later write, once the hang of the disks was an ambush. One of them showed its second form, after a pause. Three other failures were the workloads' own:
 
-- Two of 400 seeds of races had a read miss a purchase. A cell with two servers had doubted a step of its clocks and kept its old time, so the next step put another cell 96 ms or more ahead of that. This is outside the promises, and no cell now steps until all have caught up.
+- Two of 400 seeds of races had a read miss a purchase. A cell with two servers had doubted a step of its clocks and kept its old time, so the next step put another cell 96 ms or more ahead of that. This is outside the promises. For a while no cell stepped until all had caught up. They step freely again, and 1,600 seeds gave no wrong read.
   A read's margin runs from the earliest time of a doubt. Running it from the latest would have covered these, by reading.
 - A write was left in part after a cell had asked in vain for 8 s. The judge had counted an answer to an earlier leader, which cells ignore.
-- The last transaction, on 32 keys, didn't fit under a capacity that the operator had lowered. It tried until its deadline and ended as unreachable, not as full, which we didn't trace. The capacity is now raised again first.
+- The last transaction, on 32 keys, didn't fit under a capacity that the operator had lowered. It tried until its deadline and ended as unreachable, not as full. In the seed that we traced, it waited for moves to make room, and the budget of three a minute was spent, as [the manual](../docs/sizing.md#room-for-writes) allows. So the capacity is raised again first, but only if the budget is 60 or less.
 
 It leaves out the gateway, backups and recoveries beside a flush, and freezes of over 3 s ([bug 506](bugs/506-frozen-cell-deletes-later-writes.md)).
 

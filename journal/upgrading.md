@@ -109,3 +109,21 @@ So [a script](../checks/upgrade/make_fixtures.py) now drives the released progra
 - A staged move could not be had by stopping the source's followers, or by pausing the target first. The script freezes the source a few milliseconds after the order, and tries again until the target shows staged bytes.
 - A write-off of so little data ends within a second, so a second cell is kept down to catch one under way.
 - Changing the servers' addresses lets the tests run side by side. But the servers first call the old ones, which may be another cluster's by then, so the tests hold those ports.
+
+## Format 10 is the preview's
+
+Users took commit `09068f24`, which stores format 10 and can't roll. Later work changed messages, added entries and froze the result, also as format 10.
+Two programs that can't talk would then have passed each other's handshake, and the earlier would have opened a folder that it can't read. So this release is format 11, and the first that rolls. What was frozen as 10 is deleted, with that program's fixtures.
+
+We compared all that the two store, by reading:
+
+| what | the difference | why an old one still holds |
+|---|---|---|
+| log entries | `SetFormat`, `MadeUp` and `Trust` are appended. | No number changes. An old log has no `SetFormat`, so it counts as format 10, and its changes aren't hashed. |
+| a table | It has four new sections. | A missing one is empty, and no entry's effect depends on the doubts. |
+| the map | Two formats share the number that held one. | Their difference is in the high bits, which were zero. |
+| the store's files, the replica's record and backups | There is none. | |
+
+One thing changes its meaning: the preview notes no doubts about a salvaged Release. So a recovery must have ended before the upgrade, as the guide says.
+
+With the preview's program, all seven ways of `run.py` and three runs of `crash.py` lost nothing. Its fixtures have a new state, `open-flush`, which is a crash amid two flushes, a move and commits.

@@ -18,3 +18,7 @@ In 48 runs the fullest cell then held 638 to 685 items, and once 714.
 
 **Seen once more.** That test failed in the first whole run of CI that packed 1.75 times as many cases onto the disk. It then passed 40 times, 12 of them on six cores beside floods of syncs. The same traffic from a script gave a fullest cell of at most 662 items in 16 runs, and of at most 675 on 0.7.
 We didn't trace it. Our guess is that admitted items fade from the count after 2 s, though a stalled move still brings them. Counting the staged items themselves would end that. The test is unchanged, and now runs among CI's calm cases.
+
+**A new test.** Merged pages now stay apart, even without copies: the fullest cell had 411 items after 30 s. So that test no longer reaches the bound, and has left the calm cases.
+`a_cell_that_all_sets_are_drawn_to_gathers_less_than_twice_its_share` has its place there, and the same limit of 750. In 12 runs on busy cores the fullest cell peaked at 632 to 690 items. With a far wider bound the test failed, at 777.
+Soon after its peak, the cell gave up to a third of its items away again, which we didn't trace.

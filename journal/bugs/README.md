@@ -552,6 +552,8 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [564](564-snapshot-goes-back-past-a-script.md) | A snapshot goes back past a script that found its own expiry still to come | fixed |
 | [565](565-script-takes-effect-after-its-time.md) | A bid that `TIME` allowed appears after a snapshot has shown the sale as over | fixed |
 | [566](566-followers-lack-a-seen-write.md) | Followers that lack a transaction give a value that it had seen replaced | **fixed in part** |
+| [610](610-best-sellers-stay-apart.md) | Written best-sellers gather only by luck | **open** |
+| [611](611-hiredis-drops-the-reason.md) | With hiredis, redis-py doesn't say why its pipeline was cut short | fixed for RESP3 |
 | [620](620-late-gateway-drops-a-renewal.md) | A script's confirmed renewal of a lock is dropped, if its gateway's clock is wrong | fixed |
 | [621](621-abandoned-write-follows-a-slow-transaction.md) | The write of a client that has hung up follows its slow transaction | fixed |
 | [622](622-deleted-users-transaction-goes-on.md) | A deleted user's transaction goes on, flushes a database and creates the user again | fixed |

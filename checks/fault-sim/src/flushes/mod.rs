@@ -15,6 +15,7 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_router::Ticket;
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
 use huddle_wire::flush::FlushRequest;
 use huddle_wire::founding::Sender;
 use huddle_wire::keyspace::Database;
@@ -291,6 +292,14 @@ impl World {
 
     /// Once the cluster is quiescent and every hold has had its time, all operations must work again.
     pub fn conclude_flushes(&mut self) -> Checked {
+        // Under a lowered capacity a transaction waits for moves to make room, and may outrun so small a budget.
+        let founding_bytes = self.scenario.settings.capacity_bytes;
+        let is_stuck = |map: &Map| {
+            map.settings.capacity_bytes < founding_bytes && map.asked_move_budget() <= 60
+        };
+        if self.newest_map().is_some_and(|it| is_stuck(&it)) {
+            self.give(Order::SetCapacity(founding_bytes))?;
+        }
         self.run_for(8 * SECOND)?;
         self.flushes().history.judge()?;
         (self.flushes().is_concluding, self.flushes().failures) = (true, 0);
