@@ -298,7 +298,7 @@ All cases run from one queue, and as root each has a network of its own. That in
 | `the_cluster_measures_its_price_and_says_what_it_saved` | Every cell shows a utilization of 0 for about a second after the cluster is healthy, which we saw in three starts of three. A quiet machine can probably measure the price sooner. On busy cores that took 9 s or more, and the test never failed. | It waits for the figure, of every cell. |
 | `80-written_set_limited` | It needed gateways to choose to copy the set, which depended on the load. | Those copies are gone, and the case orders bundles. |
 | `167-redis_py_repeats_a_pipeline--no-disk` | [hiredis drops the reason](bugs/611-hiredis-drops-the-reason.md). | The client logs it, and both parsers are tested. |
-| `AgainstRedis10` | Probably [the script that timed the core](#a-test-that-timed-the-core), which is in this case and was shortened after that refusal. The output was cut. | RUNS |
+| `AgainstRedis10` | Probably [the script that timed the core](#a-test-that-timed-the-core), which is in this case and was shortened after that refusal. The output was cut. | It passed 100 times in a row, four at once on four busy cores. Its three tests of stale keys also passed over 1,000 times each, from a script. |
 | a full disk | A run took 29 GB. In our build of nine packages, incremental files were 3.2 GB of 5.1. | `.ci/run` keeps none, and says at its start if under 20 GB are there for it. That figure is an estimate. |
 
 Our machine already builds without debug information, so dropping that would have gained nothing.
@@ -311,7 +311,7 @@ Our machine already builds without debug information, so dropping that would hav
 | E4: the simulation's races | No clock stepped until all cells had caught up. | **Restored.** They stay out of `--wide` and `--ambushes`, which replace their keys. |
 | E4: its flushes | The capacity was raised before the last transaction. | **Traced, and restored** unless [the move budget is tiny](simulation.md). |
 | E5: its judge of flushes | It excused a torn write. | **Restored** with the fix of bug 545. |
-| E6: bundles after a drain | It had more reads and products, and lost its form with two cells. | **Restored:** 12,000 reads, in both forms. They stay paced, or a faster machine would allow less time. Two cells with 6,000 products need 24,000 reads, and CI leaves that out. |
+| E6: bundles after a drain | It had more reads and products, and lost its form with two cells. | **Restored:** 12,000 reads, in both forms. They stay paced, or a faster machine would allow less time. The larger case is a third form, with its 30,000. On two cells that one needs 24,000, and CI leaves it out. |
 | E7: cases of moves | They gave bundles no memory. | `gathering_evicts` and redis-py's cluster clients **run both ways,** as the plain clients did. A fan-out of 0 went with the gateways' copies. **Not restored:** the dashboard, Node's cluster clients and `busy_connection_is_never_gathered`, which judge moves. |
 | E8: a plot with a frozen router | It waited 11 s in place of 9. | **Restored:** both are plots. CI runs the plots with stopped clocks too. |
 | E10: a slot's parts | They grew from 512 keys to 768. | **Kept.** That changed the product to meet an unchanged limit, and stored logs depend on it. |

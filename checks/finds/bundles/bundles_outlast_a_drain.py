@@ -15,7 +15,8 @@ from case_rig import ok, run, status, until
 
 PRODUCTS = [f"product:{number}" for number in range(6000 if "--large" in sys.argv else 1000)]
 # Gathering takes time as well as reads, so without a rate the limit would be shorter on a faster machine.
-PAGE_ITEMS, RATE, READS_MAX, FANOUT_MAX = 100, 400, 12_000, 1.5
+PAGE_ITEMS, RATE, FANOUT_MAX = 100, 400, 1.5
+READS_MAX = 30_000 if "--large" in sys.argv else 12_000
 
 
 def test():
