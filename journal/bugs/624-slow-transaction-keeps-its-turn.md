@@ -10,4 +10,6 @@
 
 **Cost.** Such a transaction fails if its scans take longer than a deadline. Send the scans by themselves.
 
+**What it leaves.** A user who repeats such a transaction still fails many of the others. That is bug [672](672-repeated-slow-transactions-stop-publishing.md).
+
 **Test.** `so_has_one_that_only_reads_before_it_publishes`, in `crates/redis/src/connection/tests.rs`.

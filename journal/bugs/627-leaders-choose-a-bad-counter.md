@@ -8,4 +8,6 @@
 
 **Fix.** The coordinator names the counter in the map, from leaders' reports and from heartbeats, and the status shows it and the cells that lack stamps. [The journal of the counter](../one-counter.md) has the rules, the options and the cost.
 
+**What it leaves.** A counter that answers within 0.1 s stays, however much it slows writes. That is bug [673](673-slow-counter-stays.md).
+
 **Tests.** The node's `commits/counters.rs`. Four of them catch the planted bug `NameNoCounter`.
