@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """HUDDLE.LAST after a lone script leaves out the servers that only its commit was sent to.
 
-Six servers whose syncs take 0.2 s. A script increments a key in cell 0 and one in cell 1. After it has read them, cell 1's leader
-is paused, so the commit goes to that cell's other servers. A packet capture counts those that were sent the keys.
+Six servers whose syncs take 0.2 s. A script increments a key in cell 0 and one in cell 1. After it has read them,
+cell 1's leader is paused, so the commit goes to that cell's other servers. A packet capture counts those that were
+sent the keys.
 With `--control` nobody is paused. With `--first` the paused cell has the script's first key.
 """
+
 import contextlib
 import signal
 import socket
@@ -33,6 +35,13 @@ def observe(client, commands):
     return replies, sorted(ports)
 
 
+def pause(leader, shims):
+    if not CONTROL:
+        leader.send_signal(signal.SIGSTOP)
+    for shim in shims:
+        shim.set_syncs(WORK)
+
+
 def case(cluster):
     shims = with_shims(cluster, slow_ms=200)[:6]
     client, names = cluster.found(6, "--placement", "hash"), [f"visits{n}" for n in range(40)]
@@ -43,7 +52,7 @@ def case(cluster):
         client(*call), client("GET", "other")
         leader = cluster.processes[roles(client, 1)[0]]
         [it.set_syncs(SLOW) for it in shims]
-        timer = threading.Timer(0.12, lambda: (CONTROL or leader.send_signal(signal.SIGSTOP), [it.set_syncs(WORK) for it in shims]))
+        timer = threading.Timer(0.12, pause, [leader, shims])
         timer.start()
         (reply, reported), servers = observe(client, [call, ("HUDDLE.LAST",)])
         timer.join(), leader.send_signal(signal.SIGCONT)

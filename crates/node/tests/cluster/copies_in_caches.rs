@@ -109,7 +109,7 @@ fn they_go_if_holders_report_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "keys that are read")]
+#[should_panic(expected = "keys that are read have gone")]
 fn they_are_chosen_if_a_report_counts_only_as_one_read() {
     planted::plant(Some(Bug::EvictBetweenReports));
     read_set_stays(&mut cache(), seconds(1) / 20, 100);

@@ -178,11 +178,16 @@ fn nor_for_its_only_command_of_several_cells() {
     let keys = shop.spread_keys();
     let ticket = shop.begin(Commit { units: [0, 0, 2].into(), ..on_all("set", &keys, &["new"]) });
     let decide = shop.intercept(is_decide);
-    shop.kill_cell(2);
+    let servers = shop.kill_cell(2);
     assert_ne!(decide.cell, CellId(2), "its keys are locked");
     shop.deliver_late(decide);
     assert_eq!(shop.values(&keys[..2]), ["new"; 2]);
-    assert!(matches!(shop.end(ticket), Err(Uncommitted::Unknown { .. })));
+    let Err(Uncommitted::Unknown { keys: named }) = shop.end(ticket) else { panic!("it is known") };
+    assert!(keys.iter().all(|key| named.contains(key)), "{named:?}");
+    servers.into_iter().for_each(|server| shop.start(server));
+    shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
+    assert_eq!(shop.resolved[&ticket], Resolution::Committed);
+    assert_eq!(shop.values(&keys), ["new"; 3]);
 }
 
 // Expected to fail: bug 392. No cell is in all three units.

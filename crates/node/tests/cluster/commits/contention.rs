@@ -60,26 +60,28 @@ fn of_two_that_hold_each_others_keys_the_younger_gives_way() {
 fn overwriters_hold_keys_together_and_the_last_decided_wins() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
-    shop.begin(on_all("set", &keys, &["first"]));
+    let first = shop.begin(on_all("set", &keys, &["first"]));
     let settle = shop.intercept(is_settle);
     shop.commit(on_all("set", &keys, &["second"])).unwrap();
     shop.run(seconds(1) / 10);
     assert_eq!(shop.commit_counts().0, 1, "the second has been settled before the first");
     shop.deliver_late(settle);
     assert_eq!(shop.values(&keys), ["second"; 2]);
+    shop.end(first).unwrap();
 }
 
 #[test]
 fn an_overwriter_whose_expiry_has_passed_deletes_what_an_earlier_holder_writes() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
-    shop.begin(on_all("set", &keys, &["first"]));
+    let first = shop.begin(on_all("set", &keys, &["first"]));
     let settle = shop.intercept(is_settle);
     shop.commit(on_all("set", &keys, &["second", "pxat", "1"])).unwrap();
     shop.run(seconds(1) / 10);
     assert_eq!(shop.commit_counts().0, 1, "the second has been settled before the first");
     shop.deliver_late(settle);
     assert_eq!(shop.values(&keys), ["-"; 2]);
+    shop.end(first).unwrap();
 }
 
 #[test]

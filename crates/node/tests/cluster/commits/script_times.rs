@@ -221,6 +221,15 @@ fn and_to_one_that_is_seconds_slower() {
     });
 }
 
+// Expected to fail: what bug 565's fix costs.
+#[test]
+#[should_panic(expected = "the script has failed")]
+fn a_script_reads_the_time_in_a_cell_that_is_seconds_ahead() {
+    move_from_a_cell_that_is_ahead(2500, |shop, key, read| {
+        show(shop, key, read).inspect_err(|it| panic!("the script has failed: {it:?}"))
+    });
+}
+
 fn move_from_a_cell_that_is_ahead(millis: i64, show: fn(&mut Shop, &Bytes, UnixMillis) -> Ended) {
     let mut shop = Shop::open(6, 6);
     let servers = shop.map().cell(CellId(1)).unwrap().seats.servers.map(|it| it.0);
