@@ -5,6 +5,7 @@ import re
 import socket
 import sys
 import threading
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from support import HERE, ClusterTest, run
@@ -96,7 +97,14 @@ class Retries(ClusterTest):
         cls.relay_port = cls.relay.getsockname()[1]
         return ["--gateway-arg=--cluster-mode", f"--gateway-arg=--advertise=127.0.0.1:{cls.relay_port}"]
 
-    def carry(self, near):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.sendings = []
+        threading.Thread(target=cls.serve, daemon=True).start()
+
+    @classmethod
+    def carry(cls, near):
         """Breaks the connection in place of the reply to the first request that names a key."""
         is_due = threading.Event()
 
@@ -104,35 +112,39 @@ class Retries(ClusterTest):
             with contextlib.suppress(OSError):
                 while data := near.recv(1 << 16):
                     for key in set(re.findall(rb"once-\d+", data)):
-                        self.sendings.append(key.decode())
-                        if self.sendings.count(key.decode()) == 1:
+                        cls.sendings.append(key.decode())
+                        if cls.sendings.count(key.decode()) == 1:
                             is_due.set()
                     far.sendall(data)
                 far.shutdown(socket.SHUT_WR)
 
-        with near, socket.create_connection(("127.0.0.1", self.port)) as far, contextlib.suppress(OSError):
+        with near, socket.create_connection(("127.0.0.1", cls.port)) as far, contextlib.suppress(OSError):
             threading.Thread(target=forward, daemon=True).start()
             while (data := far.recv(1 << 16)) and not is_due.is_set():
                 near.sendall(data)
             near.shutdown(socket.SHUT_RDWR)
 
-    def serve(self):
+    @classmethod
+    def serve(cls):
         with contextlib.suppress(OSError):
             while True:
-                threading.Thread(target=self.carry, args=self.relay.accept()[:1], daemon=True).start()
+                threading.Thread(target=cls.carry, args=cls.relay.accept()[:1], daemon=True).start()
+
+    def count_sendings(self, number, client, command, program, call):
+        program = program.replace("CALL", call).replace("SETTING", setting(client))
+        program = program.replace("PORT", str(self.relay_port)).replace("KEY", f"once-{number}")
+        run("timeout", 240, *command, program)
+        return self.sendings.count(f"once-{number}")
 
     def test_each_client_sends_a_write_once(self):
-        def count_sendings(number, client, command, program, call):
-            program = program.replace("CALL", call).replace("SETTING", setting(client))
-            program = program.replace("PORT", str(self.relay_port)).replace("KEY", f"once-{number}")
-            run("timeout", 240, *command, program)
-            return self.sendings.count(f"once-{number}")
-
-        self.sendings = []
         self.connect().set("other", 1)
-        threading.Thread(target=self.serve, daemon=True).start()
         with ThreadPoolExecutor(4) as pool:
-            counts = [(it[-1], pool.submit(count_sendings, number, *it)) for number, it in enumerate(clients())]
+            counts = [(it[-1], pool.submit(self.count_sendings, number, *it)) for number, it in enumerate(clients())]
         for call, count in counts:
             with self.subTest(call):
                 self.assertEqual(count.result(), 1)
+
+    @unittest.expectedFailure  # Bug 597.
+    def test_a_plain_pipeline_of_redis_pys_cluster_client_sends_a_write_once(self):
+        call = "redis.RedisCluster(host='127.0.0.1', port=PORT, SETTING).pipeline().incrby('KEY').execute()"
+        self.assertEqual(self.count_sendings(1000, "redis-py", [sys.executable, "-c"], PYTHON, call), 1)

@@ -1,6 +1,6 @@
 # 597. With the manual's setting, redis-py's cluster client still applies a write twice
 
-**Fixed.** A model that followed the manual as a user found it.
+**Fixed in part.** A model that followed the manual as a user found it.
 
 **How it showed.** The manual gave `retry=None` for any client. To `RedisCluster` that means the default policy, and after a broken connection an `INCRBY` was applied twice.
 
@@ -11,6 +11,6 @@
 That found more. A plain pipeline of redis-py's synchronous `RedisCluster` is resent **with every setting,** by the code that follows redirects, in 7.4.1 and 8.2.1. The manual names two ways that aren't.
 We first gave ioredis `autoResendUnfulfilledCommands: false`, and chose `maxRetriesPerRequest: 0`, with which the test sees the caller get an error.
 
-**Test.** `Retries`, in `.ci/stock/test_retries.py`, takes each setting from the page. It leaves out Keyv, which uses node-redis, and Feast, which has no such setting.
+**Test.** `Retries`, in `.ci/stock/test_retries.py`, takes each setting from the page. It leaves out Keyv, which uses node-redis, and Feast, which has no such setting. Its test of the plain pipeline is expected to fail.
 
 **Cost.** None in Huddle.

@@ -569,12 +569,12 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [594](594-url-leaves-databases-out.md) | An export drops other databases without a word if its URL ends in `/0` | fixed |
 | [595](595-emptied-redis-goes-unnoticed.md) | A Redis that is emptied in an unusual way passes the guards against a flush | fixed |
 | [596](596-going-back-revives-deleted-keys.md) | Going back to Redis by the manual revives every deleted key | fixed |
-| [597](597-manuals-setting-leaves-retries-on.md) | With the manual's setting, redis-py's cluster client still applies a write twice | fixed |
-| [598](598-simulate-guesses-among-columns.md) | `simulate` guesses among columns, lists and quotes, and gives the opposite verdict | fixed |
+| [597](597-manuals-setting-leaves-retries-on.md) | With the manual's setting, redis-py's cluster client still applies a write twice | **fixed in part** |
+| [598](598-simulate-guesses-among-columns.md) | `simulate` guesses among columns, lists and quotes, and gives the opposite verdict | **fixed in part** |
 | [599](599-stream-on-a-non-blocking-pipe.md) | A backup or a restore fails on a pipe that doesn't block | fixed |
 | [600](600-import-from-an-empty-huddle.md) | An import from an empty Huddle fails with "no database is selected" | fixed |
 | [601](601-stream-fails-when-its-gateway-restarts.md) | A streamed backup fails if its gateway is away for over 12 s | fixed |
-| [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | fixed |
+| [602](602-shards-share-one-output.md) | `backup --run` succeeds though its shards went to one file or one stream | **fixed in part** |
 | [603](603-slot-moves-between-two-imports.md) | A slot that moves between two runs of `import --one-node` is in neither | fixed |
 | [628](628-jedis-takes-a-failed-exec-for-done.md) | Outside database 0, Jedis 3 takes a failed transaction for done | **fixed in part** |
 | [629](629-joins-report-too-few-servers.md) | A query of large unions reports too few servers | fixed |

@@ -186,7 +186,7 @@ fn send(output: &File, to: &Path, args: &Args) -> anyhow::Result<Report> {
     // Before the last frame, by which whoever has the stream takes it for whole.
     check_nothing_was_lost(&mut cluster.link(), &origin)?;
     let (bytes, items) = (writer.final_bytes(), writer.finish().map_err(Unwritten)?);
-    delivery::wait_for(output, bytes, cluster.retry_for()).map_err(Unwritten)?;
+    delivery::wait_for(output, bytes).map_err(Unwritten)?;
     tell_holder(&cluster, args);
     Ok(Report {
         path: to.display().to_string(),

@@ -6,10 +6,10 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::file::preamble;
-
 /// How often a silent command is asked whether it has ended. Guessed.
 const INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+/// How age and gpg begin what they have encrypted as text.
+const ARMOUR: &[u8] = b"-----BEGIN ";
 
 /// Runs it to its end, and fails unless it succeeds.
 pub fn run(shell: &mut Command) -> anyhow::Result<()> {
@@ -20,9 +20,9 @@ pub fn run(shell: &mut Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Passes the command's output on, unless shards write to it: no restore could take them apart again.
+/// Passes the command's messages on. Anything else may be shards, which no restore could take apart again.
 fn relay(child: &mut Child) -> anyhow::Result<()> {
-    let (mut output, mark) = (child.stdout.take().expect("it is piped"), preamble());
+    let mut output = child.stdout.take().expect("it is piped");
     let (mut buffer, mut recent) = ([0; 4096], Vec::<u8>::new());
     loop {
         // Something that the command has left running may keep the pipe open.
@@ -37,12 +37,19 @@ fn relay(child: &mut Child) -> anyhow::Result<()> {
         if count == 0 {
             return Ok(());
         }
-        recent.drain(..recent.len().saturating_sub(mark.len()));
+        recent.drain(..recent.len().saturating_sub(ARMOUR.len()));
         recent.extend(&buffer[..count]);
         ensure!(
-            !recent.windows(mark.len()).any(|it| it == mark),
-            "a shard went to the standard output of --run, which all share: give each its own"
+            is_message(&recent),
+            "a shard, or other data, went to the standard output of --run, which all share: \
+             give each its own"
         );
         io::stdout().write_all(&buffer[..count]).and_then(|()| io::stdout().flush())?;
     }
+}
+
+/// A backup has control characters that no terminal takes, and so has its compressed or encrypted form.
+fn is_message(bytes: &[u8]) -> bool {
+    let is_data = |byte: &u8| matches!(byte, 0..=0x06 | 0x10..=0x1a | 0x1c..=0x1f);
+    !bytes.iter().any(is_data) && !bytes.windows(ARMOUR.len()).any(|it| it == ARMOUR)
 }

@@ -61,6 +61,7 @@ fn columns_that_compete_must_be_named() {
         (pairs("order_id,item_id,product_id", "QUERY,PLACE,KEY"), by_order),
         (pairs("order_id,item_id,isbn", "QUERY,PLACE,KEY"), "order_id,isbn"),
         (pairs("item_id,order_id,isbn", "ROW,QUERY,KEY"), "order_id,isbn"),
+        (pairs("order_id,item_id,variant_id", "QUERY,ROWPLACE,KEY"), "1,3"),
         (pairs("item_id,order_id,product_name", "xROW,QUERY,KEY"), "2,3"),
         (pairs("order_id,item,item2", "QUERY,TURN,KEY"), "1,3"),
         (pairs("request_id,query,sku", "QUERY,TURN,KEY"), "request_id,sku"),
@@ -93,6 +94,33 @@ fn columns_that_compete_must_be_named() {
     assert!(read(&lists("", "{KEYS}", ",")).unwrap_err().contains("--columns 1"));
     assert!(read(&pairs("sku,basket_of", "QUERY,KEY")).unwrap_err().contains("--columns"));
     assert!(read_with(&pairs("id,id,key", "ROW,QUERY,KEY"), &columns("id,key")).is_err());
+}
+
+#[test]
+fn ids_that_rise_with_gaps_may_only_number_the_rows() {
+    let error = read(&pairs("order_id,item_id,variant_id", "QUERY,ROWPLACE,vHALF")).unwrap_err();
+    assert!(error.contains("only number the rows"), "{error}");
+}
+
+// Expected to fail: bug 598.
+#[test]
+#[should_panic(expected = "an amount is taken for a part of its key")]
+fn an_amount_that_is_joined_to_a_key_is_no_part_of_it() {
+    let read = read("order_id,items\n1,tea:2 jam:1\n2,tea:1 jam:3\n");
+    let is_right = read.map_or(true, |it| it == "tea+jam tea+jam");
+    assert!(is_right, "an amount is taken for a part of its key");
+}
+
+// Expected to fail: bug 598.
+#[test]
+#[should_panic(expected = "it guesses which column has the queries")]
+fn two_sorted_columns_with_unknown_names_must_be_named() {
+    let rows =
+        String::from_iter((0..200).map(|it| format!("{},{}\n", 100 + it / 4, 500 + it * 7 % 31)));
+    assert!(
+        read(&format!("isbn,receipt\n{rows}")).is_err(),
+        "it guesses which column has the queries"
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Output;
@@ -182,29 +182,30 @@ fn a_standard_output_that_could_keep_no_whole_backup_is_refused() {
 
 #[test]
 fn a_backup_into_a_socket_succeeds_only_if_its_reader_takes_it_all() {
-    fn unix() -> (OwnedFd, OwnedFd) {
-        UnixStream::pair().map(|(near, far)| (near.into(), far.into())).unwrap()
-    }
-    fn tcp() -> (OwnedFd, OwnedFd) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        (near.into(), listener.accept().unwrap().0.into())
-    }
     let cluster = TestCluster::start(3);
     store_sample(&mut cluster.redis());
-    for pair in [unix, tcp] {
-        let (near, far) = pair();
-        let (backup, mut whole) = (back_up_into(&cluster, near), Vec::new());
-        fs::File::from(far).read_to_end(&mut whole).unwrap();
-        succeeds(backup.wait_with_output().unwrap());
-        succeeds(restore_from_input(&cluster, "restore --check", &whole));
+    let (near, mut far) = UnixStream::pair().unwrap();
+    let (backup, mut whole) = (back_up_into(&cluster, near), Vec::new());
+    far.read_to_end(&mut whole).unwrap();
+    succeeds(backup.wait_with_output().unwrap());
+    succeeds(restore_from_input(&cluster, "restore --check", &whole));
 
-        let (near, far) = pair();
-        let (backup, mut far) = (back_up_into(&cluster, near), fs::File::from(far));
+    for is_half_closed in [false, true] {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        if is_half_closed {
+            far.shutdown(Shutdown::Write).unwrap();
+        }
+        let backup = back_up_into(&cluster, near);
         read_all_but_one_byte(&mut far);
         drop(far);
         fails_saying(backup.wait_with_output().unwrap(), "can't write it");
     }
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let far = listener.accept().unwrap().0;
+    far.shutdown(Shutdown::Write).unwrap();
+    fails_saying(back_up_into(&cluster, near).wait_with_output().unwrap(), "network connection");
 }
 
 #[test]
@@ -239,9 +240,30 @@ fn shards_that_share_one_output_fail_their_backup() {
         let shard = |it| format!("$PROGRAM backup --shard {it}/2 --to {to}");
         shell(&cluster, &format!("huddle backup --run '{}; {}'", shard(1), shard(2)))
     };
-    fails_saying(run("-"), "which all share");
+    for to in ["-", "- | gzip", "- | (echo -----BEGIN AGE ENCRYPTED FILE-----; base64)"] {
+        fails_saying(run(to), "which all share");
+    }
     fails_saying(run("no-folder"), "another shard of this backup is there");
     assert_eq!(succeeds(run(".")).matches("saved").count(), 2);
+}
+
+// Expected to fail: bug 602.
+#[test]
+#[should_panic(expected = "3 backups lost their shards, and succeeded")]
+fn shards_that_the_users_own_command_joins_or_overwrites_fail_their_backup() {
+    let cluster = TestCluster::start(3);
+    store_sample(&mut cluster.redis());
+    let shard = "for it in 1 2; do $PROGRAM backup --shard $it/2 --to -";
+    let is_lost = |end: &&str| {
+        let run = format!("huddle backup --run '{shard} {end}' >text");
+        let check = "{ base64 -d text; cat saved; } | huddle restore --check --from -";
+        shell(&cluster, &format!(": >saved; {run}")).status.success()
+            && !shell(&cluster, check).status.success()
+    };
+    let lost =
+        ["; done | cat >saved", ">saved; done", "| base64; done"].into_iter().filter(is_lost);
+    let count = lost.count();
+    assert!(count == 0, "{count} backups lost their shards, and succeeded");
 }
 
 #[test]
@@ -249,20 +271,29 @@ fn the_manuals_lines_for_encryption_keep_the_earlier_backup_whatever_becomes_of_
     let manual = include_str!("../../../../docs/backup.md");
     let section = manual.split_once("### Through a pipe\n\n").unwrap().1;
     let [back_up, restore, ..] = Vec::from_iter(section.split("\n\n"))[..] else { panic!() };
-    let age = r#"age() { if [ "$1" = -d ]; then gzip -dc "$4"; else gzip; fi; }"#;
     let cluster = TestCluster::start(3);
+    let install = |name: &str, script: &str| {
+        succeeds(shell(&cluster, &format!("echo '#!/bin/sh\n{script}' >{name}; chmod +x {name}")))
+    };
+    let as_cron = |line: &str| {
+        fs::write(cluster.scratch.path().join("job"), line).unwrap();
+        shell(&cluster, "PATH=$PWD:$PATH /bin/sh job")
+    };
+    let huddle = r#"exec "$PROGRAM" "$@""#;
+    install("age", r#"if [ "$1" = -d ]; then gzip -dc "$4"; else gzip; fi"#);
+    install("huddle", huddle);
     let mut redis = cluster.redis();
     store_sample(&mut redis);
     let expected = everything(&mut redis);
-    succeeds(shell(&cluster, &format!("{age}\n{back_up}")));
+    succeeds(as_cron(back_up));
     let first = succeeds(shell(&cluster, "echo *.age"));
 
-    let failed = shell(&cluster, &format!("huddle() {{ false; }}\n{age}\n{back_up}"));
-    assert!(!failed.status.success());
+    install("huddle", "false");
+    assert!(!as_cron(back_up).status.success());
+    install("huddle", huddle);
     cmd("FLUSHALL").exec(&mut redis).unwrap();
-    let _it_fails_within_the_same_second = shell(&cluster, &format!("{age}\n{back_up}"));
-    let restore = restore.replace("shop-TIME.backup.age", first.trim());
-    succeeds(shell(&cluster, &format!("{age}\n{restore}")));
+    let _it_fails_within_the_same_second = as_cron(back_up);
+    succeeds(as_cron(&restore.replace("shop-TIME.backup.age", first.trim())));
     assert!(everything(&mut redis) == expected);
 }
 

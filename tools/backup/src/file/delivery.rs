@@ -4,20 +4,18 @@
 #![allow(unsafe_code, reason = "only an ioctl tells what a socket has yet to deliver")]
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileTypeExt;
-use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Getter, Opcode, ioctl};
-use rustix::net::{AddressFamily, Shutdown, shutdown, sockopt};
+use rustix::net::sockopt;
 
 /// How often a stream is asked whether its reader has taken everything. Guessed.
 const INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 
-/// Returns once all of these `bytes` have been read, or are on the disk. A reader on another machine
-/// has `patience` to confirm that.
-pub fn wait_for(stream: &File, bytes: u64, patience: Duration) -> io::Result<()> {
+/// Returns once all of these `bytes` have been read, or are on the disk.
+pub fn wait_for(stream: &File, bytes: u64) -> io::Result<()> {
     let metadata = stream.metadata()?;
     if metadata.is_file() {
         return match metadata.len() == bytes {
@@ -29,9 +27,6 @@ pub fn wait_for(stream: &File, bytes: u64, patience: Duration) -> io::Result<()>
         return drain(stream, || rustix::io::ioctl_fionread(stream));
     }
     drain(stream, || unsent_bytes(stream))?;
-    if sockopt::socket_domain(stream)? != AddressFamily::UNIX {
-        await_closing(stream, patience)?;
-    }
     // A reader that leaves bytes unread resets the connection, which also empties the queue.
     Ok(sockopt::socket_error(stream)??)
 }
@@ -51,17 +46,4 @@ fn unsent_bytes(socket: &File) -> rustix::io::Result<u64> {
     // SAFETY: on a socket this request is `SIOCOUTQ`, which writes one `int` and nothing else.
     let bytes = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, i32>::new()) };
     bytes.map(|it| it as u64)
-}
-
-/// Over TCP, only an orderly close shows that the other machine's program has read what it was sent.
-fn await_closing(mut socket: &File, patience: Duration) -> io::Result<()> {
-    shutdown(socket, Shutdown::Write)?;
-    let started = Instant::now();
-    while started.elapsed() <= patience {
-        let is_ready = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&INTERVAL))? > 0;
-        if is_ready && socket.read(&mut [0; 4096])? == 0 {
-            return Ok(());
-        }
-    }
-    Err(io::Error::other("its reader hasn't closed the connection, so it may not have read it all"))
 }

@@ -99,7 +99,7 @@ impl Position {
 }
 
 /// The bytes with which this release's backups begin.
-pub fn preamble() -> Vec<u8> {
+fn preamble() -> Vec<u8> {
     [&MAGIC[..], &VERSION.to_le_bytes()].concat()
 }
 

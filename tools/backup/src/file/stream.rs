@@ -10,8 +10,8 @@ use std::path::Path;
 
 use anyhow::ensure;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::net::SocketType;
-use rustix::net::sockopt::socket_type;
+use rustix::net::sockopt::{socket_domain, socket_type};
+use rustix::net::{AddressFamily, SocketType};
 
 use super::{Origin, Reader};
 
@@ -40,6 +40,12 @@ fn check_output(output: &File) -> anyhow::Result<()> {
     ensure!(
         kind.is_file() || kind.is_fifo() || socket_type(output) == Ok(SocketType::STREAM),
         "standard output is a device, or takes datagrams: use a pipe, or name a file"
+    );
+    // TCP confirms only that a kernel has the bytes, and a reader may send its end before it reads.
+    ensure!(
+        !kind.is_socket() || socket_domain(output)? == AddressFamily::UNIX,
+        "standard output is a network connection, which can't show that its reader took it all: \
+         pipe the backup into a program that confirms that, such as ssh"
     );
     Ok(())
 }

@@ -160,7 +160,7 @@ impl Sample<'_> {
         }
     }
 
-    /// Whether they rise by one through the table, or are each row's place in its query.
+    /// Whether they are all new and rise or fall through the table, or are each row's place in its query.
     fn are_counting(&self, query: usize, numbers: &[u64]) -> bool {
         let mut ranges = FxHashMap::<_, (u64, u64)>::default();
         for (id, &number) in self.values(query).zip(numbers) {
@@ -168,7 +168,9 @@ impl Sample<'_> {
             (*rows, *highest) = (*rows + 1, number.max(*highest));
         }
         let places = ranges.values().filter(|(rows, highest)| highest <= rows).count();
-        let steps = numbers.windows(2).filter(|it| it[0].abs_diff(it[1]) == 1).count();
+        let rises = numbers.windows(2).filter(|it| it[0] < it[1]).count();
+        let ones = numbers.windows(2).filter(|it| it[0].abs_diff(it[1]) == 1).count();
+        let steps = ones.max(rises).max(numbers.len() - 1 - rises);
         10 * places > 9 * ranges.len()
             || 10 * steps > 9 * numbers.len()
                 && FxHashSet::from_iter(numbers).len() == numbers.len()
