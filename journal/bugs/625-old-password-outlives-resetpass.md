@@ -11,5 +11,6 @@ They also remember each password that `<old` has removed. We first refused that 
 Refusing `resetpass` would have been simpler, but the gateway that takes the change may have no file while others do, and a leak would take a restart of every gateway.
 
 **Cost.** A program that reset those passwords and still relied on the file's must add it, as the changelog says. Rules that an earlier release stored don't show whether they were reset, and mean what they did.
+Each password that `<old` removes from `default` takes 132 bytes of the rules' 64 KiB, until the next `resetpass`, which is the manual's way to change one.
 
 **Test.** `resetting_the_default_users_passwords_ends_the_gateways_own`, in `crates/redis/src/users/tests.rs`, and `a_replaced_password_opens_neither_port`, in `huddle/tests/cluster/security.rs`.

@@ -623,3 +623,5 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [671](671-hot-item-ping-pongs.md) | A hot item that two groups share is moved back and forth | **open** |
 | [672](672-repeated-slow-transactions-stop-publishing.md) | A user who repeats a slow transaction fails others' transactions that publish | **open** |
 | [673](673-slow-counter-stays.md) | A counter that slows every write stays, if it answers within 0.1 s | **open** |
+| [636](636-script-answers-by-a-time-to-come.md) | A script answers by a `TIME` that is still to come, and a slow one fails | fixed |
+| [637](637-script-with-time-fails-on-slow-disks.md) | On slow disks, a script that reads `TIME` misses its deadline | **open** |

@@ -16,7 +16,7 @@ use huddle_base::UnixMillis;
 use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted, Want};
 use huddle_commands::{Error, Reply};
 use huddle_wire::ask::Ask;
-use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, HOLD_MAX, Lock, Seen};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Lock, Seen};
 use huddle_wire::step::Step;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -264,7 +264,7 @@ impl Driver {
                         let began = Instant::now();
                         let Some(mut ended) = self.run(call, attempt, &mut work).await? else {
                             (self.observe)(Note::Conflict);
-                            attempt.note_run_time(HOLD_MAX);
+                            attempt.note_cut_run(began.elapsed());
                             next = attempt.conflicted();
                             continue;
                         };

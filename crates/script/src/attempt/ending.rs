@@ -84,6 +84,8 @@ impl Attempt {
                     return self.fetch();
                 }
                 self.awaited_time = match time_use {
+                    // It has no commit that could wait.
+                    TimeUse::Clock if keys.is_empty() => Some(self.given.time.plus(1)),
                     // Its commit waits for the rest, with its keys locked.
                     _ if self.is_ahead => {
                         let lead = self.ahead_of(UnixMillis(0), 2).0;

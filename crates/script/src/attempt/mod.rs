@@ -108,6 +108,8 @@ pub struct Attempt {
     lateness: Option<Lateness>,
     misses: u32,
     longest_run: Duration,
+    /// Whether a run was given up, and so may take far longer.
+    has_cut_run: bool,
     guessing: Guessing,
     is_query: bool,
     suits_query: Option<bool>,
@@ -166,6 +168,7 @@ impl Attempt {
             lateness: None,
             misses: 0,
             longest_run: Duration::ZERO,
+            has_cut_run: false,
             guessing: Guessing::default(),
             is_query,
             suits_query: None,
@@ -241,6 +244,12 @@ impl Attempt {
     /// A run has taken this long, so any later lock must outlast one.
     pub fn note_run_time(&mut self, took: Duration) {
         self.longest_run = self.longest_run.max(took);
+    }
+
+    /// A run was given up after so long, so any later lock is as long as it can be.
+    pub fn note_cut_run(&mut self, took: Duration) {
+        self.has_cut_run = true;
+        self.note_run_time(took);
     }
 
     /// What keeps other writers off its keys while a slow run goes on. `rank` counts only if it has none yet.
@@ -340,7 +349,14 @@ impl Attempt {
         Next::Lock(Lock {
             keys,
             rank: self.rank,
-            hold: backoff(FIRST_HOLD.max(self.longest_run * HOLD_FACTOR), HOLD_MAX, self.conflicts),
+            hold: match self.has_cut_run {
+                true => HOLD_MAX,
+                false => backoff(
+                    FIRST_HOLD.max(self.longest_run * HOLD_FACTOR),
+                    HOLD_MAX,
+                    self.conflicts,
+                ),
+            },
             is_bare: false,
         })
     }

@@ -370,6 +370,36 @@ fn a_script_takes_effect_at_the_time_that_it_has_seen_however_slow_its_commits_a
     }
 }
 
+/// Bug 636. It sees the time as over only when that is ahead, and then touches no key.
+#[test]
+fn one_that_needs_no_commit_still_waits_for_that_time() {
+    let store = &mut Store::default();
+    store.set("k", "0");
+    let bid = "local micros = tonumber(redis.call('TIME')[2])
+        if micros > 1000 * ARGV_END then return micros end return redis.call('INCR', 'k')";
+    let mut caller =
+        Caller::script(bid.replace("ARGV_END", &(store.millis + 1).to_string()).leak(), &["k"]);
+    caller.run_until(store, |next| matches!(next, Next::End(_)));
+    let awaited = caller.0.take_awaited_time();
+    let Reply::Integer(micros) = caller.finish(store) else { panic!("it has failed") };
+    assert!(micros / 1000 > store.millis, "set-up: it saw no time ahead");
+    assert!(awaited > Some(UnixMillis(micros / 1000)), "{awaited:?}");
+}
+
+/// Bug 636 too. No commit waits for over a second.
+#[test]
+fn a_run_that_was_given_up_lengthens_the_next_lock_and_not_the_lead() {
+    let store = &mut Store::default();
+    store.set("k", "0");
+    let mut caller = Caller::script(WRITE_TIME, &["k"]);
+    caller.run_until(store, |next| matches!(next, Next::Run(_)));
+    caller.0.note_cut_run(Duration::from_millis(50));
+    caller.1 = caller.0.conflicted();
+    assert!(matches!(&caller.1, Next::Lock(lock) if lock.hold == HOLD_MAX));
+    let Next::Commit { commit } = caller.pause(store).1 else { panic!("it has ended") };
+    assert!(commit.instant.is_some_and(|it| it.0 < store.millis + 200), "{:?}", commit.instant);
+}
+
 #[test]
 fn a_script_that_saw_the_time_notices_a_key_that_came_and_went() {
     let store = &mut Store::default();
