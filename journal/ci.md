@@ -296,7 +296,7 @@ All cases run from one queue, and as root each has a network of its own. That in
 | what | cause | now |
 |---|---|---|
 | `the_cluster_measures_its_price_and_says_what_it_saved` | Every cell shows a utilization of 0 for about a second after the cluster is healthy, which we saw in three starts of three. A quiet machine can probably measure the price sooner. On busy cores that took 9 s or more, and the test never failed. | It waits for the figure, of every cell. |
-| `80-written_set_limited` | It needed gateways to choose to copy the set, which depended on the load. | Those copies are gone, and the case orders bundles. |
+| `80-written_set_limited` | It needed gateways to choose to copy the set, which depended on the load. | Those copies are gone, and the case orders bundles. Our one run had 9,024 hits of them. It had four crowded cores where it uses twenty, and failed because a killed server was not ready again in time, so it is unconfirmed. |
 | `167-redis_py_repeats_a_pipeline--no-disk` | [hiredis drops the reason](bugs/611-hiredis-drops-the-reason.md). | The client logs it, and both parsers are tested. |
 | `AgainstRedis10` | Probably [the script that timed the core](#a-test-that-timed-the-core), which is in this case and was shortened after that refusal. The output was cut. | It passed 100 times in a row, four at once on four busy cores. Its three tests of stale keys also passed over 1,000 times each, from a script. |
 | a full disk | A run took 29 GB. In our build of nine packages, incremental files were 3.2 GB of 5.1. | `.ci/run` keeps none, and says at its start if under 20 GB are there for it. That figure is an estimate. |
