@@ -12,7 +12,7 @@ values fail (`state/src/bad_values.rs`). The plan names their keys. A collection
 A value of up to 512 bytes shares one checksum with its key and its head. If that fails, we can't tell which key is lost, or how it was counted and indexed. But such a pair is short,
 so the salvage tries every change of one byte, and takes the one that passes (`store/src/table/correcting.rs`). Then nothing is lost.
 
-No log entry makes those deletions, so no other disk could follow this one's log. It is therefore used only if the cell has no other. The end of its log then runs on the deleted keys, and may create one anew, as the plan says.
+No log entry makes those deletions, so no other disk could follow this one's log. It is therefore used only if the cell has no other. [Bug 635](635-salvage-undoes-other-keys-writes.md) says what becomes of the end of its log.
 
 | option | why it lost |
 |---|---|

@@ -619,6 +619,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [632](632-flush-that-deleted-says-unavailable.md) | A flush that has deleted every key says that it did nothing | fixed |
 | [633](633-lone-task-keeps-its-keys-places.md) | A large transaction with one `RENAME` aborts its gateway, and a lone script reports too few servers | fixed |
 | [634](634-lone-command-sees-a-write-before-an-expiry.md) | A read after an expiry misses a write that a command on one key had seen | fixed |
+| [635](635-salvage-undoes-other-keys-writes.md) | A salvage around a bad value undoes other keys' writes, and doesn't name them | fixed |
 | [670](670-hot-reads-never-turn-to-their-owner.md) | Reads of hot keys stall while other servers can't reach their owner | **open** |
 | [671](671-hot-item-ping-pongs.md) | A hot item that two groups share is moved back and forth | **open** |
 | [672](672-repeated-slow-transactions-stop-publishing.md) | A user who repeats a slow transaction fails others' transactions that publish | **open** |

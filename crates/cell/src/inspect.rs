@@ -40,6 +40,7 @@ pub const TABLE_CONTENTS: huddle_store::Contents = huddle_store::Contents {
         let applied = huddle_replica::last_applied(table).index;
         huddle_state::drop_bad_values(table, applied, names)
     },
+    void_entries: huddle_state::void_reliant_entries,
 };
 
 /// What the `table` of `cell` tells a survey. Its disk is of `generation`, and has seen `term`.

@@ -214,7 +214,7 @@ fn write_lost_keys(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Resul
         let key = key.escape_ascii();
         writeln!(
             formatter,
-            "LOST KEY  \"{key}\" of database {database}, in cell {cell}: its value is damaged."
+            "LOST KEY  \"{key}\" of database {database}, in cell {cell}: its value is damaged, or its last writes relied on a lost key."
         )?;
     }
     let unnamed = lost_items.saturating_sub(lost_keys.len() as u64);
@@ -222,10 +222,7 @@ fn write_lost_keys(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Resul
         writeln!(formatter, "So are {unnamed} more of cell {cell}, which its server's log names.")?;
     }
     if *lost_items > 0 {
-        writeln!(
-            formatter,
-            "Such a key is deleted, and the disk's last writes may create it anew."
-        )?;
+        writeln!(formatter, "Such a key is deleted, or has an earlier value.")?;
     }
     Ok(())
 }

@@ -113,7 +113,7 @@ impl Disks {
             for key in &lost {
                 let (database, key) = (Database::of(key).number(), unqualified(key));
                 let key = key.escape_ascii();
-                tracing::warn!(%cell, database, %key, "the disk that was given up has lost this key's value");
+                tracing::warn!(%cell, database, %key, "the disk that was given up has lost this key's value, or its last writes");
             }
             self.lost_keys.insert(cell, lost);
             look(&mut disk)

@@ -62,7 +62,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 pub use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
-pub use bad_values::drop_bad_values;
+pub use bad_values::{drop_bad_values, void_reliant_entries};
 pub use changes::Changes;
 pub use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub use commits::{

@@ -19,7 +19,7 @@ use crate::folder::{self, DRAFT, KEPT};
 use crate::log::{FileLog, LOG_FOLDER};
 use crate::manifest::Manifest;
 use crate::table::{FileTable, mend};
-use crate::{Disk, DiskError, LogContents, LogWrite, Options, Table};
+use crate::{Disk, DiskError, LogContents, LogEntry, LogWrite, Options, Table};
 
 /// How often it looks whether a checkpoint has ended. Guessed.
 const SYNC_PAUSE: Duration = Duration::from_millis(2);
@@ -32,6 +32,8 @@ pub struct Contents {
     /// Deletes the items that the values under these keys were part of, and names them. Only the lengths and the heads
     /// of those values are true. None if the table is of no use without them.
     pub drop_items: fn(&mut dyn Table, &[Bytes]) -> Option<Vec<Bytes>>,
+    /// Empties the entries that rely on those items, and adds the items that they would have written.
+    pub void_entries: fn(&mut [LogEntry], &mut Vec<Bytes>),
 }
 
 /// The last log entry that has been applied to a table.
@@ -98,7 +100,10 @@ fn rebuild(
             std::thread::sleep(SYNC_PAUSE);
         }
     }
-    let LogContents { state, entries } = read_log(kept, &context, (contents.applied)(&table))?;
+    let LogContents { state, mut entries } = read_log(kept, &context, (contents.applied)(&table))?;
+    if !lost.is_empty() {
+        (contents.void_entries)(&mut entries, &mut lost);
+    }
     context.log_commits.store(by_table.log, Ordering::Release);
     FileLog::create(context.clone(), LogWrite { state, entries, ..LogWrite::default() })?;
     manifest.write(&context.current).map(|()| lost)

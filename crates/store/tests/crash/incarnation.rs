@@ -132,8 +132,11 @@ impl Incarnation {
         let mut disk = open()?;
         if huddle_store::has_kept_disk(&self.options.folder)? {
             drop(disk);
-            let contents =
-                huddle_store::Contents { applied: |_| Applied::default(), drop_items: |_, _| None };
+            let contents = huddle_store::Contents {
+                applied: |_| Applied::default(),
+                drop_items: |_, _| None,
+                void_entries: |_, _| (),
+            };
             huddle_store::salvage(self.options.clone(), contents)?;
             disk = open()?;
             huddle_store::note_caught_up(&self.options.folder)?;

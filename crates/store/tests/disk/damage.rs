@@ -281,7 +281,8 @@ fn records_behind_damage_in_the_newest_log_file_are_not_destroyed() {
 /// Gives the disk up, and salvages it as if its table had applied the log through `index`.
 fn salvaged<const INDEX: u64>(files: &Files) -> Result<(LogContents, Pairs), DiskError> {
     let applied = |_: &dyn Table| Applied { index: INDEX, term: 1 };
-    salvaged_as(files, Contents { applied, drop_items: |_, _| None }).map(|it| (it.0, it.1))
+    salvaged_as(files, Contents { applied, drop_items: |_, _| None, void_entries: |_, _| () })
+        .map(|it| (it.0, it.1))
 }
 
 fn salvaged_as(
@@ -347,6 +348,7 @@ const PLAIN_PAIRS: Contents = Contents {
         keys.iter().for_each(|key| table.delete(key));
         Some(keys.to_vec())
     },
+    void_entries: |_, _| (),
 };
 
 /// Bug 584.
