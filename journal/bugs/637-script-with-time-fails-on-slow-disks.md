@@ -2,9 +2,9 @@
 
 **Open.** A model testing [the fix of bug 565](565-script-takes-effect-after-its-time.md) found it. That fix caused it, and stays, since it ended a wrong answer.
 
-**How it shows.** With syncs of 0.25 s, a trivial script on a new key gets `UNAVAILABLE` or `UNKNOWN` in five of six tries, where it took 1 s. Once the disks are quick again, such scripts stay slow for some hundreds of calls.
+**How it shows.** With syncs of 0.25 s, a trivial script on a new key gets `UNAVAILABLE` or `UNKNOWN` in five of six tries, where it took 1 s.
 
-**Cause.** It takes an entry to watch the absent key and three for its commit, and each miss of its lead costs two more. The lead starts at 1 ms, and falls by only a 64th for each call.
+**Cause.** It takes an entry to watch the absent key and three for its commit, and each miss of its lead costs two more. The lead starts at 1 ms.
 
 **What we tried.** A first miss may raise the lead to 100 ms. With 500 ms, five of six still failed, so the entries themselves take most of the deadline.
 

@@ -626,3 +626,4 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [673](673-slow-counter-stays.md) | A counter that slows every write stays, if it answers within 0.1 s | **open** |
 | [636](636-script-answers-by-a-time-to-come.md) | A script answers by a `TIME` that is still to come, and a slow one fails | fixed |
 | [637](637-script-with-time-fails-on-slow-disks.md) | On slow disks, a script that reads `TIME` misses its deadline | **open** |
+| [638](638-scripts-with-time-collapse.md) | Scripts that read `TIME` collapse under mild contention | fixed |

@@ -19,9 +19,9 @@ const FIRST_GROWTH_MAX: Duration = Duration::from_millis(100);
 const GROWTH_MAX: u32 = 4;
 /// The usual lead stays below this. Derived: half of the longest that a commit waits for a clock.
 const USUAL_LEAD_MAX: Duration = Duration::from_millis(500);
-/// It falls by one part in this many for each commit that is in time, and a miss raises it by half at least. Derived: at
-/// most one try in 26 then misses.
-const DECAY_DIVISOR: u64 = 64;
+/// It falls by one part in this many for each commit that is in time, and a miss raises it by what was lacking, and not by a
+/// factor. So waits for other scripts can't feed it. Measured: `journal/bugs/638-scripts-with-time-collapse.md`.
+const DECAY_DIVISOR: u64 = 16;
 
 /// What a gateway has learned of that, in microseconds beyond [`LEAD_MIN`].
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl UsualLead {
         _ = self.0.fetch_update(Relaxed, Relaxed, |it| Some(it - it / DECAY_DIVISOR));
     }
 
-    /// An attempt has raised its own lead to this.
+    /// An attempt has this lead after a miss.
     pub fn note_miss(&self, lead: Duration) {
         let raised = lead.min(self.get() * GROWTH_MAX).min(USUAL_LEAD_MAX) - LEAD_MIN;
         self.0.fetch_max(raised.as_micros() as u64, Relaxed);
@@ -55,10 +55,14 @@ impl Attempt {
     }
 
     /// The commit was [late](huddle_wire::commit::Uncommitted::Late). From now on it locks its keys, and so keeps its rank.
+    ///
+    /// Without locks it may only have waited for another script's lead. Raising its own for that would raise everybody's.
     pub fn missed_instant(&mut self, by: Duration) -> Next {
         probe::hit("script: its time had passed before its keys were locked");
         let most = FIRST_GROWTH_MAX.max(self.lead() * GROWTH_MAX);
-        self.given.lead = ((self.lead() + by + LEAD_MIN) * 3 / 2).min(most);
+        if self.rank.is_some() {
+            self.given.lead = (self.lead() + (by + LEAD_MIN) * 3 / 2).min(most);
+        }
         (self.sent, self.conflicts) = (Sent::Nothing, self.conflicts + 1);
         self.start_again()
     }

@@ -366,8 +366,24 @@ fn a_script_takes_effect_at_the_time_that_it_has_seen_however_slow_its_commits_a
             caller = caller.pause(store);
         }
         assert_eq!(caller.finish(store), Reply::Integer(store.millis % 1000 * 1000));
-        assert!(store.commits <= 3, "{} commits", store.commits);
+        assert!(store.commits <= 4, "{} commits", store.commits);
     }
+}
+
+/// Bug 638.
+#[test]
+fn a_miss_lengthens_its_lead_only_if_no_other_script_can_have_caused_that() {
+    let store = &mut Store::default();
+    store.set("k", "0");
+    let mut caller = Caller::script(WRITE_TIME, &["k"]).pause(store);
+    let leads = [(); 2].map(|()| {
+        store.millis += 50;
+        caller.run_until(store, |next| matches!(next, Next::Lock(_)));
+        let lead = caller.0.lead();
+        caller.run_until(store, |next| matches!(next, Next::Commit { .. }));
+        lead.as_millis()
+    });
+    assert!(leads[0] == 1 && leads[1] > 50, "{leads:?}");
 }
 
 /// Bug 636. It sees the time as over only when that is ahead, and then touches no key.
