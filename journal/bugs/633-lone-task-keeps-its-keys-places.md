@@ -7,7 +7,7 @@
 **Cause.** Requests name the *tasks* that they were for. To save time, a call of one task wasn't traced, so its commit's requests still named places among its *keys*.
 
 **Fix.** Every call's requests are translated. Those of a lone task are all its own, so it still notes no items.
-The tester then found what that fix had left: a `GET` in a transaction with a `RENAME` counted the servers of its writes. Only reads and scripts count now.
+The tester then found what that fix had left: a `GET` in a transaction with a `RENAME` counted the servers of its writes, and another found that it counted those of its watched keys. Only reads and scripts count now.
 
 **Cost.** A lone script takes a few more allocations.
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use huddle_client::{CommitError, Contacts, Error, Pending, Questions, Resolution, Uncommitted};
+use huddle_client::{
+    CommitError, Contact, Contacts, Error, Pending, Questions, Resolution, Uncommitted,
+};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::{TurnWish, Work};
@@ -49,6 +51,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let (due, overtime) = (clock::instant(terms.ends_by), overtime_ends - terms.ends_by);
         let keys = (!is_on_all_keys).then_some(keys);
         terms.patience = is_on_all_keys.then_some(FIRST_PATIENCE);
+        let parts = if let Work::Program { parts, .. } = &work { parts.len() as u32 } else { 0 };
         let result = loop {
             let (writer, work, keys, audience) =
                 (worker.clone(), work.clone(), keys.clone(), audience.clone());
@@ -66,7 +69,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                 await_key(&client.hasty(terms.is_hasty).noting(&contacts), key).await
             };
             let waited = self.socket.attend(waiting, &self.holding, other_bytes).await;
-            self.connection.note_contacts(&contacts.take());
+            // Only a script stalls, and any of the parts may be that one.
+            let for_all = |it: Contact| Contact { positions: Vec::from_iter(0..parts), ..it };
+            self.connection
+                .note_contacts(&Vec::from_iter(contacts.take().into_iter().map(for_all)));
             if let Err(unrun) = waited {
                 break Err(unrun);
             }

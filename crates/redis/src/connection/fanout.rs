@@ -123,10 +123,7 @@ impl Connection {
         }
         for Contact { server, positions } in contacts {
             let own = positions.iter().filter_map(|&position| *queries.get(position as usize)?);
-            // No part is named if the request was for a watched key.
-            let is_for_all = positions.is_empty() && running.kind == Kind::Program;
-            let all = queries.iter().take_while(|_| is_for_all).flatten().copied();
-            self.fanout.dropped.extend(own.chain(all).map(|query| (query, *server)));
+            self.fanout.dropped.extend(own.map(|query| (query, *server)));
         }
     }
 }

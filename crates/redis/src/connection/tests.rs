@@ -125,6 +125,11 @@ impl Bench {
                 ('C', outcome)
             }
             Work::Program { parts, expected, .. } => {
+                let for_watch = |(key, _): &(Bytes, _)| Contact {
+                    server: ServerId(key[0].into()),
+                    positions: Vec::new(),
+                };
+                self.connection.note_contacts(&Vec::from_iter(expected.iter().map(for_watch)));
                 let places = (0..).zip(parts.iter());
                 self.note_contacts(
                     places.flat_map(|(at, part)| part.keys().iter().map(move |key| (at, key))),
@@ -820,6 +825,7 @@ fn reads_inside_a_commit_count_the_servers_of_their_own_keys() {
         ("MULTI, SET y 1, MGET a b, EXISTS c, SET z 1, EXEC", 3),
         ("MULTI, MGET a b down, SET z 1, EXEC", 3),
         ("MULTI, MGET a b, RENAME y z, EXEC", 2),
+        ("WATCH w, MULTI, MGET a b, RENAME y z, EXEC", 2),
         ("MSET a 1 b 1", 1),
         ("RENAME x y, MGET a b, RENAME y z", 2),
     ] {

@@ -174,7 +174,9 @@ fn the_default_user_can_be_restricted_but_an_operator_cannot() {
 #[test]
 fn resetting_the_default_users_passwords_ends_the_gateways_own() {
     check_session(
-        "! SETUSER default >fresh >shared >other <other
+        "! SETUSER default >fresh
+        AUTH shared -> ok
+        ! SETUSER default >shared >other <other
         AUTH shared -> ok
         ! SETUSER default <shared
         ! SETUSER default -keys
