@@ -1,6 +1,6 @@
 # What the fixes of 0.8's last bugs cost
 
-**An `MSET` across cells takes 28% longer, and 50 clients get about a quarter fewer through. The main job, reads, single `SET`s and a small script are no slower.**
+**An `MSET` across cells takes 28% longer, and 50 clients get about a quarter fewer through. Long pipelines of `SET`s lose a fifth of their rate. The main job, reads, single `SET`s and a small script are no slower.**
 
 This is `32f7c159` (before) against `9d133ad6` (after), with release builds. The runs are of 2027-01-10, on one virtual machine with 32 AMD EPYC cores, 128 GiB and one ext4 disk, which ran nothing else.
 The commits alternated three times, with fresh clusters. The tables have every run, in order. Bold figures have a median outside the range of the three runs before. Waits are in milliseconds, and CPU time is that of the servers and the gateway.
@@ -83,11 +83,29 @@ Every count from 1 up was given exactly once, two keys always agreed, and there 
 
 The first command, which loads the keys in pipelines, ran at 158,061 / 225,394 / 201,478 a second before, and at 160,171 / 162,250 / 168,729 after.
 
+## Pipelines, and `MSET` again
+
+The disturbed run left two losses inside the range, so we repeated those cases on a fresh machine of the same kind, whose host left it alone. Each run had a fresh cluster of 18 servers.
+
+    run -c 4 -P 1000 -n 300000 SET $K $V
+    run -c 4 -P 1000 -n 600000 SET $K $V
+    run -c 50 -n 12000 MSET $K $V $K $V $K $V
+
+| case | commit | requests a second | CPU, µs a request |
+|---|---|---|---|
+| the first pipelines | before | 229,008 / 220,264 / 213,371 | 46.2 / 46.3 / 45.7 |
+| | after | **176,160 / 175,747 / 173,210** | **48.1 / 47.1 / 48.0** |
+| the second | before | 197,109 / 202,293 / 200,468 | 56.8 / 56.6 / 58.3 |
+| | after | **163,177 / 164,971 / 154,202** | 57.5 / 56.3 / 60.4 |
+| `MSET`, 50 clients | before | 5,671 / 5,949 / 5,423 | 2,270 / 2,240 / 2,285 |
+| | after | **4,105 / 4,324 / 4,128** | **2,775 / 2,716 / 2,744** |
+
 ## What differs
 
 We traced none of these to a commit. The first three fit [the third sync of bug 582](../bugs/582-whole-cell-drops-a-confirmed-share.md).
 
 - A lone `MSET` takes 4.7 ms, where it took 3.7.
-- With 50 clients, each `MSET` takes 21% more CPU. The median rate falls by 25%, from 5,421 to 4,055. Only the disturbed run keeps that inside the range.
+- With 50 clients, each `MSET` takes 21% more CPU. The median rate falls by 25%, and by 27% in the repeat.
 - A lone limiter on two keys takes 4.3 ms, where it took 3.6. Fifty clients of the same two keys get about 300 a second through with either commit, and each waits about 170 ms.
 - A lone limiter on one key takes 6% more CPU, and its p99 is 4.7 ms, where it was 4.1. Its rate is inside the range.
+- Pipelines of `SET`s lose 19 to 20% of their rate, but take at most 4% more CPU, so they mostly wait longer. That would fit the third sync too, if a pipeline's writes commit together across cells.
