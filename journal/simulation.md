@@ -197,6 +197,18 @@ times as much work as cores, seed 127 of the commands workload met it, and the t
 The same program replays that seed in 0.6 s, and finds the history linearizable. So we take it that the
 process was stalled. We left the limit as it is.
 
+## A planted bug that only seemed to be caught
+
+`LendTimeToLive` lets a copy answer `PTTL` for a key that expires. At `9d133ad6` none of its test's 1,000 seeds caught it. We suspected that a fix had made copies rarer,
+but they answered 9,477 reads in those seeds, against 9,252 at `32f7c159`. There the test had passed by seed 965 alone, which fails in the same way without the planted bug.
+
+The copy gives the right expiry, and the router counts down to it from the time of the holder's cell. The judge of commands accepts the time of any server, so more such reads wouldn't help.
+A scripted test in `crates/node/tests/cluster/bundled_collections.rs` has taken the test's name and place. The holder's cell is 200 or 900 ms behind the others,
+and each answer must be right to the millisecond. With the planted bug, the first answer is 190 ms too long.
+
+Seed 965 (`--workload commands --bundles`, at `32f7c159`) is unexplained. After a follower's acknowledgement, a turn that the leader was spared would have proposed an entry, which looks like a sweep of three expired keys.
+That resembles [bug 534](bugs/534-spared-turns-had-work.md), which cost only time. The seed draws another run now, and we know of no change that removed the cause.
+
 ## The planted bugs
 
 These bugs can be planted in a debug or `checked` build. In a release build their branches don't exist.

@@ -59,16 +59,6 @@ fn copies_answer_commands_on_every_type_as_their_owners_would() {
     }
 }
 
-#[test]
-#[ignore = "long"]
-#[cfg(debug_assertions)]
-fn a_copy_that_counts_down_a_life_without_its_leader_is_caught() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let bug = Some(huddle_base::planted::Bug::LendTimeToLive);
-    let options = Options { bug, stop_at_first: true, ..with_bundles(Workload::Commands) };
-    assert!(!run_all(0..1000, threads, options).violations.is_empty());
-}
-
 fn as_scripts_read(workload: Workload) -> Options {
     Options { reads_items: true, freezes: true, ..with_bundles(workload) }
 }

@@ -508,8 +508,10 @@ fn every_planted_bug_is_caught() {
             | Bug::TakeAnyVersionForSame
             | Bug::MixLooks
             | Bug::JoinLookWithLaterItems => continue,
-            // `collections.rs` catches these.
-            Bug::LendTimeToLive | Bug::LendLatestForPast => continue,
+            // `collections.rs` catches this.
+            Bug::LendLatestForPast => continue,
+            // The judge accepts any server's clock. `bundled_collections::` in the node's tests catches this.
+            Bug::LendTimeToLive => continue,
             // No run's script has two keys. `attempt::` in the tests of scripts catches these.
             Bug::MixScriptsQueries | Bug::ShowScriptOwnClock => continue,
             // Any key of a cache may go. `copies_in_caches::` in the node's tests catches these.

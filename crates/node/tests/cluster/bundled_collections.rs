@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_commands::Reply;
 use huddle_router::{Answered, Found, Want};
 use huddle_wire::ask::Ask;
-use huddle_wire::{ServerId, Settings};
+use huddle_wire::{CellId, KeyHash, ServerId, Settings};
 
 use crate::bundles::{LARGE, bundle, counts, open};
 use crate::commits::{on_all, replies, step};
-use crate::items::{ask_for, project, reply_of};
+use crate::items::{ask_for, project, reply_of, set_clocks};
 use crate::shop::{ITEMS, Shop, hashed, key};
 
 /// Items that the shop doesn't stock.
@@ -132,24 +133,68 @@ fn a_collection_that_outgrows_its_copy_is_read_at_its_owner() {
     assert_eq!(counts(&shop, HOLDER).copies, 0);
 }
 
+fn owner(shop: &Shop, item: u32) -> CellId {
+    shop.map().home(KeyHash::of(&key(item)))
+}
+
+/// An item of the page that the holder's cell doesn't own.
+fn lent_item(shop: &Shop) -> u32 {
+    { PAGE }.find(|&it| Some(owner(shop, it)) != shop.map().cell_of(ServerId(HOLDER))).unwrap()
+}
+
+/// Reads the page, with one more command on `item`. Gives the reply to that, and who was asked.
+fn ask_beside_page(shop: &mut Shop, item: u32, command: &str) -> (Reply, Vec<ServerId>) {
+    let mut asked = Vec::from_iter(PAGE.map(|item| (key(item), ask_for("hlen"))));
+    asked.push((key(item), ask_for(command)));
+    let answered = project(shop, asked, Want::Values);
+    (reply_of(&answered.found[PAGE.len()]), answered.servers)
+}
+
 #[test]
 fn only_a_leader_says_how_long_an_item_that_expires_has_to_live() {
     let mut shop = bundled_hashes();
-    let owner = |shop: &Shop, item| shop.map().home(huddle_wire::KeyHash::of(&key(item)));
-    let lent = { PAGE }.find(|&it| Some(owner(&shop, it)) != shop.map().cell_of(ServerId(HOLDER)));
-    let lent = lent.unwrap();
-    let ask = |shop: &mut Shop| {
-        let mut asked = Vec::from_iter(PAGE.map(|item| (key(item), ask_for("hlen"))));
-        asked.push((key(lent), ask_for("ttl")));
-        let answered = project(shop, asked, Want::Values);
-        (reply_of(&answered.found[PAGE.len()]), answered.servers)
-    };
+    let lent = lent_item(&shop);
+    let ask = |shop: &mut Shop| ask_beside_page(shop, lent, "ttl");
     assert_eq!(ask(&mut shop), (Reply::Integer(-1), vec![ServerId(HOLDER)]));
     run(&mut shop, "expire 100", lent..lent + 1);
     shop.run(REFILLING);
     let (life, servers) = ask(&mut shop);
     assert_eq!(life, Reply::Integer(100));
     assert!(servers.contains(&ServerId(shop.leader_of(owner(&shop, lent)).unwrap())));
+}
+
+#[test]
+fn a_holder_whose_cell_is_behind_adds_nothing_to_a_time_to_live() {
+    const LIFE_MILLIS: i64 = 60_000;
+    for behind_millis in [200, 900] {
+        let mut shop = bundled_hashes();
+        let lent = lent_item(&shop);
+        // The holder's cell is the last.
+        set_clocks(&mut shop, 0..LARGE - 3, behind_millis);
+        shop.run(Duration::from_secs(1));
+        let began = shop.now;
+        run(&mut shop, &format!("pexpire {LIFE_MILLIS}"), lent..lent + 1);
+        let ended = shop.now;
+        for _ in 0..20 {
+            shop.run(REFILLING);
+            assert_eq!(ask_beside_page(&mut shop, lent, "pexpiretime").1, [ServerId(HOLDER)]);
+            // Times of day are rounded to milliseconds.
+            let most = LIFE_MILLIS - (shop.now - ended).as_millis() as i64 + 1;
+            let (life, _) = ask_beside_page(&mut shop, lent, "pttl");
+            let least = LIFE_MILLIS - (shop.now - began).as_millis() as i64 - 1;
+            let Reply::Integer(life) = life else { panic!("{life:?}") };
+            assert!(life <= most, "a life was too long: {life} ms, of at most {most}");
+            assert!(life >= least, "a life was too short: {life} ms, of at least {least}");
+        }
+    }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "a life was too long")]
+fn a_copy_that_counts_down_a_life_without_its_leader_is_caught() {
+    planted::plant(Some(Bug::LendTimeToLive));
+    a_holder_whose_cell_is_behind_adds_nothing_to_a_time_to_live();
 }
 
 #[test]
