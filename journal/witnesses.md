@@ -66,7 +66,7 @@ One more run of that trial, beside Redis, gave 12,080 a second against 22,215, w
 
 A local profile of the gateway was flat: 44% kernel, 10% allocator, and no function of Huddle's over 2%. Passing a bundle through without work for each key could save about a sixth, by our estimate. It wasn't built.
 
-`IgnoreWitnessFence` and `CountUnnamedWitness` are caught by scripts in the node's `vouching.rs`. The simulation catches the second in 2 seeds of 150, with `--freezes --ambushes --bundles --peers`, and missed the first in 600.
+`IgnoreWitnessFence` and `CountUnnamedWitness` are caught by scripts in the node's `vouching.rs`. The simulation catches the second in 2 seeds of 150, with `--freezes --ambushes --bundles --peers`, and missed the first in 600. The second later needed [an ambush of its own](two-servers.md#planted-bugs).
 
 ## Keeping to one replica
 

@@ -133,7 +133,7 @@ impl Clients {
 impl World {
     pub fn operate(&mut self) -> Checked {
         let router = self.random.random_range(0..self.routers.len());
-        if self.random.random_bool(self.scenario.write_odds) {
+        if self.random.random_bool(self.scenario.write_odds) && !self.holds_writes_back() {
             return self.write(router);
         }
         let count = self.clients.keys.len();
@@ -176,7 +176,11 @@ impl World {
             self.clients.reads.insert((router, ticket), (start, keys));
             self.checks.fanout.began(router, ticket, names);
         }
-        self.run_router(router)
+        self.run_router(router)?;
+        if self.witnesses.is_some() {
+            self.keep_busy(router);
+        }
+        Ok(())
     }
 
     fn write(&mut self, router: usize) -> Checked {

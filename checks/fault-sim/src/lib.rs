@@ -54,6 +54,7 @@ mod trace;
 mod transactions;
 mod wholeness;
 mod wide;
+mod witnesses;
 mod world;
 
 use std::collections::BTreeMap;
@@ -156,6 +157,8 @@ pub struct Options {
     pub ambushes: bool,
     /// Whether others are aimed at the peers of servers with copies. Only with `ambushes`.
     pub peers: bool,
+    /// Whether routers are busy, and are left a witness that the holder doesn't name. Only with `ambushes`, and strings.
+    pub witnesses: bool,
     /// Whether routers' connections stall, and operations follow unknown writes. Not beside `death`.
     pub stalls: bool,
     /// Whether a drill for a daily fault takes the place of all others. Only with the workload of strings.

@@ -57,6 +57,9 @@ struct Args {
     /// Aim cuts, freezes and crashes at the peers of servers with copies.
     #[arg(long, requires = "ambushes")]
     peers: bool,
+    /// Keep routers busy, and leave them only a witness that the holder no longer names.
+    #[arg(long, requires = "ambushes", conflicts_with = "workload")]
+    witnesses: bool,
     /// Stall routers' connections, so that commits' requests come seconds late.
     #[arg(long, conflicts_with = "death")]
     stalls: bool,
@@ -132,6 +135,7 @@ fn main() -> ExitCode {
         freezes: args.freezes,
         ambushes: args.ambushes,
         peers: args.peers,
+        witnesses: args.witnesses,
         stalls: args.stalls,
         daily: args.daily,
         death: args.death,

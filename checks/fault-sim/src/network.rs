@@ -90,6 +90,7 @@ impl World {
         }
         if !self.passes_filters(machine, from, to, &message)
             || self.is_waylaid((machine, to), &message)
+            || self.would_warn((machine, to), &message)
         {
             return;
         }

@@ -18,7 +18,7 @@ use crate::scenario::pick;
 use crate::world::{MILLISECOND, Micros, SECOND, World};
 
 /// Longer than a holder takes to stop naming a silent peer.
-const ESTRANGED_FOR: Micros = 1600 * MILLISECOND;
+pub(crate) const ESTRANGED_FOR: Micros = 1600 * MILLISECOND;
 
 #[derive(Default)]
 pub(crate) struct PeerAmbushes {

@@ -263,6 +263,7 @@ impl World {
     fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {
         self.ambush(server, &output);
         self.ambush_peers(&output);
+        self.ambush_witnesses(server, &output);
         self.ambush_forwarder(&output);
         let Some(output) = self.take_flush_answer(server, sender, output) else { return };
         let (connection, what) = match output {

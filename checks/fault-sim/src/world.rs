@@ -38,6 +38,7 @@ use crate::stamps::Stamps;
 use crate::surge::{SEEDS_PER_SURGE, Surge};
 use crate::transactions::Transactions;
 use crate::wide::Wide;
+use crate::witnesses::Witnesses;
 use crate::{Options, Tally, Workload};
 
 /// True time, which no process can read.
@@ -163,6 +164,7 @@ pub(crate) struct World {
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub peer_ambushes: Option<PeerAmbushes>,
+    pub witnesses: Option<Witnesses>,
     pub stalls: Option<Stalls>,
     pub stamps: Stamps,
     pub daily: Option<Daily>,
@@ -198,6 +200,7 @@ impl World {
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
         let rolling = options.rolling.then(|| Rolling::plan(&mut scenario, &mut random));
         let ambushes = options.ambushes.then(|| Ambushes::plan(&mut scenario));
+        let witnesses = options.witnesses.then(|| Witnesses::plan(&mut scenario));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         if workload == Workload::Collections {
@@ -264,6 +267,7 @@ impl World {
             ambushes,
             looks,
             peer_ambushes: options.peers.then(PeerAmbushes::default),
+            witnesses,
             stalls: options.stalls.then(Stalls::default),
             stamps: Stamps::new(seed),
             daily,

@@ -11,6 +11,10 @@ fn usual() -> Options {
     Options { freezes: true, ambushes: true, bundles: true, ..Options::default() }
 }
 
+fn with_witnesses() -> Options {
+    Options { witnesses: true, ..usual() }
+}
+
 fn check(seeds: u64, options: Options, probes: &[&str]) {
     let tally = run_all(0..seeds, threads(), options);
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -66,6 +70,16 @@ fn nor_is_one_old_when_a_holders_peers_are_ambushed() {
 
 #[test]
 #[ignore = "long"]
+fn nor_is_one_old_when_busy_routers_hear_only_an_unnamed_witness() {
+    let probes = [
+        "sim: routers heard only a peer that a holder no longer named",
+        "router: a witness spoke for copies",
+    ];
+    check(40, with_witnesses(), &probes);
+}
+
+#[test]
+#[ignore = "long"]
 fn nor_is_one_old_when_keys_share_a_hash_or_an_item_is_planned_for_two_moves() {
     let options = Options { colliding_keys: true, ..usual() };
     check(40, options, &["bundles: answered from a copy"]);
@@ -114,13 +128,13 @@ fn so_is_one_in_any_rule_for_peers() {
         Bug::FenceMissesPeer,
         Bug::DismissWithoutFence,
         Bug::CountUnnamedPeer,
-        Bug::CountUnnamedWitness,
         Bug::CountPeerBeforeLogged,
         Bug::BanWithoutRouters,
         Bug::IgnoreBan,
     ] {
         assert_caught(Options { bug: Some(bug), peers: true, ..usual() });
     }
+    assert_caught(Options { bug: Some(Bug::CountUnnamedWitness), ..with_witnesses() });
 }
 
 #[cfg(debug_assertions)]

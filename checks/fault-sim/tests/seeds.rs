@@ -656,6 +656,7 @@ fn every_planted_bug_is_caught() {
             reads_items: false,
             ambushes: false,
             peers: false,
+            witnesses: false,
             stalls: matches!(
                 bug,
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause
