@@ -63,7 +63,7 @@ a session back onto a roster with an earlier one.
 | a router obeys a ban, and a write waits for that | `IgnoreBan`, `BanWithoutRouters` | 3 and 1 |
 | the other five | `TakeMisnamedGrant`, `AnswerForOtherFolder`, `IgnorePeersClock`, `JoinLateCopy`, `JoinLateOwnItem` | scripts in the node's `vouching.rs`, and not the simulation |
 
-`CountUnnamedWitness` was once caught by none of the test's 1,000 seeds, nor by 400 more. Its script in `vouching.rs` covers the same path. Only a busy router takes a witness for copies, and the simulation's seldom are: a witness
+`CountUnnamedWitness` was once caught by none of the test's 1,000 seeds, nor by 400 more. It had been rare already: 3 seeds of 1,000 at `32f7c159`. Its script in `vouching.rs` covers the same path. Only a busy router takes a witness for copies, and the simulation's seldom are: a witness
 spoke for copies twice in a seed. Busy routers and an ambush at a revocation still caught it in no seed of 60, since routers hardly used those holders. So `--witnesses` also begins its ambush at a loan, and holds writes back
 until a second one. It catches the bug in 27 seeds of 100, and 200 seeds without the bug are clean. The other modes draw what they did.
 
