@@ -624,6 +624,7 @@ The cases that the files name are in [checks/faults](../../checks/README.md).
 | [671](671-hot-item-ping-pongs.md) | A hot item that two groups share is moved back and forth | **open** |
 | [672](672-repeated-slow-transactions-stop-publishing.md) | A user who repeats a slow transaction fails others' transactions that publish | **open** |
 | [673](673-slow-counter-stays.md) | A counter that slows every write stays, if it answers within 0.1 s | **open** |
+| [674](674-surges-after-faults.md) | A surge that follows freezes and bundles can waste half of the capacity | **open** |
 | [636](636-script-answers-by-a-time-to-come.md) | A script answers by a `TIME` that is still to come, and a slow one fails | fixed |
 | [637](637-script-with-time-fails-on-slow-disks.md) | On slow disks, a script that reads `TIME` misses its deadline | **open** |
 | [638](638-scripts-with-time-collapse.md) | Scripts that read `TIME` collapse under mild contention | fixed |

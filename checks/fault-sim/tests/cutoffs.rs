@@ -28,3 +28,19 @@ fn each_router_gets_half_of_an_even_share_of_a_surge() {
     assert!(tally.probes.contains_key("sim: a surge was survived"));
     assert_eq!(tally.probes.get("sim: a router got under half of an even share of a surge"), None);
 }
+
+#[test]
+#[ignore = "it fails by bug 674"]
+fn surges_that_follow_freezes_and_bundles_are_survived() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let options = Options {
+        freezes: true,
+        ambushes: true,
+        bundles: true,
+        peers: true,
+        surges: true,
+        ..Options::default()
+    };
+    let tally = run_all(1000..1200, threads, options);
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+}
