@@ -5,6 +5,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-10 | on the way to 0.8 (`32f7c159`) | [the testers' leads](0.8-testers-leads.md) | what held under faults, what was only suspected, and what nobody tried |
 | 2027-01-10 | on the way to 0.8 (`32f7c159`, `9d133ad6`) | [what the last fixes cost](0.8-cost-of-the-fixes.md) | the main job, single commands, commits across cells and rate limiters, before and after |
 | 2027-01-10 | 0.8, 0.7 and 0.1 | [the release's figures](0.8-benchmarks.md) | every run behind BENCHMARKS.md |
 | 2027-01-10 | 0.8 | [0.8 at Tallow's size](0.8-scale.md) | 399 servers in virtual time only, and the questions that are left for real machines |
